@@ -5,6 +5,11 @@ failed, and whether it still stands. Bugs that changed no decision are rows of [
 are in [docs/performance.md](../docs/performance.md), and Wade's own words in the [glossary](../docs/glossary.md).
 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.
+A file has no section on what failed if no failure is on record.
+
+A name such as `lone-join` is a scenario of [the lab](../docs/lab.md). `saved`, `order`, `join`, `partial` and
+`converge` are the five promises of [the design](../docs/design.md), which also numbers the rulings and limits. A *load*
+is the machine's load average.
 
 ## Foundations
 

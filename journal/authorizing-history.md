@@ -47,7 +47,7 @@ a small room that covers all history with no request for a state. For an event t
   pages further back, and then try another peer. The event is not shown until its state is known.
 
 A peer may also lack the content of history that our users may read, because its own may not. So the authors are asked for
-whatever a page leaves stripped, and then the other peers.
+whatever a page leaves redacted, and then the other peers.
 
 Re-authorization applies both methods again to every row that has no verdict under full state. That includes earlier
 participations which ended under partial state, however often the state at the join is corrected. Where visibility has varied,
@@ -69,7 +69,7 @@ Backfill has no states. It hands the levels down from child to parent instead, a
 that change. So each event meets the newest levels that do not descend from it, whatever depth it claims.
 
 An honest redaction that crosses its sender's demotion in flight still depends on which came first, as in Synapse.
-Backfill takes it as too late; a server that applied it serves the target stripped anyway.
+Backfill takes it as too late; a server that applied it serves the target redacted anyway.
 
 ## What failed
 

@@ -7,7 +7,8 @@ got the same share as a member. Some costs had no limit at all, because they aro
 attacking our own servers: one anonymous request took 812 MiB, and sixteen names could stop any room from taking an event that
 had overtaken its parent, even after a restart.
 
-Mending each attack would have left the next variation open, so we looked for a few kinds of limit that every cost could be put under.
+Fixing each attack would have left the next variation open, so we looked for a few kinds of limit that every cost could
+be put under.
 
 ## Options
 
@@ -82,7 +83,8 @@ The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0dd
 ### What it cost a join
 
 Nothing that we can measure, except perhaps with dead servers. These are release builds on quiet machines of 8 cores, before any of this
-work and after nearly all of it. Much else changed in between, so the gains are not the budgets'. The referee ran once in each form.
+work and after nearly all of it. Much else changed in between, so the gains are not the budgets'. The
+[referee](the-job.md) ran once in each form.
 
 | | time to speak at `736b8f4` | after | full state at `736b8f4` | after |
 |---|---|---|---|---|

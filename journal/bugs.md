@@ -1,7 +1,7 @@
 # Bugs, and how each was found
 
 One row for each bug that changed no decision. A seed finds its bug only on the build that it ran on, so each is kept as
-a test. The commit is the one that records the mending. Where no test is named, it is in that commit.
+a test. The commit is the one that records the fix. Where no test is named, it is in that commit.
 
 | found by | cause | test | commit |
 |---|---|---|---|
@@ -28,34 +28,34 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, with clock jumps | A sender's order was forgotten when the server left and came back. | | `5fa77b4` |
 | simulator | A sync repeated two events after a user was put out by resolution, came back and left. | | `92ee450` |
 | simulator | A lazy-loading client kept members from a join that had to be made again. | | `f7b8116` |
-| simulator, seeds 700011249 and 700012033 | The only copy of a message was a boundary event, which nobody passed on. With the mending it arrives within 11 s. | | `70dd79c` |
+| simulator, seeds 700011249 and 700012033 | The only copy of a message was a boundary event, which nobody passed on. With the fix it arrives within 11 s. | | `70dd79c` |
 | `chaos`, seed 9100 | Each search for a missing event asked a new stranger: 228 requests went to 187 servers, and now to 47. | | `f6c2721` |
 | `chaos` | The join feed ended after three empty pages while a fork was healing. The longest silence went from 3.1 s to 1.8, 1.6 and 0.6 s. | | `f6c2721` |
 | `chaos` | A server gave up catching up because its disk was full, and later signed on the old state. | | `f6c2721` |
 | `storm-resident-dies`, seed 9412 | Every page of history was first asked of the dead resident, for 5 s. I first blamed the cross-checks. | | `262882c` |
 | `long-history` | The generator dated the last events 194 days ahead: it allowed 1.6 s for each event and let 2.4 s pass. | | `705b66a` |
-| Element Web, by hand | A new user got no cross-signing and so no recovery: Element sets it up only if `/versions` has `org.matrix.e2e_cross_signing`. | `element_is_told_that_it_can_set_up_cross_signing` | "client: name cross-signing and room summaries in /versions" |
-| the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | "clients: mend what Element showed" |
+| Element Web, by hand | A new user got no cross-signing and so no recovery: Element sets it up only if `/versions` has `org.matrix.e2e_cross_signing`. | `element_is_told_that_it_can_set_up_cross_signing` | `52bb6c9` |
+| the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | `83b55de` |
 | the same | The settings said "Unable to load email addresses": ruma leaves an empty list out. | `the_empty_list_of_addresses_is_there_for_elements_settings` | the same |
 | the simulator, with forgeries | An event whose state had been assumed was offered again, and leaving the pending list ended the search for its state. The room stayed partial for ever. | `an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again` | `4fd185a` |
 | random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `so_they_do_if_some_states_are_unavailable_for_a_while` | `a2091b4` |
 | a run with a wrong clock | A newcomer whose clock was slow fetched minutes of the past before it showed news. The join's parents now correct its time. | `a_newcomer_whose_clock_is_slow_shows_news_without_fetching_the_past` | `ea59eb1` |
 | reading, as an attacker | An outsider could name a head and have us ask it for the gap, in a request that names our own heads. | `an_outsider_that_names_a_head_is_asked_nothing` | `b7daf84` |
 | the same | A second invite erased the record that a user had declined, so a resident could put them in. | `a_second_invite_does_not_help_a_resident_to_put_in_a_user_who_has_declined` | `da60549` |
-| simulator, scrolling back | A branch that turned up late was put before the room's creation, where no client looks. | `a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation` | |
-| simulator, 6 of 120 seeds spun | Backfill puts the room's creation 2³⁹ rows below the rest of its history, and the indexer set out to summarize every block between. | `no_seed_breaks_a_promise` | |
-| simulator, 2 of 1,500 seeds | A parent that had come before its key stayed missing once it was proven, and every answer that had it was dropped as a duplicate. The server never caught up. | `a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is_proven` | |
-| the saved databases | The lease's table is outside the versioned schema, and gained a column that older PostgreSQL databases lacked. | `every_older_postgresql_database_opens_and_answers_as_before` | |
-| simulator, with clock jumps | A message was shown early after a deeper one of its sender, because the graph could not yet say which came first. | `an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones` | |
-| simulator, 4 seeds in 9,000 | A branch from beside our first join turned up after we had joined again. It was left to that first gap, which nothing filled unasked. | `a_branch_from_beside_our_first_join_is_fetched_unasked_though_we_have_joined_again` | |
-| Element Web | An accepted direct chat was filed as an ordinary room, because the user's join had no `prev_content` in `state_after`. And an invite to another server did not name its target. | `a_direct_chat_across_servers_can_be_named_and_recognized_on_both_sides` | |
-| simulator, 7 of 500 seeds with forgeries and quarrels | A moderator edited the power levels that partial state showed, and so signed a forger's changes. An edit now waits until its original is confirmed. | `a_moderator_does_not_make_forged_power_levels_valid_by_editing_them` | |
-| simulator, 6 of 9,000 seeds | A server that was out named its heads to peers that no longer follow them up, and kept the only copy of an event. | `a_server_that_was_kicked_hands_over_a_head_that_only_it_has` | |
-| simulator, 3 of 9,000 seeds | A branch that a lost event had cut off never reached a plain server that joined later. | `a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later` | |
-| simulator, with quarrels | An author's copy without content was final, though it had only counted us out for a kick that was then undone. | `a_message_gets_its_content_though_its_own_server_first_withholds_it` | |
-| simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | |
-| simulator, with forgeries | What partial state had rejected stayed hidden if we joined again before the state was full. | `a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin` | |
-| the same | What full state had rejected was accepted by the partial state of a later join, and never withdrawn. | `what_full_state_has_rejected_is_not_shown_after_a_rejoin` | |
+| simulator, scrolling back | A branch that turned up late was put before the room's creation, where no client looks. | `a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation` | `6adb0bf` |
+| simulator, 6 of 120 seeds spun | Backfill puts the room's creation 2³⁹ rows below the rest of its history, and the indexer set out to summarize every block between. | `no_seed_breaks_a_promise` | `d04dcfb` |
+| simulator, 2 of 1,500 seeds | A parent that had come before its key stayed missing once it was proven, and every answer that had it was dropped as a duplicate. The server never caught up. | `a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is_proven` | `1fa3c8b` |
+| the saved databases | The lease's table is outside the versioned schema, and gained a column that older PostgreSQL databases lacked. | `every_older_postgresql_database_opens_and_answers_as_before` | `a99f779` |
+| simulator, with clock jumps | A message was shown early after a deeper one of its sender, because the graph could not yet say which came first. | `an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones` | `adfe714` |
+| simulator, 4 seeds in 9,000 | A branch from beside our first join turned up after we had joined again. It was left to that first gap, which nothing filled unasked. | `a_branch_from_beside_our_first_join_is_fetched_unasked_though_we_have_joined_again` | `be26d00` |
+| Element Web | An accepted direct chat was filed as an ordinary room, because the user's join had no `prev_content` in `state_after`. And an invite to another server did not name its target. | `a_direct_chat_across_servers_can_be_named_and_recognized_on_both_sides` | `b76be8e` |
+| simulator, 7 of 500 seeds with forgeries and quarrels | A moderator edited the power levels that partial state showed, and so signed a forger's changes. An edit now waits until its original is confirmed. | `a_moderator_does_not_make_forged_power_levels_valid_by_editing_them` | `2ba751e` |
+| simulator, 6 of 9,000 seeds | A server that was out named its heads to peers that no longer follow them up, and kept the only copy of an event. | `a_server_that_was_kicked_hands_over_a_head_that_only_it_has` | `d03fc59` |
+| simulator, 3 of 9,000 seeds | A branch that a lost event had cut off never reached a plain server that joined later. | `a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later` | `d03fc59` |
+| simulator, with quarrels | An author's copy without content was final, though it had only counted us out for a kick that was then undone. | `a_message_gets_its_content_though_its_own_server_first_withholds_it` | `b2a3cf9` |
+| simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | `d03fc59` |
+| simulator, with forgeries | What partial state had rejected stayed hidden if we joined again before the state was full. | `a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin` | `9f2ff41` |
+| the same | What full state had rejected was accepted by the partial state of a later join, and never withdrawn. | `what_full_state_has_rejected_is_not_shown_after_a_rejoin` | `9f2ff41` |
 | simulator, with crashes | A resident saved a joiner's key after its join, and after a crash nobody could verify that join. | | |
 | `wild`, seeds 30, 42 and 47 | A user left during partial state and came back. History from before the first join was then checked against that partial state, and showed forged events. | `history_from_before_a_participation_that_never_had_full_state_is_checked_by_the_next` | "rooms: check history by the next full state if a participation never had one" |
 | simulator, with a lying resident | A gap was bridged by a peer's state, which had a user's leave. When the gap was filled, her earlier messages soft-failed against it. | `a_message_in_a_gap_is_not_hidden_by_its_senders_leave_that_came_after_it` | |

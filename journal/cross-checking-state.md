@@ -23,7 +23,7 @@ supplied states compared, oldest first, and that stops as soon as we agree at th
 
 ### When to compare (`4372b45`)
 
-Those checks begin once the room has full state. The scenario `every-fault` broke `partial` on that: a
+At first those checks began once the room has full state. The scenario `every-fault` broke `partial` on that: a
 newcomer whose resident left out three bans turned full, answered `/state` without them, and was corrected 0.6 s later.
 It ended right, and it had still passed off a wrong state as complete.
 
@@ -31,7 +31,7 @@ It ended right, and it had still passed off a wrong state as complete.
 |---|---|---|
 | Stay partial until the checks are done | for every witness | 30 s with plain peers (ruling 10), and for ever in a room where nobody else answers |
 | Flag answers as unconfirmed meanwhile | for clients that read the flag | a third kind of state in every mark and token |
-| Show each state to Wade witnesses before the room is told it | for Wade servers in `via` or with a moderator | a round trip for each witness and boundary event |
+| Show each state to Wade witnesses before the room uses it | for Wade servers in `via` or with a moderator | a round trip for each witness and boundary event |
 
 ### What a witness may change (`777012e`)
 
@@ -47,7 +47,7 @@ that is sound:
 - *Resolve the two states.* An event whose sender has since left loses to its own absence, so any witness
   could delete a topic or a ban by omitting it.
 - *A later event's `auth_events`* show what its sender believed, of a few slots, and a liar can send one.
-- *Judge the entry by the state before it.* That state is again some peer's word, and an event can be valid
+- *Authorize the entry by the state before it.* That state is again some peer's word, and an event can be valid
   there and still be an ancestor of nothing.
 - *Follow `prev_events` from the supplied state* until the entry is shown not to be behind it. That is sound, and
   it is the room's whole history.
@@ -62,7 +62,7 @@ one every 30 s. Three plain witnesses were heard in 1.6 s on loopback.
 Before, `every-fault` broke `partial` in each run that we made. After, it kept all five promises on seeds 1 to 4. On
 seed 1 the median time to full state went from 3.6 to 5.1 s, in one run each.
 
-Between Wade servers a comparison costs 32 bytes (`777012e`):
+### Between Wade servers a comparison costs 32 bytes (`777012e`)
 
 The extension is one query parameter, `org.riverbendcommons.state=EVENT.DIGEST`: "the full state before this event has
 this digest here". In the query it is covered by the request's signature and needs no second parse of the body.
@@ -84,15 +84,15 @@ have their own. With a new liar every minute that is fewer than 40 disputes in a
 **What a liar can cost us** as a witness: four long answers that prove nothing, or one for each of 64 supplied states if
 it agrees at every one after differing at the common descendant; and 15 minutes at most.
 
-What cannot be removed is handed to the others (`0ee74f4`).
+### What cannot be removed is handed to the others (`0ee74f4`)
 
 The promise is that honest servers agree, and they can also agree by all having it. So when a witness's state lacks entries
-that we keep, we push those events to it, 50 at most for each supplied state. It judges them as it would any others. One
+that we keep, we push those events to it, 50 at most for each supplied state. It authorizes them as it would any others. One
 that is valid on a branch becomes a head there, and comparing heads carries it to the rest of the room. Its maker gains
 nothing, since it could have pushed the event itself. Only `via` and moderators' servers that are in the room are sent
 any, or a stranger could read our state by claiming to lack it.
 
-I also considered taking the entry out of the supplied state and placing it as a head of our own, which would give us
+I also considered taking the entry out of the supplied state and adding it as a head of our own, which would give us
 exactly the others' graph. But a true old event, such as a ban by a moderator who has left, loses that resolution, so a
 lying witness could delete it. To us an honest resident with a lying witness looks the same as the reverse, and only the
 history between the event and the supplied state tells them apart.
@@ -119,7 +119,7 @@ Two faults showed only between real servers:
 - A server that the lie had hidden became a recipient from the moment of the correction, and never got
   what our user had said before it. The end of such a re-authorization now treats the destinations as the end of a resync does.
 
-The same stories found that a boundary event's origin was never asked once anyone had denied the boundary event. For a
+The same tests found that a boundary event's origin was never asked once anyone had denied the boundary event. For a
 fork from long before the join the origin is typically the resident, and the only server old enough to know, so its
 messages stopped reaching us for good. An origin in `via` is now asked after the first failure.
 
@@ -136,7 +136,7 @@ room, which other servers then lack and which may open history to it. And an omi
 as a ban by a moderator who has left, is restored only by `via` or a moderator's server. Those two are believed for the
 whole participation: either can add to a supplied state any event that its own auth events allow.
 
-The story of it found two ways round, both open to the liar:
+Testing the check that comes before a state's first use found two ways round it, both open to the liar:
 
 - **Claim to have sent every member.** Then there was no resync to ask in. Now such a join is treated as
   partial whenever there is a witness to ask.
@@ -166,7 +166,7 @@ A state that never verified was retried for ever (`353e2b3`). Now the moderators
 did not list them, and an unusable answer counts as a denial.
 
 We once asked the server that had passed an event on for the state before it, when all others had denied it (`0567524`).
-That mended some seeds, and we took it out again: names are free, so one attacker with two could have given each server
+That cured some seeds, and we took it out again: names are free, so one attacker with two could have given each server
 a different state for good.
 
 ## What the simulator's liar found

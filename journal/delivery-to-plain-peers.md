@@ -28,7 +28,7 @@ its servers silent:
 | warm, the handshake of the join included | 0.22 and 0.33 s |
 
 The cold figure is the pace itself. It is part of the time to speak, and a direct mesh cannot bring it much under a
-second on two cores: that takes relays.
+second on two cores: that takes help from other servers.
 
 In a profile of four servers pushing to 2,400 plain peers, the top entries of our own were not events at all but P-384
 arithmetic: checking a certificate's chain, on connections that the peers had closed. So I timed a handshake by itself,
@@ -55,8 +55,8 @@ The rest of `98690a8` removes work that was repeated for each peer:
   their text. The signature covers the destination, and stays.
 - Cursors were a row each, so one message rewrote 2,400 rows. They are one record for a room, saved every second, plus
   a millisecond for each peer.
-- A peer that has not answered since we started backs off for half of its outage, where others rest for an eighth
- . Each try at a silent one holds a socket for ten seconds.
+- A peer that has not answered since we started backs off for half of its outage, where others back off for an
+  eighth. Each try at a silent one holds a socket for ten seconds.
 
 ### Every Wade server takes a fixed share (not built)
 
@@ -68,6 +68,7 @@ each, and a handover at each change of the roster, and still fails when a peer o
 
 ### The origin asks delegates (`a51bd32`)
 
+The machine's load was 110 to 240 on 32 cores, and a run in real time measured only that: first messages in a clump of
 joins were late by anything from one second to twenty. So the lab and its servers ran under a preloaded library that
 slowed their clocks 6 to 20 times around the joins. **These are figures of round trips, bandwidth and pacing, with
 processors that are faster by an unknown factor.** One run each, with 2,400 servers in the graveyard form, a small state
@@ -87,28 +88,28 @@ One join, with three founders, at `d7d6e22` and with delegates switched off. Eit
 
 **A clump of ten in a room of that size has no figure.** My one try, with 20 founders, had fallen far behind when the
 slow clock ended. First messages then took a minute and four joins failed. I take the cause to be the machine, which had
-to play 17,000 key requests, and did not prove it. this page has a clump among fewer peers.
+to play 17,000 key requests, and did not prove it. [A later
+section](#a-newcomers-key-holds-up-whoever-brings-its-join-a51bd32) has a clump among fewer peers.
 
 With 120 live peers the mesh is as fast as delegates, and a founder's message takes one hop more by them. They begin
 above `relay_above` all the same, since that is where a busy origin's uplink begins to matter.
 
 ## The choice
 
-So the origin keeps its cursor for each peer, and only asks for help. It names the peers; a delegate tries once, keeps
-nothing on disk, and reports. The origin pushes the rest itself, and checks the reports (this page). Rosters may differ
-freely. The hash stays, as a habit: origins that know the same delegates choose alike, so connections are warm.
+The origin keeps its cursor for each peer, and only asks for help. It names the peers; a delegate tries once, keeps
+nothing on disk, and reports. The origin pushes the rest itself, and [checks the
+reports](#a-delegates-word-is-checked-a51bd32). Rosters may differ freely. The hash stays, as a habit: origins that know
+the same delegates choose alike, so connections are warm.
 
 - **Many Wade servers.** One delegate for each peer would have an origin talk to most of 1,000. Peers fall into 64 groups,
   so it talks to 64 at most, and senders are spread over each group's best eight. Projected for 1,400 plain peers and 200
   Wade events a second of 1.5 kB: 7 Mbit/s for a delegate, and 26 for the busiest origin.
 - **A newcomer** knows only its resident, which acts as its *coordinator* and shares the message out as it did the join.
-- **Joiners carry after five minutes**, not when they turn full. In a storm they outnumber the founders, and each would
-  take over a share with cold connections. It also makes a swarm of new names wait.
+- **Newcomers become delegates after five minutes**, not when they turn full. In a storm they outnumber the founders,
+  and each would take over a share with cold connections. It also makes a swarm of new names wait.
 - **A backlog, a removal and a failing peer** stay with the origin.
 
-#### Figures
-
-These hold for every push:
+These rules hold for every push:
 
 - **A back-off is an eighth of the outage so far**, from half a second to an hour. Doubling can make a
   healed partition last twice as long. This adds an eighth, and still tries a dead server only about
@@ -127,7 +128,7 @@ connection and full transactions. Ten joins in a second then queue behind each o
 
 Measured on ten joins in one second, through two residents, with 20 founders and 120 live plain peers. The figure is
 from when a join was due until a peer had the newcomer's first message, over all 1,200 pairs; each join returned after
-0.5 s. One run each, on the slowed clock of this page.
+0.5 s. One run each, on the slowed clock described above.
 
 | | median | p99 |
 |---|---|---|
@@ -136,11 +137,11 @@ from when a join was due until a peer had the newcomer's first message, over all
 | **detours, and delegates check it meanwhile** | **1.05 s** | **1.11 s** |
 | the direct mesh, which is at its best with so few peers | 0.96 s | 1.09 s |
 
-**Detours.** A stranger that comes within a second of another goes by delegates from further down each peer's ranking,
-so that the keys are fetched side by side. Those connections are cold, which costs two round trips, and so a lone
-stranger takes the usual way. Its first messages follow its join on the same delegates, through the same queues, and
-cannot overtake it. At first each resident counted only its own strangers, and both sent their first the usual way,
-where one's join held up the other's message. A resident now also counts those that it is asked to carry.
+**Detours.** A newcomer's join that comes within a second of another goes by delegates from further down each peer's
+ranking, so that the keys are fetched side by side. Those connections are cold, which costs two round trips, and so a
+lone newcomer takes the usual way. Its first messages follow its join on the same delegates, through the same queues,
+and cannot overtake it. At first each resident counted only its own newcomers, and both sent their first the usual way,
+where one's join held up the other's message. A resident now also counts those that it is asked to pass on.
 
 **Passing on first.** A delegate lacks the newcomer's key too, and fetching it before the peers begin to costs a third
 of a second. So it checks at once only what needs no key (format, hashes, room, ACL, and who is in the room), pushes,
@@ -149,8 +150,8 @@ and takes the events in meanwhile. That cannot forge anything, since each peer c
 - *Make us a megaphone for junk.* A server whose event is not accepted here within 8 s is turned away for a minute, and
   all delegations together may cost 40 Mbit/s, half of that for one server. A coordinator checks first, or its delegates
   would turn it away for a newcomer's fault. A resident can still be turned away for a joiner whose key only it can get.
-- *Leave us unable to fill a gap.* Synapse asks the bearer of an event for its parents, once, and drops the event if
-  they do not come. So `/get_missing_events` waits until we have added to the graph an event that we passed on.
+- *Leave us unable to fill a gap.* Synapse asks the server that pushed an event for its parents, once, and drops the
+  event if they do not come. So `/get_missing_events` waits until we have added to the graph an event that we passed on.
 
 The two losers were a line each, switched by hand, and were never committed.
 
@@ -168,7 +169,7 @@ second-hand word. The origin goes round those peers and asks each, with `GET /ev
 - one in every 8, and the last, of up to 256. A run that is not asked for is shorter than what Synapse fetches itself;
 - 32 at an even stride, from a random start, and the last, of a longer one.
 
-A copy without its content counts as missing, since stripping an event leaves its signature good. What is missing, the
+A copy without its content counts as missing, since redacting an event leaves its signature good. What is missing, the
 origin pushes, and for half an hour it leaves that peer to no delegate. One peer may be slow or lying, so the delegate's
 other peers are asked next, twenty times as fast, and a second miss dismisses it for an hour.
 
@@ -186,7 +187,7 @@ What this does not give:
 
 Lies that are cheaper to catch have shorter ways. A delegate answers a delegation at once, so one that is dead is
 replaced after 3 s at most. One that takes delegations and does not report is replaced after 11 s, and one that reports
-that it reached nobody is rested too. Whatever is not reported as taken, the origin pushes.
+that it reached nobody is passed over for a while too. Whatever is not reported as taken, the origin pushes.
 
 A delegate can remove an event's content, and Synapse keeps the first copy. So the origin pushes all state other than
 members itself (`7aa13b8`). Messages stay exposed.
@@ -197,13 +198,11 @@ My wrong guess was that the size of a delegation did not matter, since peers are
 Naming 2,400 servers to the coordinator is 53 kB, on a new connection, from an uplink that is answering key requests,
 and took 600 ms to arrive (`d534383`). Naming only the exceptions, it took 220 ms, 160 of them for the connection.
 
-**A small room waited for a huge one** (`731d39e`).
-
-**A small room waited for a huge one.** A joiner's message sets off 2,400 transactions, and the side room's one peer was
-somewhere among them, with only one transaction in flight. 187 of the side room's messages took over 3 s, and the worst
-4.1 s. Putting the small room's events first would not help, since they wait for the big room's transaction to that same
-peer. So the *peer* goes first, in every room, for a minute after we last had something for it in a room of at most 32
-servers. The worst then took 1.1 s.
+**A small room waited for a huge one** (`731d39e`). A joiner's message sets off 2,400 transactions, and the side room's
+one peer was somewhere among them, with only one transaction in flight. 187 of the side room's messages took over 3 s,
+and the worst 4.1 s. Putting the small room's events first would not help, since they wait for the big room's
+transaction to that same peer. So the *peer* goes first, in every room, for a minute after we last had something for it
+in a room of at most 32 servers. The worst then took 1.1 s.
 
 **Slow was taken for false** (`250ab92`). When all peers were behind, each lacked events that its delegate had reported,
 and one machine of eight logged 3,019 dismissals of honest delegates. A spot check now also asks for the latest event of

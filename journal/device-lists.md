@@ -14,7 +14,7 @@ Both halves go wrong for Wade.
 
 ## Options
 
-Only the second was built ("encryption: add to-device messages and device lists, and let users manage their devices and accounts"). The first is known from Synapse.
+Only the second was built (`389e6a9`). The first is known from Synapse.
 
 1. **Do work when membership changes.** Keep a table of who shares a room with whom. Drop copies of keys at each leave, keep lists of
    updates to replay at the end of a resync, and undo both after a correction. Each join and leave costs work, and every path that changes the

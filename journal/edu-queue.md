@@ -11,7 +11,7 @@ a transaction's ID was a hash of its events, which would have made two transacti
 
 ## Options
 
-Only the last of each pair was built ("delivery: queue EDUs durably for each destination, and dispatch incoming ones").
+Only the last of each pair was built (`2e50102`).
 
 **What is stored.**
 1. *One log of EDUs, and a cursor for each peer,* as for events. A change of a device list is then one row. But every peer's reader

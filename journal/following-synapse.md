@@ -2,8 +2,8 @@
 
 ## The problem
 
-Servers that judge one event differently split the room: whatever cites that event is disputed too, and any member can
-send such an event on purpose. Most servers run Synapse, and our rules come from ruma. We first knew of three
+Servers that reach different verdicts on one event split the room: whatever cites that event is disputed too, and any
+member can send such an event on purpose. Most servers run Synapse, and our rules come from ruma. We first knew of three
 differences:
 
 | | ruma | Wade, as Synapse |
@@ -95,7 +95,7 @@ test's fault or Synapse's. That rehearsal found two things:
   already in the room and its user accepts in between, Synapse fails with "duplicate auth_events".
 
 On their first run against Wade, ten of twelve passed. The two failures were that same race: Wade showed the invite,
-judged the join against a state that lacked it, and refused. It now joins through the inviter's server in that case, and
+authorized the join against a state that lacked it, and refused. It now joins through the inviter's server in that case, and
 the story holds `/send` so that the race happens every time.
 
 Each story runs with Synapse and with Wade as the host, in room versions 10, 11 and 12. The people are matrix-js-sdk and
@@ -107,7 +107,7 @@ since that is what a user would see.
 We ran Complement early so that the design of the join would not fight it. It ran without Docker, through its hook for
 custom deployments, against a debug build. Its gomatrixserverlib was some months older than the one it names, so three
 look-ups of a room version's properties were written out by hand. Four tests need Docker blueprints and are listed as
-skipped. `docs/complement.tsv` has the rest.
+skipped. The table counts the rest.
 
 | | pass | fail | skip |
 |---|---|---|---|
@@ -115,15 +115,15 @@ skipped. `docs/complement.tsv` has the rest.
 | `tests`, top level | 44 | 43 | 2 |
 | `tests/csapi`, top level | 55 | 49 | 2 |
 
-The 19 are devices, typing, receipts, to-device messages and the two directories, none of which exists yet. One of the
-37, on signing keys, passes without our doing anything with them.
+The 19 are devices, typing, receipts, to-device messages and the two directories, none of which existed then. One of the
+37, on signing keys, passed without our doing anything with them.
 
 It changed three things.
 
 **Leaving and coming straight back** began a new participation, and so asked for the whole state again, at the leave.
 The mock serves it only at the first join's parent, and is right to expect that: we held every event since. If the new
-join's parents are all placed, on firm footing, and our state allows it, it is now an ordinary event of the same
-participation and the first resync carries on.
+join's parents are all in the graph, with states that are not assumed, and our state allows it, it is now an ordinary
+event of the same participation and the first resync carries on.
 
 **After a short page** of `/get_missing_events` we walked three events and asked again. But a page that is not full is
 all that the server will give that way. We now walk 128. The price is single requests for that long, when a server holds
@@ -154,9 +154,9 @@ At that time we left these failures, because they test what Synapse happens to d
 
 ## What failed
 
-The first row is not as exotic as it looks. Once it was fixed the *ruma* tests began to fail, on rooms of ordinary
-events: in version 12 a merge can leave a state with no join rules at all, and a member's next change of name is then
-rejected by ruma and accepted by Synapse. We kept their seeds and gave that oracle the default.
+A room with no join rules is not as exotic as it looks. Once that difference was fixed the *ruma* tests began to fail,
+on rooms of ordinary events: in version 12 a merge can leave a state with no join rules at all, and a member's next
+change of name is then rejected by ruma and accepted by Synapse. We kept their seeds and gave that oracle the default.
 
 One thing we found ourselves. Who must sign an event depends on its content, and a third-party invite needs no signature
 from its sender. In version 10 a redaction strips `third_party_invite`. Our first draft chose the signers and then

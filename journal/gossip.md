@@ -23,7 +23,7 @@ where each event that overtakes a parent is a write to disk for us.
 behaviour of a libp2p swarm, with its own identities and transports, and ours must be a server's name and HTTPS through
 its proxy. Its message cache and lazy announcements would repeat the log and the comparison of heads.
 
-Flooding against the direct mesh (`54768e4`):
+### Flooding against the direct mesh (`54768e4`)
 
 The same build and traffic, with `relay_above` below or above the room's size; small servers, 80 ms apart; one run each,
 of 15 to 20 s. The machine's load average was 100 to 150 and a run got about 4.5 cores, so CPU times are inflated and
@@ -43,10 +43,10 @@ to 2.5 Mbit/s with 30, 40, 50 and 60 servers.
 With the six busiest of 60 servers killed for 10 s, the median was 429 ms and the p99 1.7 s. With four cold joins among
 60, the slowest spoke after 1.07 s, and the p99 of all messages was 1.3 s.
 
-A projection, and not a measurement:
+### A projection, and not a measurement
 
-At 300 messages a second of 800 bytes, Zipf over servers. Times are from the model of this page, which leaves out queues
-and cold keys. The mesh's uplink is the events alone.
+At 300 messages a second of 800 bytes, Zipf over servers. Times are from the model under [the choice](#the-choice),
+which leaves out queues and cold keys. The mesh's uplink is the events alone.
 
 | servers | mesh: busiest uplink | gossip: usual uplink, and at twelve neighbours | connections | everywhere, p99 | fetching all keys |
 |---|---|---|---|---|---|
@@ -66,10 +66,9 @@ to eight more, and streams its log to all of them. That costs about four copies 
 - A log has parents first, so each stream has, and the first copy of an event can be added to the graph at once.
 - Only what was checked and saved is passed on. Nothing that is rejected gets past its first hop.
 - There is no failover. A dead or censoring neighbour is one of about six.
-
 - Nobody can choose to be one of the three. The oldest is replaced every 15 s, which also joins up a healed partition.
 
-A model (shortest paths, 40 ms a link, 100 events, commits on the 100 ms tick of this page) settled the degree. It gave
+A model (shortest paths, 40 ms a link, 100 events, commits on the 100 ms tick described below) settled the degree. It gave
 a median of 337 ms for 50 servers, where the lab then measured 336. For 2,400 servers:
 
 | neighbours chosen | copies | everywhere, median and p99 | with the busiest tenth dead: p99, and servers cut off until they redial |
@@ -80,11 +79,11 @@ a median of 337 ms for 50 servers, where the lab then measured 336. For 2,400 se
 
 A copy is known by a keyed hash of its bytes, before any parsing. By ID, a spoiled copy could keep the real one out.
 
-**`saved`.** The origin also pushes each event to three neighbours in ordinary transactions, and a replacement is sent
-whatever any of them has not acknowledged. After that the comparison of heads answers for it, as it does for a dead
-origin. A server that leaves the room compares no more, so it pushes its last events to everybody. So does one that has
-had no stream for 30 s. That was 10 s, until a run of 300 servers on a starved machine made me see that an overloaded
-server would then add the dearest work of all.
+**No event may be lost** (the promise `saved`). The origin also pushes each event to three neighbours in ordinary
+transactions, and a replacement is sent whatever any of them has not acknowledged. After that the comparison of heads
+answers for it, as it does for a dead origin. A server that leaves the room compares no more, so it pushes its last
+events to everybody. So does one that has had no stream for 30 s. That was 10 s, until a run of 300 servers on a starved
+machine made me see that an overloaded server would then add the dearest work of all.
 
 **Keys** are first-hand, and three round trips at each hop would hold up all that follows. So a large room's keys are
 fetched ahead, 25 a second. For a newcomer's, the first server to miss it tells its neighbours before it asks, and they
@@ -108,9 +107,9 @@ Fifty servers at 37.5 messages a second, one run each, at a load average of abou
 
 I began with 50 ms, expecting each hop to cost half a tick. It costs less, since an event takes whichever path happens
 to be about to tick. The two shorter ticks used up the run's share of the machine, which is most of their tails. In the
-model of this page, 100 ms instead of 50 costs 2,400 servers 150 ms.
+model above, 100 ms instead of 50 costs 2,400 servers 150 ms.
 
-Passing an event on before it is judged would take the tick off the path. But then any server with a key and one
+Passing an event on before it is authorized would take the tick off the path. But then any server with a key and one
 neighbour could have the whole room check and carry events that nobody accepts.
 
 ### What a delivery costs (`71b0e6c`, `a32d4a7`)
@@ -164,7 +163,8 @@ each:
 | the savings below, at 300 | 305 | 285 | the same | in |
 
 - Every event that left the server cost a query for its redactions. A sieve of 64 KiB now answers for nearly all.
-- A sender's messages on the same auth events are judged by those once. The check against the state before each remains.
+- A sender's messages on the same auth events are checked against those once. The check against the state before each
+  remains.
 - An event is shared and not copied, and a sync takes members from the cache.
 
 I had expected the allocator and the wake-ups to matter, and neither did. Only the size of a batch does, so the tick is

@@ -45,8 +45,8 @@ The obvious fix is to withdraw whatever fails under the owner's key. It has two 
   event ID. Those fail under the true key too, and must stay.
 
 Asking the witnesses for the key again does not help: an honest one refetches it and repeats the owner's new word. What
-lasts is the events. So a contradiction only opens a *dispute*, saved with the keys. An audit then finds that server's
-events that no longer verify, and asks the owner and every witness for each by `/event`:
+lasts is the events. So a contradiction only opens a *dispute*, saved with the keys. An *audit* (key revocation, in the
+code) then finds that server's events that no longer verify, and asks the owner and every witness for each by `/event`:
 
 | answers | finding |
 |---|---|
@@ -55,7 +55,7 @@ events that no longer verify, and asks the owner and every witness for each by `
 | otherwise | it stays |
 
 A forgery counts as failing its own auth events, so the ordinary re-authorization withdraws it and all that cites it. It
-is also cut out of the states that we were told, and witnesses are asked what belongs there. The audit is repeated, for
+is also cut out of the states that peers supplied, and witnesses are asked what belongs there. The audit is repeated, for
 about three days at most, while any witness is silent, and a later pass can overturn a finding. Genuine events that
 failed under the false key needed nothing new: they were waiting for a key or still wanted, never refused. Owners that
 we know only second-hand are asked again every hour.
@@ -82,7 +82,7 @@ s to 1.73 s, at a load of 250 (`f209617`). I first called it a fair price that a
 may cost time and never a right answer, so the search goes on behind the join.
 
 **A room that starts cold** (`5408193`). 300 servers that held the room and nobody's keys ran the lab out of files
-within half a minute. I blamed pushes to strangers, and with those mended the run ended just as before, at 809,000
+within half a minute. I blamed pushes to strangers, and with those stopped the run ended just as before, at 809,000
 sockets. So I logged why each connection was opened, over 26 s:
 
 | opened for | before | after, in 80 s |

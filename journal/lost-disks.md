@@ -99,8 +99,8 @@ partition would silence our users.
 
 **Rejoining could be abused** (`fd69384`). An invite erased the record of a leave, so a room's only witness could replay
 the old join. A server that denied our join could stall until the list of members was stale, and could make itself the
-first witness. Two reminders at once had a user leave and then put them back. At most 256 reminders were open, 32 from
-one server, and eight names could keep them full.
+first witness. A *reminder* is a server's own user's join, pushed back to it. Two at once had a user leave and then put
+them back. At most 256 reminders were open, 32 from one server, and eight names could keep them full.
 
 **We polled witnesses about our own membership,** and one that disagreed had a veto. At `7a4a8e4` three seeds
 (700001853, 700006822 and 700012228) ended with a user counted in by the room and out at home, after 18, 20 and 83

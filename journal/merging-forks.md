@@ -3,7 +3,7 @@
 ## The problem
 
 A newcomer that is handed an old event cannot tell whether it is a head, or an ancestor of its own join. If it counts an
-ancestor, it resolves an ancient state into the present one. If it leaves out a head, it misses a ban. We judged by depth
+ancestor, it resolves an ancient state into the present one. If it leaves out a head, it misses a ban. We decided by depth
 and time, and then added ways to [raise, depose and date](the-join-boundary.md) such events. Each cured its seeds: 7 of
 2,000 still failed, and in one a false head spread from witness to witness.
 
@@ -40,13 +40,15 @@ where a merge spreads in a second, a test holds that to 1.2 merges for each fork
 ## What failed
 
 **A member could make every server sign an event every 5 s,** by showing each a fork of its own. Each merge now doubles
-the rest before the next, which leaves fewer than 20 in an hour (`1726793`). Nor does a dummy event make its server an author.
+the pause before the next, which leaves fewer than 20 in an hour (`1726793`). Nor does a dummy event make its server an
+author.
 
 **In some rooms only moderators may send.** So they are tried first as the sender, and a server with nobody who may send signs nothing.
 
 **Soft failure hid an honest message for good** (seed 910002579, which passed). Two users joined a second apart, and one's
-server judged the other's message against a state that did not have her join yet. The join that a message cites now stands in where
-the current state is merely behind. And a hidden message reaches history if resolution brings its sender back (`2a01c82`).
+server checked the other's message against a state that did not have her join yet. The join that a message cites now
+stands in where the current state is merely behind. And a hidden message reaches history if resolution brings its sender
+back (`2a01c82`).
 
 **A partial state lost its own user's join** in a room that had once been closed: resolving the few events that we had
 replayed the old join rule. The lab's usual room has no such past, so it took a run with another history to find it.

@@ -27,12 +27,14 @@ None of the first two was built.
 The demo's room of 180,000 members was closed in 21 ms. After the restart the server was ready in 0.2 s and had erased the room in 7 s, which freed 31,241 of the
 database's 31,665 pages. Meanwhile a client's write took 12 ms, and 60 ms at worst. That is one run on an overloaded machine.
 
-Its cost is the restart, and that leaves which were not delivered by then are lost.
-
-## Smaller choices
+### Smaller choices
 
 - **The command line calls the admin API,** with a token from the data folder. Opening the database would need the server to be stopped,
   and a socket of its own would be a second API to keep in step.
 - **Suspension lists what is allowed,** so an endpoint that is added later is closed to suspended users until somebody decides otherwise.
 - **Redacting a user's messages reads the log backwards,** as far as their first membership. An index by sender would cost a write for each of
   300 events a second, and a spammer has usually just joined. For a member of long standing in a huge room it is slow, and has not been timed.
+
+## Whether it still stands
+
+Yes. It costs a restart, and any of our users' leaves that were not delivered by then are lost.

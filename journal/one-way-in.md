@@ -7,7 +7,7 @@ the ACL from one, with every test still passing. `Unverified::vouch` was public,
 
 And one odd event spoiled the body that it came in. serde_json refuses a `RawValue` in which an object begins with its
 reserved key, so any Synapse user could make every `/state` fail. That refusal was also all that stopped a forgery:
-an invite whose content did not parse was excused its signature, and then judged by the ordinary rules.
+an invite whose content did not parse was excused its signature, and then authorized by the ordinary rules.
 
 ## Options
 
@@ -33,7 +33,7 @@ it is the lint that holds the line, and `cargo build` alone does not.
 `security/ways_in.rs` matches on every route, and tries each with a wrong signature and from a banned server.
 
 The rules were made to fail closed before the escaping went in: one test now decides both that an invite is excused its
-signature and that it is judged as a third party's.
+signature and that it is authorized as a third party's.
 
 We then planted the surviving bugs again, one at a time, in a build of `072d9dc`.
 
@@ -51,7 +51,7 @@ The bugs in what leaves are under [one way out](one-way-out.md).
 
 ## What failed
 
-The table found at once that the join feed ignored the ACL.
+The test of every route found at once that the join feed ignored the ACL.
 
 Synapse 1.163 drops or redacts an event that has the reserved key below the top of its content, and can sign one
 wrongly. We refuse to sign such an event, but accept a well-signed one from a peer, so there the verdicts differ.

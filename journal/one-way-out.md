@@ -11,7 +11,7 @@ must, and then served and pushed it a private room's messages. The join was with
 
 ## Options
 
-Only the last of each group was built ("rooms: make one check the only way for an event to leave, and give a provisional join no right to read").
+Only the last of each group was built (`7116388`).
 
 **Making sure that no way skips the check.**
 

@@ -2,11 +2,11 @@
 
 ## The problem
 
-Nothing may be shown or acknowledged before it is on disk. And:
+Nothing may be shown or acknowledged before it is on disk.
 
-A client's state must end up as the server's, and three things here change the state without a timeline event to say so:
-resolution, a soft-failed head (ruling 3), and the correction that ends partial state. A sync built from "the state
-events since the token" needs a special case for each.
+A client's state must also end up as the server's, and three things here change the state without a timeline event to
+say so: resolution, a soft-failed head (ruling 3), and the correction that ends partial state. A sync built from "the
+state events since the token" needs a special case for each.
 
 ## Options
 
@@ -18,7 +18,7 @@ None of the rivals was built.
 | What if a commit fails? | Undo the changes in memory: a second code path that runs only when the disk is full | Throw the engine away and load it again, which costs the room's servers and pending events, not its members |
 | How does a sync find state changes? | A stream of state deltas, which every kind of change must remember to write. The end of a resync would write 290,000 | A diff of two state roots, which cannot forget |
 
-For a client without `state_after` (`54c7d69`):
+### For a client without `state_after` (`54c7d69`)
 
 Such a client applies `state` and then every state event in the timeline, so the timeline has the last word. If a topic
 arrives late and loses in resolution, no `state` section can undo it.
@@ -36,9 +36,9 @@ A room's logic is synchronous, with no clock, socket or task (`28e3402`). A smal
 up, commits once, publishes the room's status, and only then answers. The engine never fetches: it lists what it lacks,
 and other crates work those lists off.
 
-So each commit records a mark for its room, the end of the log and the root of the state, and a token is only a stream
-position. An entry is the log between two marks and the diff of their tries. All three cases are then one case, and an
-answer depends on nothing but the token, so lost answers and restarts need no care.
+Each commit records a mark for its room, the end of the log and the root of the state, and a token is only a stream
+position. An entry is the log between two marks and the diff of their tries. The three silent changes of state are then
+one case, and an answer depends on nothing but the token, so lost answers and restarts need no care.
 
 - **Memberships keep no past.** A record can be ahead of the position read just before it. It was
   read together with every earlier commit, so the sync moves its position up to the record's.

@@ -7,7 +7,7 @@ nothing ever cites what was missed. So servers compare heads.
 
 ## Options
 
-The obvious repair is to fetch a missing head and let the room want its parents. That walks backwards: nothing can be
+The obvious repair is to fetch a missing head and then its parents. That walks backwards: nothing can be
 added to the graph until the whole gap is in memory, and the room stops at 200,000 pending events. Synapse does not even
 try, and skips all but ten.
 
@@ -32,7 +32,7 @@ is under way. It also used to fill the sender's allowance of pending events, aft
 of the gap were refused, though they were what everything waited for. A transaction that follows on from what is in the
 graph is now always taken.
 
-For plain peers (`cca1628`):
+### For plain peers (`cca1628`)
 
 A plain peer never asks whether it has missed something, and somebody must push it. If every Wade server passed on
 everything, each event would arrive 2,400 times.
@@ -59,7 +59,7 @@ Rounds come 3 s after news, and then after half the silence so far, up to five m
 whatever the room's size. Both sides learn from it, so an event that reached one server spreads like a rumour. A claimed
 head that we lack is given a second to arrive by itself first.
 
-### Fetching a missing parent (`bc538c3`, `bc538c3`)
+### Fetching a missing parent (`bc538c3`)
 
 An event that overtakes its parent is held for 200 ms, and then we ask for the gap. A server that does not answer within
 300 ms is joined by another. Both figures came from a model of the network, and we forgot that the slow party can be us.
@@ -69,14 +69,15 @@ transaction in flight, so parents queued at their senders, looked lost, and were
 for 76,482 messages, none of which had been lost. The answers took more of the CPU, and the p99 lag was 31 s.
 
 Now the hold grows by three times the writer's recent delay, and the hedge is at least twice the recent time for an
-answer. The next such run, with the smaller batches too, asked 61 times for 67,216 messages.
+answer. The next such run, with [the resync's smaller batches](the-resync.md#what-failed) too, asked 61 times for 67,216
+messages.
 
 Pauses are a quarter of how long the search has lasted, not a doubling for each attempt. Attempts differ too much to
 count: a refused connection takes a millisecond and a silent server 15 s.
 
-Two things may be done without: a parent, by being told the state before its child, and a boundary event, by setting it
-aside so that the room can turn full. Each loses something. A skipped parent is not fetched later, and a boundary event
-that is set aside takes its descendants out of the timeline.
+Two things may be done without: a parent, by asking a peer for the state before its child, and a boundary event, by
+setting it aside so that the room can turn full. Each loses something. A skipped parent is not fetched later, and a
+boundary event that is set aside takes its descendants out of the timeline.
 
 A plain time limit would do both in every long partition, just before it healed. So the clock starts only when a server
 *answers* that it does not have the event. A parent is given up after a minute of that, and a boundary event once three
@@ -91,7 +92,7 @@ Those waits are judgement, and not measurement.
 
 ### One sender's order across a gap (`faea346`)
 
-A gap that is closed by being told the state may be filled later, oldest first. Nothing in such an event says that it
+A gap that is closed by a peer-supplied state may be filled later, oldest first. Nothing in such an event says that it
 leads to what we have shown, so we compare it with what its own sender has had shown. That was a map in memory, which
 [the storm](../docs/performance.md) overflowed and which a restart forgot. A test with one restart showed the latter at
 once.
@@ -104,10 +105,10 @@ What we weighed, without measuring:
 - **A row for each sender, written with each event.** Exact, but a random write on the path of every event.
 - **The same rows, written behind.** We chose this.
 
-Nothing is noted until the first *leap*, an event placed before its parents. Then the senders of the last 8,192 rows are
-kept in memory and flushed in key order, and after a restart they are read from the log again. One event from beyond the
-leap overtakes all that the gap can hold, so a sender's row is rewritten once for each gap, and is otherwise only
-probed, once a batch. Only an event that is shallower than some leap is looked up.
+Nothing is noted until the first *leap*, an event added to the graph before its parents. Then the senders of the last
+8,192 rows are kept in memory and flushed in key order, and after a restart they are read from the log again. One event
+from beyond the leap overtakes all that the gap can hold, so a sender's row is rewritten once for each gap, and is
+otherwise only probed, once a batch. Only an event that is shallower than some leap is looked up.
 
 The comparison rests on depths and times, which are claims. A liar whose own shallow event is the leap can still get its
 ancestors shown late.
@@ -116,19 +117,17 @@ ancestors shown late.
 
 My first idea was to start at the newest event that the asker has. That fails for a server which spoke while it was cut
 off: its message is at the end of our log, and the gap lies before it. Tracing passes through such a message to its
-parent. A branch longer than 512 still hides the gap, and then the walk backwards does the work (no longer). For an
+parent. A branch longer than 512 still hid the gap, and then the walk backwards did the work, until the change below. For an
 asker none of whose heads we have, it also names events at doubling distances from the end of its log.
 
-**After a long partition** (`54768e4`).
-
-Then I cut 14 servers into six and eight for 24 s at 200 messages a second. The heal took 18 s and 35,000 requests for
-single events, and some messages lost their content ([redacted copies](redacted-copies.md)). The limit that this page
-shrugs off was the usual case: each side's own branch was longer than the 512 events that are traced, and hid the
-other's.
+**After a long partition** (`54768e4`). I cut 14 servers into six and eight for 24 s at 200 messages a second. The heal
+took 18 s and 35,000 requests for single events, and some messages lost their content ([redacted
+copies](redacted-copies.md)). The limit that I had shrugged off was the usual case: each side's own branch was longer
+than the 512 events that are traced, and hid the other's.
 
 - The trace now doubles, up to 32,768, while what the asker lacks cites something before it.
-- A peer with none of our heads could begin before the fork, and give the same useless page for ever. Milestones are now
-  closer together, and the asker also names the end of the last page.
+- A peer with none of our heads could begin before the fork, and give the same useless page for ever. The events that a
+  pull names at doubling distances are now closer together, and the asker also names the end of the last page.
 - No parent is asked for while pages are coming, for a minute at most. A walk back whose first answer is full starts a
   pull at once.
 
@@ -141,15 +140,13 @@ other's.
 
 So the backlog still does not come quite once: the walk has a few round trips before it knows that the gap is long.
 
-**Asking for gaps.**
-
-The same mistake had a second form. After a join that took 134 s, because the resident would not omit members, 40,000
-messages were waiting at 2,400 origins. Thousands of them lacked a parent, and each asked for up to 100 events of what
-was really one gap: 5,693 requests, 1.35 GB of memory, and half the messages still not shown when the run ended. Merging
-the requests would need to know which gaps overlap. Single events cannot overlap, and in a wide graph there are always
-many to ask for at once. So only two requests for gaps are in flight, and the rest go by `/event`. The threads that
-check transactions were bounded at the same time. With a backlog of 23,000 that made 213 requests for gaps and 13,582
-for events, in 856 MB, and every message was shown.
+**Asking for gaps.** Here too we forgot that the slow party can be us. After a join that took 134 s, because the
+resident would not omit members, 40,000 messages were waiting at 2,400 origins. Thousands of them lacked a parent, and
+each asked for up to 100 events of what was really one gap: 5,693 requests, 1.35 GB of memory, and half the messages
+still not shown when the run ended. Merging the requests would need to know which gaps overlap. Single events cannot
+overlap, and in a wide graph there are always many to ask for at once. So only two requests for gaps are in flight, and
+the rest go by `/event`. The threads that check transactions were bounded at the same time. With a backlog of 23,000
+that made 213 requests for gaps and 13,582 for events, in 856 MB, and every message was shown.
 
 **A peer-supplied state ended the search for the gap behind it** (`fd69384`). Only that state named the member who had
 the missing parent. We then kept seeking the latest 64 such parents, at fewer than 100 requests each on the first day.

@@ -47,8 +47,9 @@ so they stay until one of our users speaks, and each merge of the heads pays for
   heads are fewer, or until an event that does get in names it as a parent. It is on disk meanwhile, and counts
   against its origin's share of the pending, so in the end that server is told to wait.
 
-The ways round it were to have the minted events *wanted*: by a child that is itself hidden, by a child that lacks an
-auth event, whose parents we used to ask for meanwhile, or as somebody's auth event. None of those counts now.
+The ways round it were to have us fetch the minted events as missing ones, cited by a child that is itself hidden, by a
+child that lacks an auth event, whose parents we used to ask for meanwhile, or as somebody's auth event. None of those
+counts now.
 
 While there is a crowd, a deferred event has no say in the state, like any other that is pending. A member in good
 standing can still mint heads, but those are visible, everybody's events merge them away, and it can be banned.

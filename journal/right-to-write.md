@@ -12,7 +12,7 @@ untrue half of the time, and makes every room in the commit reload itself.
 
 ## Options
 
-Only the third was built ("store: run on PostgreSQL, with a standby that takes over and a verified migration").
+Only the third was built (`f8739b1`).
 
 1. **An advisory lock on the writing connection.** It is the least code, and a killed process is replaced at once. But the lock
    ends when the database says so, and the holder learns of that later: meanwhile two processes answer. A paused process

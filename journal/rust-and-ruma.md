@@ -93,18 +93,15 @@ pool of their own.
 
 ## What failed
 
-**The allocator.**
+**The allocator.** We were wrong twice. Measured straight after the start, plain glibc wins, but Argon2 takes 19 MiB for
+each hash, and once glibc has freed one such block it serves the next from an arena that keeps it. Fixing its threshold
+cured that, and we kept it until there was real work to time: it took a sixth more CPU than the last row of the
+allocators' table.
 
-We were wrong twice. Measured straight after the start, plain glibc wins, but Argon2 takes 19 MiB for each hash, and
-once glibc has freed one such block it serves the next from an arena that keeps it. Fixing its threshold cured that, and
-we kept it until there was real work to time: it took a sixth more CPU than the last row.
-
-**Threads.**
-
-We had capped the async threads at four, seen six threads in an idle server, and thought the matter closed. Then a
-machine under heavy lab load ran out of process IDs. Reading the database, checking a request's signature and a room's
-writer all borrow from tokio's blocking pool, which starts a thread whenever none is idle, up to 512. A server that is
-short of CPU therefore starts one for each request that it is behind on, which leaves it shorter still.
+**Threads.** We had capped the async threads at four, seen six threads in an idle server, and thought the matter closed.
+Then a machine under heavy lab load ran out of process IDs. Reading the database, checking a request's signature and a
+room's writer all borrow from tokio's blocking pool, which starts a thread whenever none is idle, up to 512. A server
+that is short of CPU therefore starts one for each request that it is behind on, which leaves it shorter still.
 
 ## Whether it still stands
 

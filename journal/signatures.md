@@ -27,7 +27,7 @@ The machine had a load of about 140 on 32 cores, and a run without raised priori
 
 ## The choice
 
-So the equation stays, `[s]B - [k]A` must encode to the bytes of `R`, and only the adding up changes. With a table of
+The equation stays, `[s]B - [k]A` must encode to the bytes of `R`, and only the adding up changes. With a table of
 multiples for `B` and one for `A`, each digit of a scalar is one addition and there are no doublings: 61 additions for
 the busiest keys. All point arithmetic is still dalek's. `R` is no longer decompressed, since if the bytes agree we have
 the point already. The tests hold every width of table against `verify_strict`, on keys and nonces with each of the
@@ -44,7 +44,7 @@ checks, are now ours. A test compares IDs and hashes with ruma's for every kind 
 
 ## What failed
 
-I had expected 12 to 15 for a busy key. dalek's public addition takes nine multiplications where a table of affine
+I had expected 12 to 15 µs for a busy key. dalek's public addition takes nine multiplications where a table of affine
 points needs seven, but that would be curve arithmetic of our own. Encoding the point takes an inversion, which a slice
 of events now shares. Each point is still compared alone, so that is no batch in the sense of ruling 2.
 

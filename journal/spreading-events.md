@@ -36,8 +36,9 @@ Anybody can sign an event that is rejected, so tips are bounded:
 We have no state for a pending event, so we cannot tell who may see it. It is served only to a member, and only if
 history has been shared, or the member has been joined, since before it.
 
-With this rule and [the other](merging-forks.md) [two](who-is-in-the-room.md), the simulator passed 300 of 300 ordinary seeds under its
-stricter checks, and 247 of 250 with deaths, quarrels and changing join rules.
+With this rule and those for [merging forks](merging-forks.md) and [who is in the room](who-is-in-the-room.md), the
+simulator passed 300 of 300 ordinary seeds under its stricter checks, and 247 of 250 with deaths, quarrels and changing
+join rules.
 
 ## What failed
 

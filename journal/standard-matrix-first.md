@@ -2,7 +2,8 @@
 
 ## The problem
 
-A fast join needs things that the standard protocol lacks. But the Commons' clients and servers exist already.
+A fast join needs things that the standard protocol lacks. But the [Riverbend Commons'](the-job.md) clients and servers
+exist already.
 
 ## Options
 
@@ -41,7 +42,7 @@ in the tests that run against it.
 
 ## What failed
 
-`extensions = false` used to turn [repair](repair.md) off too (mended in `92ee450`). Such a server could hold the same
+`extensions = false` used to turn [repair](repair.md) off too (fixed in `92ee450`). Such a server could hold the same
 events as the others and have another state, and the simulator had been made to overlook that. We considered asking for
 heads only while we hold an old event that nothing cites. That needs a new index, and would still miss what a dead
 origin gave only to Synapse. So every server runs all of repair, in its standard form, which waits 30 s. A separate

@@ -58,10 +58,10 @@ caught each.
 ## What failed
 
 The plan was to hand the trimmed inputs to ruma's `resolve`. We could not: its replay has ruma's reading of power-level
-changes built in ([rust and ruma](rust-and-ruma.md)). A change that Synapse accepts would be accepted on receipt and
+changes built in ([following Synapse](following-synapse.md)). A change that Synapse accepts would be accepted on receipt and
 lost in the next merge. We looked for a way to disguise the content so that ruma reads it as Synapse does, and there is
-none that ignores context: within one replay the same event is first the change being judged and then the levels that
-others are judged by. So the replay loop and the mainline order are ours. The rules, the auth event selection and the
+none that ignores context: within one replay the same event is first the change being authorized and then the levels that
+others are authorized by. So the replay loop and the mainline order are ours. The rules, the auth event selection and the
 power sort are still ruma's.
 
 ### The benchmark hid the real cost (`731d39e`)
@@ -106,7 +106,7 @@ scenarios do. That showed what the merge of two states, at 25 µs, had hidden.
   at once for the event behind it.
 - A result is written onto the input that is closest to it, and no longer onto the oldest.
 - A state event keeps its entry and auth slots, which every merge had worked out again.
-- An event that cites just what the state has is judged without loading any of that, and a re-authorization loads its
+- An event that cites just what the state has is authorized without loading any of that, and a re-authorization loads its
   events 32 at a time.
 
 I had planned a cache of authorization verdicts. The rules are 4% of the profile, and with 180,000 senders it would
@@ -119,6 +119,7 @@ a second, say little. Half of the re-authorization is now reading the events bac
 `late-surprise` at a tenth of the size and half the length took its joiners 87 and 113 s of CPU to turn full before
 this, and 45 and 68 after. Both runs were starved of cores and broke the promise of 3 s, as did a `deep-fork` with a
 tenth of the members. That one had the right state 1.9 s after the fork's last event, but 35 s after the healing. No
+speed would bring its stall down to 250 ms, since every new event descends from the 11,000 that must come first.
 
 ## Whether it still stands
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Finding nothing is what a checker does when it is blind. It must also be quick enough:
+Finding nothing is what a checker does when it is blind. It must also be quick enough.
 
 A thousand servers at 125 messages a second show their clients 38 million events in five minutes, and each final
 `/state` lists 75,000 IDs. Written out, that is 1.8 GB of timelines and 3.5 GB of states. Histories from several
@@ -60,7 +60,7 @@ client was shown or, for a stand-in, that it received. Settling ends when no ser
 when the scenario's timeout runs out. The ledger decides only *when* to look. What is a violation is decided from the
 history by the checker, so a mistake in the ledger can cost time or raise a false alarm, but cannot hide a loss.
 
-An event that is held but hidden from timelines keeps the ledger waiting until timeout ends. The audit then asks for it
+An event that is held but hidden from timelines keeps the ledger waiting until the timeout. The audit then asks for it
 over federation and finds it held.
 
 ## The choice
@@ -97,12 +97,12 @@ cache, against 122 s and 126 s without, so it is gone. My first synthetic runs w
 for the smaller room and unfinished after ten minutes for the larger. The fault was theirs: each event cited its
 sender's last one, however old, and so merged an old state. A server that really did that would be slow to check.
 
-Two limits. The state at the heads of a generated room is the generator's word. And where ruma refuses a power-level
-change that Synapse allows (ruling 2), the oracle accepts it, but cannot reach into `resolve` to do the same there: if
-such an event is ever in conflict, it gives no verdict.
+The oracle has two limits. The state at the heads of a generated room is the generator's word. And where ruma refuses a
+power-level change that Synapse allows (ruling 2), the oracle accepts it, but cannot reach into `resolve` to do the same
+there: if such an event is ever in conflict, it gives no verdict.
 
-The tests break an honest history in one way each. They passed at once, and were not enough. I then read the failed
-requests and the excuses of three real runs under every fault, and found three things unreported:
+The checker's own tests break an honest history in one way each. They passed at once, and were not enough. I then read
+the failed requests and the excuses of three real runs under every fault, and found three things unreported:
 
 - After an old disk, a server refused a sync token for some seconds, then accepted it once its new stream
   had grown as long. The client lost events without a sign.
@@ -121,10 +121,12 @@ whose content does not match its hash is not held.
 oracle's order. Across a fork that order means nothing: the first run reported a stall of 209 s and 57 events as late,
 and the same history gave 14.7 s and none once an event was put in the last gap before one of its descendants was shown.
 A review found that too kind, since any unrelated gap then ended a stall. Now the event counts as passed only when the
-descendant is shown. The
+descendant is shown. The first figures of `late-surprise` and `deep-fork` came from the kinder rule.
 
-Neither is needed to see what the storm saw. Five small founders in a room of 100 servers, given 600 events a second for
-25 s, were all accused after 5 s of timeout, and the same binary kept `converge` when left the 89 s that it needed.
+**The audit raced with the servers.** In [the baseline's storm](../docs/performance.md#storm) the founders' states were
+not those of the events that they held. The server had [two faults](bugs.md) there, but neither is needed to see the
+same. Five small founders in a room of 100 servers, given 600 events a second for 25 s, were all accused when given only
+5 s to settle, and the same binary kept `converge` when left the 89 s that it needed.
 
 The audit read the state first and the events afterwards. Now it asks for the events that a server never showed, then
 for the state, and then again for those that were missing. A server that gained any has *never settled*, which fails the

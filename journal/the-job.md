@@ -6,8 +6,8 @@ Someone on a small server wants to say something in the Riverbend Commons' busie
 400,000 state events, 300 messages a second. Today they wait up to twenty minutes. We promise three seconds and aim for
 one, and the state must never end up wrong. [docs/design.md](../docs/design.md) has the exact definitions.
 
-How we knew where the time goes: before any of Wade existed, a separate test program, called the *referee* in these
-entries, generated that room, played its 2,400 servers on loopback and checked every answer. It was written from the
+How we knew where the time goes: before any of Wade existed, a separate test program, called the *referee* in this
+journal, generated that room, played its 2,400 servers on loopback and checked every answer. It was written from the
 specification and is not part of this repository; the [lab](the-lab.md) has since taken its place.
 
 | | join | speak | full state | takes in |

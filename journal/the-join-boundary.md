@@ -54,7 +54,7 @@ the join's parents.
 them. It can, and that cost a message.
 
 **We took a childless boundary event for a head.** The random tests failed on 4 of 1,500 seeds, the first being 32: a
-rejected event had cited something ancient, whose state we then resolved into ours. Judging by depth and time brought
+rejected event had cited something ancient, whose state we then resolved into ours. Deciding by depth and time brought
 that bug back on seeds 4,629 and 29,733. We then *presumed* old events to have descendants, and added ways to raise one
 to a head on a witness's word (`cca1628`, `095c127`), to depose it again (`5edd978`), and to check it for children among
 4,000 rows (`5fa77b4`). Each cured its seeds and left others: 7 of 2,000 failed, and with a clock jump in nearly every
@@ -78,4 +78,4 @@ state. A witness is now asked even then, after eight failures (`f7b8116`).
 ## Whether it still stands
 
 Boundary events and peer-supplied states stand. Guessing at heads and the rounds of assuming are gone: forks are merged
-by [a dummy event](merging-forks.md), and [messages do not wait long](showing-messages-early.md) for a state. The [index](README.md) lists those decisions.
+by [a dummy event](merging-forks.md), and [messages do not wait long](showing-messages-early.md) for a state.

@@ -12,18 +12,16 @@ A cold join through a Wade resident was a chain of round trips, at 80 ms each:
 | its answer, under slow start | 4 | 3 |
 | the keys of the answer's signers | 3, and 4 more if one is dead | behind all that |
 
-And joining is not yet reading.
-
-At 300 messages a second, on a busy machine, a join returned in 0.95 s, and its user read the first message at 4.7 s.
-Every event that is pushed to a newcomer descends from hundreds that were made before the room had heard of it. We
-followed those a few at a time, and each step waited for a key.
+And joining is not yet reading. At 300 messages a second, on a busy machine, a join returned in 0.95 s, and its user
+read the first message at 4.7 s. Every event that is pushed to a newcomer descends from hundreds that were made before
+the room had heard of it. We followed those a few at a time, and each step waited for a key.
 
 ## Options
 
 ### The handshake (`a08d43f`)
 
 **The resident offers before it has our key,** if anyone at all could join the room. A template changes nothing, and
-`send_join` still waits for the proof. [What that tells a stranger](../docs/extensions.md#an-express-make_join) is less
+`send_join` still waits for the proof. [What that tells a stranger](../docs/extensions.md#a-fast-make_join) is less
 than it could learn by joining.
 
 **The offer says whose keys we will need.** The plan had been to send the keys themselves and confirm them later. That
@@ -107,16 +105,16 @@ feed*: the events beside the join, which nobody will push. A second resident is 
 
 ## What failed
 
-**I had thought the first row would be the end of it.** The keys were still last. Neither resident had ever met the dead
-servers, so the first three witnesses knew nothing, and the others were asked a second later. In a join all are now
-asked at once. And two witnesses that agree are believed without 300 ms for the others to differ, which never stopped
-two liars from inventing a key's ID ([keys of dead servers](keys-of-dead-servers.md)).
+**I had thought that the early offer (`0e9a648`) would be the end of it.** The keys were still last. Neither resident
+had ever met the dead servers, so the first three witnesses knew nothing, and the others were asked a second later. In a
+join all are now asked at once. And two witnesses that agree are believed without 300 ms for the others to differ, which
+never stopped two liars from inventing a key's ID ([keys of dead servers](keys-of-dead-servers.md)).
 
-**At first that made things no better:** 4.2 to 4.5 s, against 3.0 to 5.0 without. The log showed why. A request for an
-event ends only when the answer's key is found, which takes about as long as we waited before asking somebody else. So
-nearly every request was doubled, to a random member, over a cold connection, and often to a dead one. With 16 requests
-open we now wait a second, and when the server that relayed an event is busy we ask its author, to whom the key fetch
-has left a connection.
+**At first `/backfill` from a plain resident made things no better:** 4.2 to 4.5 s, against 3.0 to 5.0 without. The log
+showed why. A request for an event ends only when the answer's key is found, which takes about as long as we waited
+before asking somebody else. So nearly every request was doubled, to a random member, over a cold connection, and often
+to a dead one. With 16 requests open we now wait a second, and when the server that relayed an event is busy we ask its
+author, to whom the key fetch has left a connection.
 
 The early offer exposed an old fault. A joiner that crashed while we fetched its key got a 401 for the next second. We
 now wait that second out.
@@ -132,7 +130,7 @@ this:
 | 4 | 0.9 to 1.5 s | 1.9 to 13 s |
 | **64** | 0.9 to 2.3 s | 1.7 to 6.0 s |
 
-| in the last clump | | |
+| at a time | joins of the last clump returned | a plain peer had their first message, slowest |
 |---|---|---|
 | 4 | 2.4 to 3.6 s | 17 to 51 s |
 | **64** | 1.1 to 2.5 s | 3.5 to 19 s |
@@ -142,4 +140,5 @@ at all.
 
 ## Whether it still stands
 
-Yes. The figures of the first two sections are from a machine at a load of 115 to 190 on 32 cores.
+Yes. The figures of the first two sections are from a machine at a load of 115 to 190 on 32 cores. But a join [no longer
+asks any witness for a key](whose-word-counts-for-a-key.md).

@@ -34,8 +34,6 @@ only as many as the limit on files demands.
 A third way, delaying inside the server through the preload library, was not built: it would charge the model's work to
 the server's CPU time, which is a figure we report.
 
-What follows from the choice:
-
 ### Power loss (`59a6fa8`)
 
 `kill -9` leaves the page cache alone, so a server that never calls fsync passes every crash test. The lab needs a disk
@@ -63,7 +61,7 @@ A thousand servers may not fit one machine, and a storm's fifty joiners saturate
 
 The usual design is a controller that sends commands to a daemon on each machine. That is a remote shell to secure and a
 protocol that grows with every kind of fault, and the controller's own delay lands in the open-loop schedule. The
-opposite, independent runs merged afterwards, cannot know when
+opposite, independent runs merged afterwards, cannot know when the others are ready or have caught up.
 
 ## The choice
 
@@ -85,11 +83,11 @@ model's share of the cost, about 6%, and not the cost of a delivery.
 
 ### An undo log
 
-So a library is preloaded. Before a write to the data folder it appends the bytes about to be replaced to that file's
-log; fsync deletes the log; after the kill the lab plays the logs backwards. Reads cost nothing. I chose undoing over
-holding writes back because the files are then always what the server believes, and `mmap`, `fstat` and locks need no
-imitation. The same library fills the disk, skews the wall clock and sets the source address, from a page of memory that
-the lab changes while it runs.
+For power loss, a library is preloaded. Before a write to the data folder it appends the bytes about to be replaced to
+that file's log; fsync deletes the log; after the kill the lab plays the logs backwards. Reads cost nothing. I chose
+undoing over holding writes back because the files are then always what the server believes, and `mmap`, `fstat` and
+locks need no imitation. The same library fills the disk, skews the wall clock and sets the source address, from a page
+of memory that the lab changes while it runs.
 
 It is C, about 300 lines, because it replaces C library functions and `open` is variadic, which stable Rust cannot
 define. Bundled SQLite needs a C compiler anyway. A statically linked server would escape it, so the lab refuses one
@@ -154,9 +152,10 @@ does not grow with the history. No server has imported that file yet.
 A *stand-in* plays a plain server. Thousands share one process and one copy of the room, and each has its own
 connections, fetches keys for itself, and hides a gap as Synapse does (`fd1a017`, `4cac10c`).
 
-Now a stand-in asks the bearer of the child for ten missing events, and for their parents one by one. Only what comes
-counts as delivered. Anything further back stays missing, and its heads no longer show it, so only the origin's own push
-can save it. If the bearer does not answer, the child is not placed and the heads stay before the hole.
+Given an event without its parent, a stand-in asks the server that pushed it for ten missing events, and for their
+parents one by one. Only what comes counts as delivered. Anything further back stays missing, and its heads no longer
+show it, so only the origin's own push can save it. If that server does not answer, the event is not added to the graph
+and the heads stay before the hole.
 
 A copy of the room for each of 2,400 is out of the question. Each keeps only a place in the list of real servers' events
 and the few that it has beyond that. Its heads are worked out from those when somebody asks.
@@ -178,7 +177,7 @@ Other work took half of that machine in both runs.
 
 ### A plan that every machine works out
 
-So the plan (room, keys, placement, traffic, joins, faults) is a pure function of the scenario and the seed. Each
+The plan (room, keys, placement, traffic, joins, faults) is a pure function of the scenario and the seed. Each
 machine computes all of it and carries out its own share. One primitive joins them: every machine offers a value and
 gets back everybody's. That is the barrier, the progress report and the vote on when to stop, and since all decide from
 the same values they decide alike. A run on one machine takes the same path with nobody else to wait for.
@@ -234,15 +233,15 @@ With the three founders of `lone-join` alone, the links went from about 0.9 core
 
 ## What failed
 
-Servers are points on a square, and each builds on the heads that have reached it. I expected the rate times the mean
-delay, 30 heads at 100 ms, and wrote a test that demanded more than 8 parents an event. It failed: at full size the
-median was 8. A few servers do much of the talking and see their own events at once, which ties heads off. The paper
-model of a direct mesh agrees, with a median of 12 heads and 133 ms until an event is visible. So the default delay is
-now 150 ms, at which about half of the peak's events cite the most allowed, ten, and the live graph has 15 to 28 heads.
-The test now holds the full-size shape to the model's range.
+**The generated graph was too narrow.** Servers are points on a square, and each builds on the heads that have reached
+it. I expected the rate times the mean delay, 30 heads at 100 ms, and wrote a test that demanded more than 8 parents an
+event. It failed: at full size the median was 8. A few servers do much of the talking and see their own events at once,
+which ties heads off. The paper model of a direct mesh agrees, with a median of 12 heads and 133 ms until an event is
+visible. So the default delay is now 150 ms, at which about half of the peak's events cite the most allowed, ten, and
+the live graph has 15 to 28 heads. The test now holds the full-size shape to the model's range.
 
-I expected hashing to dominate the one sequential thread. It is 7% of it, and the allocator is 40%. Overlapping the
-signing, and no longer freeing events on the signing threads, took 9.1–9.9 s down to the first figure above. An
+I expected hashing to dominate the generator's one sequential thread. It is 7% of it, and the allocator is 40%.
+Overlapping the signing, and no longer freeing events on the signing threads, took 9.1–9.9 s down to 8.1 to 8.4 s. An
 allocator other than glibc's is the next thing to try.
 
 The link proxies were sized on a benchmark in which each server holds one connection to each peer. The first storm and
@@ -267,10 +266,10 @@ Nothing was retried, and the backlog, sampled every 5 s, was once 14,127 and oth
 the 70 destinations in the same process, where the two budgets together overran the limit on files: a budget is for one
 shard, and a process should hold one.
 
-That made a third of a resident's CPU go on TLS, and a shortage of connections could pass for a slow server. With
-channels on one runtime the stand-ins then fell 4 s behind on 6 cores of 32, for a reason that I did not find. With a
-thread for each proxy they slip by under 10 ms. Between machines each connection was a real one, 228,000 sockets on one
-machine of eight, until those were bundled too.
+Closing connections made a third of a resident's CPU go on TLS, and a shortage of connections could pass for a slow
+server. With channels on one runtime the stand-ins then fell 4 s behind on 6 cores of 32, for a reason that I did not
+find. With a thread for each proxy they slip by under 10 ms. Between machines each connection was a real one, 228,000
+sockets on one machine of eight, until those were bundled too.
 
 **Stand-ins lied by accident.** A slow clock made an old name win a merge, the stand-ins took the newest, and 15
 newcomers believed them. Resolving whole states under their lock then made them 14 s late instead of 0.3 s. I suspected

@@ -22,11 +22,12 @@ The first two grow with the newcomers and the third need not: a resident must se
 seeder is late, as on that machine they often were. The busiest newcomer sent 17 MB. With a resident killed for 25 s in
 the middle, all twelve had full state within 19 s and all five promises held. The stream stays, for plain peers.
 
-The chunks' format (`46dac81`):
+### The chunks' format (`46dac81`)
 
-and the difference not to matter, so the first chunks were lines of JSON under zstd (`ce508df`). Then the store learned
-to pack events ([the store](the-store.md)), and the binary form cost a hundred lines: the same packing, with an event's
-place in the chunk where the store has its number.
+The estimate before any code was 104 MB for compressed JSON and 65 MB for binary. I expected the processor to be the
+limit and the difference not to matter, so the first chunks were lines of JSON under zstd (`ce508df`). Then the store
+learned to pack events ([the store](the-store.md)), and the binary form cost a hundred lines: the same packing, with an
+event's place in the chunk where the store has its number.
 
 All that a newcomer received until it had full state, at 11 messages a second, one run each:
 
@@ -40,7 +41,7 @@ The newcomer's CPU did not differ by more than the noise: 6.3, 7.1 and 6.1 s at 
 cores. Binary stays because chunks are paced: at 8 MB/s, JSON alone would use 14 of the 20 s that a resync is allowed.
 Most of what is left is signatures and the IDs of parents, which do not compress.
 
-A plain peer can only give `/state` (`bc538c3`).
+### A plain peer can only give `/state` (`bc538c3`)
 
 `/state` for the Riverbend room is over 300 MB, in no useful order, and a small server has 1 GiB. A resident that
 ignores `omit_members` sends the same in answer to `send_join`.
@@ -70,9 +71,9 @@ what was gathered survives a change of state source. The progress of a resync is
 crash.
 
 A stored chunk would also have kept a name that was redacted later, for good, since the newcomer never sees that
-redaction. The manifest lists those events, and the newcomer strips them.
+redaction. The manifest lists those events, and the newcomer redacts them.
 
-#### Who draws on whom
+### Who draws on whom
 
 There is no gossip about who has what. A state source names the five servers that asked before, and all fetch in the
 same order, so a seeder either has a chunk or soon will. Chunks wait in a file and not in memory, which lets the
@@ -88,20 +89,20 @@ been parsed whole, took a newcomer's peak at a tenth of the size from 150 to 116
 
 ### From a plain resident (`46dac81`)
 
-this page checked events in order of depth, in which 2,400 keys take turns. A key's table pays only if the key is used
-again soon, and only 96 are kept. Checking signatures server by server and storing by depth would have meant a third
-pass, and no overlap of the two. But nearly every member event cites only the room's own state and its sender's last. So
-the first pass marks the users whom anybody else may cite. Their events go first, by depth, and the rest go server by
-server.
+The first version checked events in order of depth, in which 2,400 keys take turns. A key's table pays only if the key
+is used again soon, and only 96 are kept. Checking signatures server by server and storing by depth would have meant a
+third pass, and no overlap of the two. But nearly every member event cites only the room's own state and its sender's
+last. So the first pass marks the users whom anybody else may cite. Their events go first, by depth, and the rest go
+server by server.
 
 The first pass also gives serde_json slices of a window, where it had fed it single bytes from a reader. It is now 2% of
 the profile.
 
-Through the referee, at `376c7b4`, the whole room at 2 messages a second took 67 s, 57 s of CPU and 260 MB, on a machine
-at a load of 150 to 180 on 32 cores. CPU time is itself inflated there, and includes answering the referee's own
-requests for all members (15%). **The goal of 25 s on two cores has not been shown.** At a quarter of the size the
-profile was flat: signatures 23%, holding 20%, parsing 9%, looking the listed IDs up again 9%, commits 8%. A plain
-resync still draws on one server, and asks for `/state` only once `/state_ids` has come (ruling 10).
+Through the [referee](the-job.md), at `376c7b4`, the whole room at 2 messages a second took 67 s, 57 s of CPU and 260
+MB, on a machine at a load of 150 to 180 on 32 cores. CPU time is itself inflated there, and includes answering the
+referee's own requests for all members (15%). **The goal of 25 s on two cores has not been shown.** At a quarter of the
+size the profile was flat: signatures 23%, holding 20%, parsing 9%, looking the listed IDs up again 9%, commits 8%. A
+plain resync still draws on one server, and asks for `/state` only once `/state_ids` has come (ruling 10).
 
 ### To a plain newcomer (`862376b`)
 
@@ -152,7 +153,7 @@ The newcomer's profile at `d0c32c7`, in seconds of CPU out of 68:
 | unpacking and parsing them | 5.3 |
 | commits | 5.4 |
 | TLS and connections, mostly for 2,400 keys each way | 6.8 |
-| placing 12,600 live events | 4.6 |
+| adding 12,600 live events to the graph | 4.6 |
 | the re-authorization | 1.2 |
 
 The rest is the live events' requests, their signatures, and threads waking each other. Across all of it, 5 s are the
@@ -167,8 +168,8 @@ allocator waiting for memory that another thread freed. All that comes after the
   in the turn that holds them. Holding fell to 8.4 s. A parent that is not at hand costs the 32 bytes of its ID, and the
   newcomer's disk is 141 MB.
 - **Small things, not measured alone.** A join no longer has the power levels cut down for rules that never read them. A pending
-  child does not want its ten parents anew each time one of them moves. We offer the cipher suite with SHA-256 first, since SHA-384 was a
-  sixth of what TLS cost a resident.
+  child does not ask for its ten parents anew each time one of them moves. We offer the cipher suite with SHA-256 first,
+  since SHA-384 was a sixth of what TLS cost a resident.
 
 | | seed | joined | heard | full | CPU | memory |
 |---|---|---|---|---|---|---|
@@ -212,7 +213,7 @@ I also meant the digest to be the check. It is not enough: an event ID covers ne
 a seeder could strip every display name, or spoil one signature, and pass. Nor could it hand a chunk on before parsing
 it. A hash of the bytes in the manifest would have had the first newcomer wait until all was packed. A signature on each
 chunk has none of these faults. The state is then the state source's word, exactly as a list of IDs is, and the
-witnesses judge it as before ([cross checking state](cross-checking-state.md)). The price is that the two residents'
+witnesses check it as before ([cross checking state](cross-checking-state.md)). The price is that the two residents'
 swarms do not mix.
 
 The room's writer stores the events, and live events wait while it does. We first gave it 1,000 at a time. That forgot
@@ -222,17 +223,17 @@ and 3.2 s. Both runs were pinned to two cores of a machine that was badly overlo
 direction.
 
 The peak was 261 and 264 MiB while every connection that had fetched a key was kept, and 230 and 246 MiB once they were
-not. I had expected more of that: over 2,000 sockets are still open, and I have not found whose.
+not. I had expected more of that: over 2,000 sockets were still open, and I had not found whose.
 
-They were incoming: about 1,350 peers come for the newcomer's key and keep the connection, which adds about 65 MiB in
-two seconds. Later, with test peers that no longer hang up, a newcomer had 2,900 sockets and 130 MiB after two seconds,
-and then 4,400. Closing those of its own key requests left 4,050, and 330 MiB.
+Those sockets turned out to be incoming: about 1,350 peers come for the newcomer's key and keep the connection, which
+adds about 65 MiB in two seconds. Later, with test peers that no longer hang up, a newcomer had 2,900 sockets and 130
+MiB after two seconds, and then 4,400. Closing those of its own key requests left 4,050, and 330 MiB.
 
 **Low priority starved the resync.** On eight machines that were 95% busy the low threads got 2% of what a newcomer
 used, and one gathered 0.7 chunks a second. One re-authorization of 86,000 rows took five minutes, and after 457 s two
 of fifty had full state. So work that has gone on for a minute stops yielding. I also inverted a priority: packing
-borrowed the writer's database connection, and residents then took 2 s to offer a join and 2 s to take it. After the
-mending no join took over 2.7 s.
+borrowed the writer's database connection, and residents then took 2 s to offer a join and 2 s to take it. After the fix
+no join took over 2.7 s.
 
 **Packing was too slow.** A snapshot cost its source 14 s of CPU in the first 20 s, two fifths of it for parsing what it
 had just unpacked. The twelfth chunk missed its 9 s, so honest sources were dropped; the 9 s now count from the last
@@ -242,7 +243,7 @@ until six chunks were loaded at once.
 ## Whether it still stands
 
 Yes. Most figures here are from overloaded machines; [docs/performance.md](../docs/performance.md) has those from quiet
-ones. With 60 million messages the source's scattered reads take full state to 97 s, which is not mended.
+ones. With 60 million messages the source's scattered reads take full state to 97 s, which is not fixed.
 
 Two things were added. Wade and plain servers are asked in separate lanes: one failed request to a Wade resident used to
 start a plain download, with no way back. And a ban list of thousands of entries now comes in the chunks, where it used to

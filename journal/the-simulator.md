@@ -41,10 +41,10 @@ What it found is in the [table of bugs](bugs.md), and its sweeps are in
 
 ## What failed
 
-I hoped to halve it, and found nothing to cut. Of 32 seeds' CPU time the kernel has 20%, mostly for the baton, `malloc`
-and `memmove` about 13%, and curve arithmetic about 6%. No function has more than 7%. There are no passwords to hash.
-Twelve seeds took 14.6 CPU seconds on a very busy machine, 14.5 with glibc's allocator tuned, and 8.7 without the silent
-hour and the audit, which we will not give up.
+I hoped to halve what a seed costs, and found nothing to cut. Of 32 seeds' CPU time the kernel has 20%, mostly for the
+baton, `malloc` and `memmove` about 13%, and curve arithmetic about 6%. No function has more than 7%. There are no
+passwords to hash. Twelve seeds took 14.6 CPU seconds on a very busy machine, 14.5 with glibc's allocator tuned, and 8.7
+without the silent hour and the audit, which we will not give up.
 
 Chunks were never used, since no room had 256 members. That threshold is now a setting. Of the 200 usual seeds, 126 use
 chunks, 124 gossip and 45 delegates.

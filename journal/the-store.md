@@ -70,11 +70,11 @@ row and key. They now lie 32 to a row, each written as the bytes in which it dif
 A live commit wrote a page of each of about eight tables, and one more for each event's ID. It was handed to a thread of
 its own and back. And it emptied the cache of every reading connection, just before the syncs that it woke came to read.
 
-We thought of another store. An LSM tree writes far fewer bytes, but held 70 MiB (this page), and we would lose SQL. So
-we took just its log. A commit now appends one row to the table `recent`, with all that it changed, and those changes
-stay in memory, where readers look first. After 512 KiB they are flushed in their own tables, in order, in the same
-transaction as some commit. A large commit is flushed at once, so nothing in bulk is written twice. A start reads the
-rows of `recent` back.
+We thought of another store. An LSM tree writes far fewer bytes, but held 70 MiB ([above](#the-engine)), and we would
+lose SQL. So we took just its log. A commit now appends one row to the table `recent`, with all that it changed, and
+those changes stay in memory, where readers look first. After 512 KiB they are flushed in their own tables, in order, in
+the same transaction as some commit. A large commit is flushed at once, so nothing in bulk is written twice. A start
+reads the rows of `recent` back.
 
 `examples/keeping.rs live`, in a room of 9,000 members and 420,000 events, with a sync's reads after each commit. Each
 cell is for one event, from one run on the machine's disk, at a load of 130 to 200:
@@ -85,7 +85,7 @@ cell is for one event, from one run on the machine's disk, at a load of 130 to 2
 | 5 | 19.7 kB, 11 reads, 243 µs | 9.2 kB, 2.6 reads, 270 µs | 2.8 kB, 2.6 reads, 249 µs |
 | 15 | 14.4 kB, 8 reads, 162 µs | 4.6 kB, 2.3 reads, 171 µs | 2.0 kB, 2.4 reads, 155 µs |
 
-The middle column is `--unfiled-bytes 0`. Bytes written fell sevenfold, which is what lets hundreds of servers share a
+The middle column is `--unflushed-bytes 0`. Bytes written fell sevenfold, which is what lets hundreds of servers share a
 disk. We expected the CPU to follow, and under that load it did not show. In a real server that takes 300 events a
 second in a room of 75,000 members, the profile now has committing at 6% of the CPU and reading from SQLite at 8%.
 
@@ -114,9 +114,9 @@ Holding 400,000 state events in the order in which they were sent, in CPU time a
 The goal was 4 s, and it is missed. The load inflates these, by how much we could not measure. The profile is flat: the
 authorization rules, packing, flush and the allocator are each a tenth to a fifth.
 
-With a long history:
+### With a long history
 
-`examples/keeping.rs live` on the full-size room with 6 million messages, once, in `/dev/shm`, at a load of 110 to 250.
+`examples/keeping.rs live` on the full-size room with 6 million messages, once, on a RAM disk, at a load of 110 to 250.
 It imported 12,900 events for each second of CPU, where the goal was 50,000. Memory rose to 718 MiB, as the import's
 caches and index filled, and stayed there from about the four millionth event on.
 
@@ -153,16 +153,18 @@ syncs once. There is no timer: an idle server commits at once, and a busy one sh
 numbered in that transaction, and the number is the sync token. A number taken before the commit, as a sequence gives
 it, could become visible out of order.
 
-Smaller things, done together with it and not measured apart:
+Smaller things, done together with the one-row commit and not measured apart:
 
 - The thread that commits is gone. Whoever gets the turn commits all that is waiting.
 - A reader takes the writing connection if it is idle, since only its cache outlasts a commit.
-- Notes are still saved whole. They go into the commit's row, and only the last version is flushed.
+- A room's saved fields are still written whole. They go into the commit's row, and only the last version is flushed.
 
 **What it costs.** The tables alone are no longer the truth, so PostgreSQL can have one such server and no second
 reader. A commit that fails may be on disk all the same, so after a failure memory is not used until the last position
-on disk has been compared with it. And small tests would never file anything, so the rooms' tests and the simulator run
+on disk has been compared with it. And small tests would never flush anything, so the rooms' tests and the simulator run
 with `Limits::TINY`.
+
+### Checksums, damage and backups
 
 The last four bytes of a page are the CRC-32 of its offset and the rest. SQLite reserves them for us. A page is summed
 when a checkpoint writes it and when a read misses the cache, and never for a commit. Copying and summing one took 0.4

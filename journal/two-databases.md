@@ -35,7 +35,7 @@ Times for the start and the sync are medians of three, for 500 small rooms with 
 
 In these runs the sync still visited its rooms one after the other, without `map_in_parallel`.
 
-Joining a room of 30,000 members and 400 servers at 50 messages a second, two runs each ("store: overlap and spare round trips to PostgreSQL"):
+Joining a room of 30,000 members and 400 servers at 50 messages a second, two runs each (`4b24f2b`):
 
 | the joiner is on | time to speak | full state |
 |---|---|---|
@@ -100,7 +100,7 @@ Syncs, whose cost grows with the users, would be the first to need it.
 
 ## What failed
 
-- **Pipelining alone** ("store: run on PostgreSQL, with a standby that takes over and a verified migration"). The writer of a joined room reads the hash, the
+- **Pipelining alone** (`f8739b1`). The writer of a joined room reads the hash, the
   verdict and the record of each sender's member event, one after the other. At 300 messages a second and 0.6 ms a trip it fell behind: in `lone-join`
   it made 260,000 round trips in five minutes without reaching full state. With the cache the whole run took 30,000. The wrong guess was that the download would be the limit.
 - **Start-up was overlooked.** Loading 500 rooms took 6.6 s, which is more than a whole failover may take.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-During partial state we must judge events without the members. When the members arrive, every such verdict may be wrong,
+During partial state we must authorize events without the members. When the members arrive, every such verdict may be wrong,
 and so may everything that rested on it. Meanwhile 300 events a second keep coming, and our own users' messages must
 survive whatever we find.
 
@@ -43,10 +43,9 @@ kinds are never resolved together (`28e3402`). Live events go on being authorize
 commit swaps the heads and the state, and lists what is withdrawn. A crash before that commit loses nothing but the
 pass's position.
 
-The same pass puts right every later surprise (`f42f0ab`).
-
-Its weakness is its reach: a surprise about something relied on long ago re-authorizes everything since. That is done in
-slices and holds nobody up, but in a room of 60 million messages it would take an hour.
+The same pass puts right every later surprise (`f42f0ab`). Its weakness is its reach: a surprise about something relied
+on long ago re-authorizes everything since. That is done in slices and holds nobody up, but in a room of 60 million
+messages it would take an hour.
 
 Our users' events take their `auth_events` only from the resident's state and their own changes, so that a forged change
 of power levels cannot take them down with it.
@@ -59,7 +58,7 @@ of power levels cannot take them down with it.
 - A lie about one supplied state makes us reject events, which we then leave out of the *true* state at a later
   one. Supplied states must be compared oldest first, with the re-authorization finished in between.
 - One seed in 1,500 never turned full. A parent of the join had arrived inside another parent's state.
-  That ended our wanting it, and nothing was waiting to place it, since the join is not pending.
+  It then no longer counted as missing, and nothing was waiting to add it to the graph, since the join is not pending.
 
 **An auth event that was never authorized** (`0ca6d5a`). A joiner was shown 15 rejected messages and never withdrew
 them. We guessed at a hole in the handling of boundary events. In truth the messages cited power levels that had been

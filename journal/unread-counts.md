@@ -8,7 +8,7 @@ the members. And a count must come right again when an event is redacted, or wit
 
 ## Options
 
-Both were built, and the first is in the commit "push: try counting notifications on write" (`cdc1988`).
+Both were built, and the first is in `cdc1988`.
 
 1. **Count on write,** as Synapse does. Each event is evaluated for every local member, who gets a row if it notifies them. A sync counts rows.
    The experiment left out all that would only add to its cost: threads, redactions, withdrawals, and deleting the rows that have been read.
@@ -37,7 +37,13 @@ What is left is each active user times each event, so that step is kept small:
 - A message has a Bloom filter of its pairs of letters, which rules out nearly every user's name without a search. In a small run of the scenario `crowd` that took counting
   from 14% of the server's time to 10%.
 
+## What failed
+
+The unread events of ten thousand clients [outgrew their cache](the-index-of-changes.md#what-failed), and were evaluated
+again and again. They are now kept as runs (`0098156`).
+
 ## Whether it still stands
 
 Yes. A user who returns to a busy room is told of the last 10,000 events at most, so a larger count is too low. After a restart each user's counts
-are worked out again. So are those of a user who is dropped from the cache, which holds 256 MiB. A crowd that outgrows it [slows down twentyfold](the-index-of-changes.md#what-failed).
+are worked out again. So are those of a user who is dropped from the cache, which holds 256 MiB. A crowd that outgrows
+it slows down twentyfold.

@@ -29,7 +29,8 @@ The rules are in the [threat model](../docs/threat-model.md#false-keys). Three t
 - **Strangers' keys are cached and not stored,** in 8 MiB, and their requests for keys have a budget of their own.
 
 The price is that a lying witness has a veto too: it can deny a dead server's key. We would rather lose a dead server's
-words than accept words that it never said. New events from a server that we know only second-hand also cost one request to it.
+messages than accept any that it never sent. New events from a server that we know only second-hand also cost one
+request to it.
 
 ## What failed
 
@@ -52,7 +53,7 @@ That was 12 of the 35 failures in 9,000 seeds of the simulator.
 |---|---|
 | Any member's word, where no witness knows the owner (not built) | Any member could speak as a dead administrator whose key is lost. An upgraded room's power levels often name one. |
 | The word of the member that brings the event, for a server that the room has never heard of (built, and removed) | It cured most of those seeds, and I thought that it gained a member only a name without power. But the name can be that of a well-known server that we cannot reach just then, and each invented key stays on our disk. |
-| **Only a witness or a notary, as before** | Chosen. We would rather lose a dead server's words than accept words that it never said. |
+| **Only a witness or a notary, as before** | Chosen. We would rather lose a dead server's messages than accept any that it never sent. |
 
 The keys of the servers that the power levels name are now fetched before they are needed. The rest is listed as a [defect](../docs/guarantees.md#saved).
 
