@@ -2,8 +2,8 @@
 //! on being added to its end.
 //!
 //! Re-authorization ends partial state, and also corrects any mistake that is found later. Verdicts
-//! are corrected as it passes them. The heads and the current state change in the one commit in which
-//! it catches up.
+//! are corrected as it passes them, and an accepted event that now fails is withdrawn from clients.
+//! The heads and the current state change in the one commit in which it catches up.
 
 use std::ops::Range;
 
@@ -311,6 +311,8 @@ impl Engine {
         Ok(state)
     }
 
+    /// Authorizes `event` by the full state before it. If that changes its verdict, it is withdrawn
+    /// or reinstated.
     fn reauthorize_event(
         &mut self,
         event: &Event,
