@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::extract::FromRef;
 use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, RegistrationTokens, Sessions};
 use wade_directory::{Directory, UserDirectory};
@@ -28,59 +27,47 @@ use crate::{
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
 
-macro_rules! services {
-    ($($name:ident: $part:ty,)*) => {
-        pub(crate) struct Services {
-            $($name: $part,)*
-        }
-
-        $(impl FromRef<Services> for $part {
-            fn from_ref(services: &Services) -> Self {
-                services.$name.clone()
-            }
-        })*
-    };
-}
-
-services! {
-    account_data: AccountData,
-    accounts: Accounts,
-    aliases: Aliases,
-    backups: Backups,
-    device_lists: DeviceLists,
-    directory: Directory,
-    openid_tokens: OpenIdTokens,
-    to_device: ToDevice,
-    identity_keys: IdentityKeys,
-    one_time_keys: OneTimeKeys,
-    filters: Filters,
-    limiters: Arc<Limiters>,
-    indexer: Indexer,
-    media: Media,
-    memberships: Memberships,
-    nonces: Arc<Nonces>,
-    notifications: Notifications,
-    password_stage: PasswordStage,
-    state_wait: StateWait,
-    poller: Poller,
-    presence: Presence,
-    profiles: Profiles,
-    push_rules: PushRules,
-    pushers: Pushers,
-    receipts: Receipts,
-    registration_tokens: RegistrationTokens,
-    remote: Remote,
-    rooms: Rooms,
-    searches: Searches,
-    sent_members: SentMembersCache,
-    sessions: Sessions,
-    settings: Arc<Settings>,
-    sliding_connections: sliding::Connections,
-    sources: Sources,
-    store: Store,
-    successors: Successors,
-    typing: Typing,
-    user_directory: UserDirectory,
+wade_http::services! {
+    pub(crate) struct Services {
+        account_data: AccountData,
+        accounts: Accounts,
+        aliases: Aliases,
+        backups: Backups,
+        device_lists: DeviceLists,
+        directory: Directory,
+        openid_tokens: OpenIdTokens,
+        to_device: ToDevice,
+        identity_keys: IdentityKeys,
+        one_time_keys: OneTimeKeys,
+        filters: Filters,
+        limiters: Arc<Limiters>,
+        indexer: Indexer,
+        media: Media,
+        memberships: Memberships,
+        nonces: Arc<Nonces>,
+        notifications: Notifications,
+        password_stage: PasswordStage,
+        state_wait: StateWait,
+        poller: Poller,
+        presence: Presence,
+        profiles: Profiles,
+        push_rules: PushRules,
+        pushers: Pushers,
+        receipts: Receipts,
+        registration_tokens: RegistrationTokens,
+        remote: Remote,
+        rooms: Rooms,
+        searches: Searches,
+        sent_members: SentMembersCache,
+        sessions: Sessions,
+        settings: Arc<Settings>,
+        sliding_connections: sliding::Connections,
+        sources: Sources,
+        store: Store,
+        successors: Successors,
+        typing: Typing,
+        user_directory: UserDirectory,
+    }
 }
 
 impl Services {
@@ -169,20 +156,4 @@ impl Services {
             typing,
         }
     }
-}
-
-macro_rules! tuples {
-    ($(($($part:ident),*))*) => {$(
-        impl<$($part: FromRef<Services>),*> FromRef<Services> for ($($part,)*) {
-            fn from_ref(services: &Services) -> Self {
-                ($($part::from_ref(services),)*)
-            }
-        }
-    )*};
-}
-
-tuples! { (A, B) (A, B, C) (A, B, C, D) (A, B, C, D, E) (A, B, C, D, E, F) }
-
-impl FromRef<Services> for () {
-    fn from_ref(_: &Services) {}
 }

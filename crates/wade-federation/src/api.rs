@@ -67,63 +67,37 @@ use wade_store::Store;
 const SEND_JOIN_V1: &str = "/_matrix/federation/v1/send_join/{room_id}/{event_id}";
 const SEND_LEAVE_V1: &str = "/_matrix/federation/v1/send_leave/{room_id}/{event_id}";
 
-/// Declares the parts, each of which a handler can ask for by its type.
-macro_rules! parts {
-    ($($name:ident: $type:ty,)*) => {
-        #[derive(Clone)]
-        pub(crate) struct Api {
-            $(pub(crate) $name: $type,)*
-        }
-
-        $(impl FromRef<Api> for $type {
-            fn from_ref(api: &Api) -> Self {
-                api.$name.clone()
-            }
-        })*
-    };
+wade_http::services! {
+    #[derive(Clone)]
+    pub(crate) struct Api {
+        pub(crate) directory: Directory,
+        pub(crate) edu_handlers: EduHandlers,
+        pub(crate) identity_keys: IdentityKeys,
+        pub(crate) indexer: Indexer,
+        pub(crate) media: Media,
+        pub(crate) one_time_keys: OneTimeKeys,
+        pub(crate) openid_tokens: OpenIdTokens,
+        pub(crate) request_checker: RequestChecker,
+        pub(crate) entry_rates: EntryRates,
+        pub(crate) snapshots: Snapshots,
+        pub(crate) delegation: Delegation,
+        pub(crate) delivery: Delivery,
+        pub(crate) delegate_service: DelegateService,
+        pub(crate) extension_mode: ExtensionMode,
+        pub(crate) digests: Digests,
+        pub(crate) read_limiter: ReadLimiter,
+        pub(crate) identity: Arc<Identity>,
+        pub(crate) inbox: Inbox,
+        pub(crate) keys: KeyRing,
+        pub(crate) verifier: Verifier,
+        pub(crate) key_hint_cache: KeyHintCache,
+        pub(crate) gossip: Gossip,
+        pub(crate) repair: Repair,
+        pub(crate) rooms: Rooms,
+        pub(crate) store: Store,
+        pub(crate) streams: Streams,
+    }
 }
-
-parts! {
-    directory: Directory,
-    edu_handlers: EduHandlers,
-    identity_keys: IdentityKeys,
-    indexer: Indexer,
-    media: Media,
-    one_time_keys: OneTimeKeys,
-    openid_tokens: OpenIdTokens,
-    request_checker: RequestChecker,
-    entry_rates: EntryRates,
-    snapshots: Snapshots,
-    delegation: Delegation,
-    delivery: Delivery,
-    delegate_service: DelegateService,
-    extension_mode: ExtensionMode,
-    digests: Digests,
-    read_limiter: ReadLimiter,
-    identity: Arc<Identity>,
-    inbox: Inbox,
-    keys: KeyRing,
-    verifier: Verifier,
-    key_hint_cache: KeyHintCache,
-    gossip: Gossip,
-    repair: Repair,
-    rooms: Rooms,
-    store: Store,
-    streams: Streams,
-}
-
-/// A handler that uses several parts asks for a tuple of them.
-macro_rules! tuples {
-    ($(($($part:ident),*))*) => {$(
-        impl<$($part: FromRef<Api>),*> FromRef<Api> for ($($part,)*) {
-            fn from_ref(api: &Api) -> Self {
-                ($($part::from_ref(api),)*)
-            }
-        }
-    )*};
-}
-
-tuples! { (A, B) (A, B, C) (A, B, C, D) }
 
 impl FromRef<Api> for Resident {
     fn from_ref(api: &Api) -> Self {

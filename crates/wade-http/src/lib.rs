@@ -29,6 +29,7 @@ mod property_path;
 mod reply;
 mod routes;
 mod served;
+mod services;
 mod stream;
 mod unread_body;
 
