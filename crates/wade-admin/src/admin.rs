@@ -1,14 +1,7 @@
 //! The caller of every endpoint that says or changes anything about the server.
 
 use axum::extract::FromRef;
-use http::StatusCode;
-use ruma::{
-    OwnedUserId, ServerName, UserId,
-    api::{
-        auth_scheme::{AccessToken, AuthScheme},
-        error::ErrorCode,
-    },
-};
+use ruma::{OwnedUserId, ServerName, UserId};
 use subtle::ConstantTimeEq;
 use wade_accounts::{Accounts, Authenticated, Role, Sessions};
 use wade_http::{Caller, Incoming, MatrixError, Result};
@@ -45,9 +38,7 @@ where
     const BODY_LIMIT: usize = sizes::USER_REQUEST;
 
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
-        let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
-            MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
-        })?;
+        let token = request.access_token()?;
         let (operator, sessions, accounts) = FromRef::from_ref(services);
         let Operator { token: operators, user_id } = operator;
         if operators.as_bytes().ct_eq(token.as_bytes()).into() {

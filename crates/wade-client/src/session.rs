@@ -3,13 +3,9 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
-use http::StatusCode;
 use ruma::{
     OwnedDeviceId, OwnedUserId, UserId,
-    api::{
-        auth_scheme::{AccessToken, AccessTokenOptional, AuthScheme},
-        error::ErrorCode,
-    },
+    api::auth_scheme::{AccessToken, AccessTokenOptional},
 };
 use wade_accounts::{Authenticated, Sessions};
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
@@ -45,9 +41,7 @@ where
     const BODY_LIMIT: usize = sizes::USER_REQUEST;
 
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
-        let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
-            MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
-        })?;
+        let token = request.access_token()?;
         let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
         let proof = sessions.authenticate(&token, request.address()).await?;
         let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();

@@ -4,8 +4,12 @@ use std::{fmt::Display, net::IpAddr, str::FromStr};
 
 use axum::extract::{FromRequestParts, Query, RawPathParams};
 use bytes::Bytes;
-use http::{Method, header, request::Parts};
-use ruma::api::{IncomingRequest, error::DeserializationError};
+use http::{Method, StatusCode, header, request::Parts};
+use ruma::api::{
+    IncomingRequest,
+    auth_scheme::{AccessToken, AuthScheme},
+    error::{DeserializationError, ErrorCode},
+};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use wade_graph::escaping::{Rewriter, escape};
 use wade_limits::{Address, has_too_many_items};
@@ -61,6 +65,13 @@ impl Incoming {
     /// What the caller is counted under while it is a stranger.
     pub fn address(&self) -> Address {
         self.ip.into()
+    }
+
+    /// The access token that the request carries. Nothing here says whether it is valid.
+    pub fn access_token(&self) -> Result<String> {
+        AccessToken::extract_authentication(self.http()).map_err(|error| {
+            MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
+        })
     }
 
     /// A coding that comes with a weight is taken for unwanted, which is always safe.
