@@ -45,7 +45,7 @@ impl CrossChecks {
         Self(disputes)
     }
 
-    /// Has every anchor of `room` compared with a peer that has shown a different state.
+    /// Has every supplied state of `room` compared with a peer that has shown a different state.
     pub(crate) fn dispute(&self, room: Room, peer: OwnedServerName) {
         // A difference that is dropped here lasts, and so comes up again.
         self.0.try_send((room, peer)).ok();

@@ -32,10 +32,10 @@ pub(super) async fn derive_supplied_states(
     }
     let unchecked = room.status().unchecked.len();
     if let corrected @ 1.. = room.derive_supplied_states().await? {
-        tracing::warn!(room = %room.id(), corrected, "the room's history has corrected states that we were told");
+        tracing::warn!(room = %room.id(), corrected, "the room's history has corrected states that peers supplied");
     }
-    if let anchors @ 1.. = unchecked.saturating_sub(room.status().unchecked.len()) {
-        tracing::info!(room = %room.id(), anchors, "checked the state with other servers' history");
+    if let states @ 1.. = unchecked.saturating_sub(room.status().unchecked.len()) {
+        tracing::info!(room = %room.id(), states, "checked the state with other servers' history");
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
-//! Hearing one server on some of a room's anchors.
+//! Hearing one server on some of a room's supplied states.
 //!
-//! A plain peer's answer is tens of megabytes, and a join may have dozens of anchors. So it is asked
-//! about one event that descends from them all, and about each only if we disagree there. That
-//! misses a lie that has lost to the truth by then, and so it is not done in a small room.
+//! A plain peer's answer is tens of megabytes, and a join may have dozens of supplied states. So it
+//! is asked about one event that descends from them all, and about each only if we disagree there.
+//! That misses a lie that has lost to the truth by then, and so it is not done in a small room.
 
 use std::{sync::Arc, time::Duration};
 
@@ -30,7 +30,7 @@ const SMALL_STATE: u32 = 200;
 
 #[derive(Default)]
 pub(super) struct Findings {
-    /// The anchors on which the server has had its say.
+    /// The supplied states on which the server has had its say.
     pub(super) answered: Vec<EventIndex>,
     pub(super) corrected: usize,
     /// Whether a difference remains that the server cannot prove.
@@ -66,8 +66,9 @@ impl Hearing {
         }
     }
 
-    pub(super) async fn about(mut self, anchors: &[EventIndex]) -> Findings {
-        let outcome = time::timeout_at(self.until, self.by_confluences(anchors.to_vec())).await;
+    pub(super) async fn about(mut self, supplied: &[EventIndex]) -> Findings {
+        let outcome =
+            time::timeout_at(self.until, self.by_common_descendants(supplied.to_vec())).await;
         self.end(outcome.ok())
     }
 
@@ -87,7 +88,7 @@ impl Hearing {
         self.findings
     }
 
-    async fn by_confluences(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
+    async fn by_common_descendants(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
         while self.fruitless < MAX_FRUITLESS {
             let these = rest.clone();
             let Some(common_descendant) =
@@ -95,9 +96,7 @@ impl Hearing {
             else {
                 break;
             };
-            rest.retain(|&index| {
-                common_descendant.supplied.iter().all(|anchor| anchor.index != index)
-            });
+            rest.retain(|&index| common_descendant.supplied.iter().all(|it| it.index != index));
             self.at_confluence(common_descendant).await?;
         }
         Ok(())
@@ -105,23 +104,23 @@ impl Hearing {
 
     async fn at_confluence(
         &mut self,
-        CommonDescendant { event, supplied: anchors }: CommonDescendant,
+        CommonDescendant { event, supplied }: CommonDescendant,
     ) -> Result<()> {
-        let is_lone = anchors.iter().any(|anchor| anchor.index == event.index);
+        let is_lone = supplied.iter().any(|it| it.index == event.index);
         let state = self.room.status().state.known();
         let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
         let theirs = if is_lone || size <= SMALL_STATE { None } else { self.ask(&event).await? };
         let mut compared_with = None;
-        for (done, anchor) in anchors.iter().enumerate() {
+        for (done, one) in supplied.iter().enumerate() {
             // At the start, and again after each correction, which may have been the last one needed.
             if let Some(theirs) = &theirs
                 && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
                 && self.agrees(&event, theirs.clone()).await?
             {
-                self.findings.answered.extend(anchors[done..].iter().map(|anchor| anchor.index));
+                self.findings.answered.extend(supplied[done..].iter().map(|it| it.index));
                 return Ok(());
             }
-            self.compare(anchor).await?;
+            self.compare(one).await?;
         }
         if let Some(theirs) = theirs
             && !self.agrees(&event, theirs).await?
@@ -133,9 +132,9 @@ impl Hearing {
     }
 
     async fn one_by_one(&mut self) -> Result<()> {
-        let anchors = self.room.read(View::events_with_supplied_state).await?;
-        for anchor in &anchors {
-            self.compare(anchor).await?;
+        let supplied = self.room.read(View::events_with_supplied_state).await?;
+        for one in &supplied {
+            self.compare(one).await?;
         }
         Ok(())
     }
@@ -150,21 +149,21 @@ impl Hearing {
         Ok(self.room.read(agrees).await?)
     }
 
-    async fn compare(&mut self, anchor: &Event) -> Result<()> {
+    async fn compare(&mut self, supplied: &Event) -> Result<()> {
         if self.fruitless >= MAX_FRUITLESS {
             return Ok(());
         }
-        let Some(theirs) = self.ask(anchor).await? else { return Ok(()) };
+        let Some(theirs) = self.ask(supplied).await? else { return Ok(()) };
         let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
         let (Comparison { differing, corrected, has_rejected, surplus }, heard) =
-            self.source.compare_state(anchor, theirs, self.trust, FIRST_BYTE).await?;
+            self.source.compare_state(supplied, theirs, self.trust, FIRST_BYTE).await?;
         self.findings.corrected += corrected;
         let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
         self.fruitless += usize::from(corrected == 0 && is_wasteful);
 
-        let (room, witness, event) = (self.room.id(), &self.witness, anchor.id());
+        let (room, witness, event) = (self.room.id(), &self.witness, supplied.id());
         if corrected > 0 {
-            tracing::warn!(%room, %witness, %event, corrected, "a witness has corrected the state that we were told");
+            tracing::warn!(%room, %witness, %event, corrected, "a witness has corrected the state that a peer supplied");
         }
         if let unresolved @ 1.. = differing - corrected {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
@@ -179,7 +178,7 @@ impl Hearing {
         }
         // What we reject now we may accept after another correction, so it is then asked again.
         let is_answered = heard == Heard::InFull && !has_rejected;
-        self.findings.answered.extend(is_answered.then_some(anchor.index));
+        self.findings.answered.extend(is_answered.then_some(supplied.index));
         Ok(())
     }
 

@@ -99,14 +99,14 @@ impl Driver {
         }
 
         let alarm = match self.machine.poll(Instant::now(), &candidates) {
-            Effect::Hear(witness, anchors) => {
-                let findings = self.hearing(&witness).about(&anchors).await;
-                self.machine.heard(&witness, &anchors, &findings.answered);
+            Effect::Hear(witness, events) => {
+                let findings = self.hearing(&witness).about(&events).await;
+                self.machine.heard(&witness, &events, &findings.answered);
                 if findings.corrected > 0 {
-                    self.machine.corrected(&witness, &anchors);
+                    self.machine.corrected(&witness, &events);
                 }
                 if findings.is_unresolved {
-                    self.machine.left_unresolved(&anchors);
+                    self.machine.left_unresolved(&events);
                     self.settle_by_history(&candidates).await?;
                 }
                 return Ok(());
@@ -120,10 +120,10 @@ impl Driver {
                 return Ok(());
             }
             Effect::SettleByHistory => return self.settle_by_history(&candidates).await,
-            Effect::MarkChecked(anchors) => {
-                let count = anchors.len();
-                self.room.mark_checked(anchors).await?;
-                tracing::info!(room = %self.room.id(), anchors = count, "checked the state with other servers");
+            Effect::MarkChecked(events) => {
+                let count = events.len();
+                self.room.mark_checked(events).await?;
+                tracing::info!(room = %self.room.id(), states = count, "checked the state with other servers");
                 return Ok(());
             }
             Effect::WakeAt(at) => Some(time::sleep_until(at.into())),

@@ -1,4 +1,4 @@
-//! Whom to ask about which of a room's anchors, and when.
+//! Whom to ask about which of a room's supplied states, and when.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,11 +10,11 @@ use wade_graph::{EventIndex, Trust};
 use wade_rooms::View;
 use wade_tasks::Backoff;
 
-/// Ruling 10. It also gathers the edges of a join, so that one question covers them all.
+/// Ruling 10. It also gathers the boundary events of a join, so that one question covers them all.
 pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
 
-/// How many servers are heard first on each anchor. At least one is a live sender, since a resident
-/// that lies about the state may lie about who the moderators are.
+/// How many servers are heard first on each supplied state. At least one is a live sender, since a
+/// resident that lies about the state may lie about who the moderators are.
 const PANEL: usize = 3;
 const VOUCHED_ON_PANEL: usize = 2;
 
@@ -56,9 +56,9 @@ impl Candidate {
 pub(super) enum Effect {
     /// Nothing else is to be done until [`Machine::heard`].
     Hear(Candidate, Vec<EventIndex>),
-    /// The same about every anchor, checked or not, until [`Machine::settled`].
+    /// The same about every supplied state, checked or not, until [`Machine::settled`].
     Settle(Candidate),
-    /// The witnesses have left some anchor in doubt.
+    /// The witnesses have left some supplied state in doubt.
     SettleByHistory,
     MarkChecked(Vec<EventIndex>),
     WakeAt(Instant),
@@ -67,7 +67,7 @@ pub(super) enum Effect {
 
 struct Case {
     /// The server whose word the state is, until a witness has changed it.
-    teller: Option<OwnedServerName>,
+    source: Option<OwnedServerName>,
     /// When the wait for plain peers began.
     since: Instant,
     due: Instant,
@@ -98,16 +98,16 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    /// Takes the room's unchecked anchors, each with the server that told us its state.
+    /// Takes the events whose supplied states are unchecked, each with its state source.
     pub(super) fn observe(
         &mut self,
         now: Instant,
         unchecked: &BTreeMap<EventIndex, OwnedServerName>,
     ) {
-        self.cases.retain(|anchor, _| unchecked.contains_key(anchor));
-        for (&anchor, teller) in unchecked {
-            self.cases.entry(anchor).or_insert_with(|| Case {
-                teller: Some(teller.clone()),
+        self.cases.retain(|event, _| unchecked.contains_key(event));
+        for (&event, source) in unchecked {
+            self.cases.entry(event).or_insert_with(|| Case {
+                source: Some(source.clone()),
                 since: now,
                 due: now,
                 heard: Vec::new(),
@@ -126,39 +126,39 @@ impl Machine {
         }
     }
 
-    /// `witness` has answered about some of the anchors that it was `asked` about.
+    /// `witness` has answered about some of the supplied states that it was `asked` about.
     pub(super) fn heard(
         &mut self,
         witness: &Candidate,
         asked: &[EventIndex],
         answered: &[EventIndex],
     ) {
-        for anchor in asked {
-            match self.cases.get_mut(anchor) {
-                Some(case) if answered.contains(anchor) => case.heard.push(witness.clone()),
+        for event in asked {
+            match self.cases.get_mut(event) {
+                Some(case) if answered.contains(event) => case.heard.push(witness.clone()),
                 Some(case) => case.failed.push(witness.clone()),
                 None => {}
             }
         }
     }
 
-    /// `witness` has changed the state at some of `anchors`. It may have been lied to itself, so all
-    /// the others are heard again, the teller too. A stranger's changes need no such check, since
-    /// they have had to win a resolution.
-    pub(super) fn corrected(&mut self, witness: &Candidate, anchors: &[EventIndex]) {
-        for (_, case) in self.cases.iter_mut().filter(|(anchor, _)| anchors.contains(anchor)) {
+    /// `witness` has changed the state at some of `events`. It may have been lied to itself, so all
+    /// the others are heard again, the state source too. A stranger's changes need no such check,
+    /// since they have had to win a resolution.
+    pub(super) fn corrected(&mut self, witness: &Candidate, events: &[EventIndex]) {
+        for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
             if witness.trust() == Trust::Vouched && !case.correctors.contains(witness) {
                 case.correctors.push(witness.clone());
                 case.heard.retain(|heard| case.correctors.contains(heard));
-                case.teller = None;
+                case.source = None;
             }
         }
     }
 
-    /// A witness differs from us at some of `anchors`, and cannot prove it.
-    pub(super) fn left_unresolved(&mut self, anchors: &[EventIndex]) {
-        for (anchor, case) in &mut self.cases {
-            case.is_unresolved |= anchors.contains(anchor);
+    /// A witness differs from us at some of `events`, and cannot prove it.
+    pub(super) fn left_unresolved(&mut self, events: &[EventIndex]) {
+        for (event, case) in &mut self.cases {
+            case.is_unresolved |= events.contains(event);
         }
     }
 
@@ -180,13 +180,13 @@ impl Machine {
     /// What to do next. `candidates` are in the order in which they should be asked.
     pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
         let (mut checked, mut next, mut is_in_doubt) = (Vec::new(), None, false);
-        for (&anchor, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
+        for (&event, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
             let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
             match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
-                Some(&witness) => next = next.or(Some((anchor, witness))),
+                Some(&witness) => next = next.or(Some((event, witness))),
                 None if !panel.is_empty() => case.due = ripe,
                 None if case.is_proven(candidates) && !case.awaits_somebody() => {
-                    checked.push(anchor)
+                    checked.push(event)
                 }
                 None => {
                     is_in_doubt |= ripe <= now;
@@ -207,20 +207,20 @@ impl Machine {
         }
         if let Some((first, witness)) = next {
             // Those that are not yet due come along, since one question is likely to cover all.
-            let others = self.cases.iter_mut().filter(|(anchor, case)| {
-                **anchor != first && case.still_to_hear(candidates).contains(&witness)
+            let others = self.cases.iter_mut().filter(|(event, case)| {
+                **event != first && case.still_to_hear(candidates).contains(&witness)
             });
-            let others = others.take(View::MAX_ANCESTORS - 1).map(|(&anchor, case)| {
+            let others = others.take(View::MAX_ANCESTORS - 1).map(|(&event, case)| {
                 case.due = case.due.min(now);
-                anchor
+                event
             });
-            let anchors = Vec::from_iter([first].into_iter().chain(others));
-            for (_, case) in self.cases.iter_mut().filter(|(anchor, _)| anchors.contains(anchor)) {
+            let events = Vec::from_iter([first].into_iter().chain(others));
+            for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
                 if !witness.has_digests && case.heard.len() + 1 >= PANEL {
                     case.since = now;
                 }
             }
-            return Effect::Hear(witness.clone(), anchors);
+            return Effect::Hear(witness.clone(), events);
         }
         let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
         let times = resting.filter_map(|disputes| disputes.backoff_until);
@@ -238,7 +238,7 @@ impl Case {
             let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
             candidates.iter().filter(move |Candidate { server, role: its, .. }| {
                 let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
-                has_turn && *its == role && self.teller.as_ref() != Some(server) && !is_asked
+                has_turn && *its == role && self.source.as_ref() != Some(server) && !is_asked
             })
         };
         let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
@@ -266,7 +266,7 @@ impl Case {
     /// A server that only the state source has named proves nothing while there are better ones to await.
     fn is_proven(&self, candidates: &[Candidate]) -> bool {
         let is_witness = |other: &Candidate| {
-            other.role != Role::Listed && self.teller.as_ref() != Some(&other.server)
+            other.role != Role::Listed && self.source.as_ref() != Some(&other.server)
         };
         self.heard.iter().any(is_witness)
             || !self.heard.is_empty() && !candidates.iter().any(is_witness)

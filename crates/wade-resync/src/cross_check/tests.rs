@@ -33,15 +33,15 @@ struct Room {
 }
 
 impl Room {
-    /// One anchor for each of `tellers`.
-    fn new(tellers: &[&str], candidates: Vec<Candidate>) -> Self {
-        let unchecked = (0..).map(EventIndex).zip(tellers.iter().map(|&t| t.try_into().unwrap()));
+    /// One supplied state for each of `sources`.
+    fn new(sources: &[&str], candidates: Vec<Candidate>) -> Self {
+        let unchecked = (0..).map(EventIndex).zip(sources.iter().map(|&t| t.try_into().unwrap()));
         let (machine, now) = (Machine::default(), Instant::now());
         let (unchecked, histories_sought) = (unchecked.collect(), Vec::new());
         Self { machine, unchecked, candidates, histories_sought, start: now, now }
     }
 
-    /// Runs for `time`, and gives who was asked about how many anchors, and when.
+    /// Runs for `time`, and gives who was asked about how many supplied states, and when.
     fn run(
         &mut self,
         time: Duration,
@@ -51,18 +51,17 @@ impl Room {
         loop {
             self.machine.observe(self.now, &self.unchecked);
             match self.machine.poll(self.now, &self.candidates) {
-                Effect::Hear(witness, anchors) => {
-                    let answered =
-                        if answers(witness.server.as_str()) { &anchors[..] } else { &[] };
-                    self.machine.heard(&witness, &anchors, answered);
-                    asked.push((witness.server.into(), anchors.len(), self.now - self.start));
+                Effect::Hear(witness, events) => {
+                    let answered = if answers(witness.server.as_str()) { &events[..] } else { &[] };
+                    self.machine.heard(&witness, &events, answered);
+                    asked.push((witness.server.into(), events.len(), self.now - self.start));
                 }
                 Effect::Settle(peer) => {
                     self.machine.settled(self.now, &peer, 0);
                     asked.push((peer.server.into(), 0, self.now - self.start));
                 }
                 Effect::SettleByHistory => self.histories_sought.push(self.now - self.start),
-                Effect::MarkChecked(anchors) => self.unchecked.retain(|a, _| !anchors.contains(a)),
+                Effect::MarkChecked(events) => self.unchecked.retain(|a, _| !events.contains(a)),
                 Effect::WakeAt(at) if at <= end => self.now = at,
                 Effect::WakeAt(_) | Effect::Backoff => {
                     self.now = end;
@@ -78,7 +77,7 @@ fn names(asked: &[(String, usize, Duration)]) -> Vec<&str> {
 }
 
 #[test]
-fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_anchors() {
+fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_supplied_states() {
     let vouched = [
         plain("hub", Vouched),
         plain("via", Vouched),
@@ -103,7 +102,7 @@ fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_anchors(
 }
 
 #[test]
-fn an_edge_that_comes_a_little_later_is_covered_by_the_same_question() {
+fn a_boundary_event_that_comes_a_little_later_is_covered_by_the_same_question() {
     let mut room = Room::new(&["hub"], vec![plain("via", Vouched)]);
     room.run(PLAIN_PEERS_WAIT / 2, |_| true);
     room.unchecked.insert(EventIndex(1), "hub".try_into().unwrap());
@@ -115,7 +114,7 @@ fn an_edge_that_comes_a_little_later_is_covered_by_the_same_question() {
 fn no_server_is_a_witness_to_what_it_told_us_itself() {
     let mut room = Room::new(&["hub", "far"], vec![wade("hub", Vouched), wade("far", Sender)]);
     let asked = room.run(DAY, |server| server == "hub");
-    assert!(asked.iter().all(|&(_, anchors, _)| anchors == 1));
+    assert!(asked.iter().all(|&(_, events, _)| events == 1));
     assert_eq!(Vec::from_iter(room.unchecked.values()), ["hub"]);
 }
 
@@ -187,14 +186,14 @@ fn strangers_who_cry_wolf_get_ever_less_of_our_time_and_delay_no_witness() {
 }
 
 #[test]
-fn once_a_witness_has_changed_the_state_the_teller_and_those_who_agreed_are_heard_again() {
+fn once_a_witness_has_changed_the_state_its_source_and_those_who_agreed_are_heard_again() {
     let candidates = ["hub", "honest", "deceived"].map(|name| wade(name, Vouched));
     let mut room = Room::new(&["hub"], candidates.to_vec());
     room.run(Duration::ZERO, |server| server == "honest");
 
-    let anchors = [EventIndex(0)];
-    room.machine.heard(&candidates[2], &anchors, &anchors);
-    room.machine.corrected(&candidates[2], &anchors);
+    let events = [EventIndex(0)];
+    room.machine.heard(&candidates[2], &events, &events);
+    room.machine.corrected(&candidates[2], &events);
 
     assert_eq!(names(&room.run(DAY, |_| true)), ["hub", "honest"]);
     assert!(room.unchecked.is_empty() && room.histories_sought.is_empty());

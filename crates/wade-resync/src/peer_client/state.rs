@@ -47,7 +47,7 @@ impl Precedent {
 
 impl PeerClient {
     /// Gives the room those parents of `event` that it wants and the server has, and says whether
-    /// there were any. Being told the state instead would leave them unfetched for good.
+    /// there were any. Asking for the state instead would leave them unfetched for good.
     pub(crate) async fn offer_parents(&self, event: &EventId) -> Result<bool> {
         let id = event.to_owned();
         let wanted = self.room.read(move |view| -> Result<_> {
@@ -132,7 +132,7 @@ impl PeerClient {
         }
         if improved != second_hand {
             let (room, witness) = (self.room.id(), &self.server);
-            tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
+            tracing::warn!(%room, %witness, %event, "a witness has corrected the state that a peer supplied");
         }
         Ok(improved)
     }

@@ -309,8 +309,8 @@ fn agree_to_anything(gate: &Gate) {
     gate.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
 }
 
-/// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second anchor.
-/// Returns how often her plain server was asked for a state in checking them.
+/// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second supplied
+/// state. Returns how often her plain server was asked for a state in checking them.
 async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     let scene = Scene::new(Speaks::PlainMatrix).await;
     let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
@@ -358,9 +358,10 @@ enum Hides {
 }
 
 #[tokio::test]
-async fn one_question_covers_every_anchor_unless_the_resident_lied_about_one() {
+async fn one_question_covers_every_supplied_state_unless_the_resident_lied_about_one() {
     let [honest, lying] = [Hides::Nothing, Hides::TheBan].map(questions_about_a_ragged_join);
-    // The fork is the older anchor, and once it is corrected there is no need to ask about the other.
+    // The fork is the older supplied state, and once it is corrected there is no need to ask about
+    // the other.
     assert_eq!(tokio::join!(honest, lying), (1, 2));
 }
 
