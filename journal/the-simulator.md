@@ -50,7 +50,7 @@ Chunks were never used, since no room had 256 members. That threshold is now a s
 chunks, 124 gossip and 45 delegates.
 
 We gave each failing seed a mechanism of its own. Three causes explained 48 of the 50 failures, and no sweep came out
-clean until those were mended by rule. A seed does not find its bug on the next build, so these are their stories:
+clean until those were fixed by rule. A seed does not find its bug on the next build, so these are their stories:
 
 | seeds | test |
 |---|---|

@@ -1,6 +1,6 @@
 //! `POST /_matrix/federation/unstable/org.riverbendcommons.missed/{roomId}`: the oldest events that
-//! the asker lacks, parents first. `/get_missing_events` gives the newest, which cannot be placed
-//! until the whole gap has been fetched.
+//! the asker lacks, parents first. `/get_missing_events` gives the newest, which cannot be added to
+//! the graph until the whole gap has been fetched.
 //!
 //! To find where the asker's gap begins is costly. So each answer also lists the next stretch of the
 //! answering server's log, and from then on the asker chooses from those lists.

@@ -11,7 +11,7 @@ use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Unverified, Veri
 
 use super::{
     cases,
-    oracle::{Judged, Oracle, Rules, WholeState},
+    oracle::{Authorized, Oracle, Rules, WholeState},
 };
 
 pub(super) const FOUNDER: &str = "@founder:hub";
@@ -198,9 +198,9 @@ impl Model {
 }
 
 impl<Id: std::borrow::Borrow<EventId> + ?Sized> std::ops::Index<&Id> for Model {
-    type Output = Judged;
+    type Output = Authorized;
 
-    fn index(&self, id: &Id) -> &Judged {
+    fn index(&self, id: &Id) -> &Authorized {
         &self.oracle.events[id.borrow()]
     }
 }
@@ -213,7 +213,7 @@ impl Drop for Model {
         }
         let numbers = |ids: &[OwnedEventId]| Vec::from_iter(ids.iter().map(|id| self.number(id)));
         let lines = self.order.iter().enumerate().map(|(number, id)| {
-            let Judged { event, accepted, .. } = &self[id];
+            let Authorized { event, accepted, .. } = &self[id];
             let (parents, auth) = (numbers(event.prev_events()), numbers(event.auth_events()));
             let (sender, kind, key) = (event.sender(), event.type_name(), event.state_key());
             let (time, content) = (event.origin_server_ts().0, event.content());

@@ -19,7 +19,7 @@ const JOIN_RULES: (StateEventType, String) = (StateEventType::RoomJoinRules, Str
 
 pub(super) type WholeState = StateMap<OwnedEventId>;
 
-pub(super) struct Judged {
+pub(super) struct Authorized {
     pub(super) id: OwnedEventId,
     pub(super) event: Verified,
     pub(super) accepted: bool,
@@ -42,7 +42,7 @@ pub(super) struct Oracle {
     /// joins. This event, which is in no state, tells ruma what Synapse assumes.
     default_join_rules: Option<OwnedEventId>,
     pub(super) version: RoomVersion,
-    pub(super) events: HashMap<OwnedEventId, Judged>,
+    pub(super) events: HashMap<OwnedEventId, Authorized>,
 }
 
 impl Oracle {
@@ -65,7 +65,7 @@ impl Oracle {
     }
 
     pub(super) fn authorize(&mut self, event: Verified, before: WholeState) {
-        let mut new = Judged::accepted(event, before);
+        let mut new = Authorized::accepted(event, before);
         if self.default_join_rules.is_none() {
             self.default_join_rules = Some(self.make_default_join_rules(new.event.room_id()));
         }
@@ -90,11 +90,11 @@ impl Oracle {
             Citations { prev_events: vec![], auth_events: vec![], depth: 0, origin_server_ts };
         let event =
             rules.sign(self.version, Some(room), &nothing, &identity(rules.sender.server_name()));
-        let judged = Judged::accepted(event.unwrap(), WholeState::new());
-        self.events.entry(judged.id.clone()).or_insert(judged).id.clone()
+        let authorized = Authorized::accepted(event.unwrap(), WholeState::new());
+        self.events.entry(authorized.id.clone()).or_insert(authorized).id.clone()
     }
 
-    fn ruma_accepts(&self, new: &Judged) -> bool {
+    fn ruma_accepts(&self, new: &Authorized) -> bool {
         let rules = &self.version.rules().authorization;
         let cited = self.state_of(new.event.authorizers(self.version));
         let allows = |state: &WholeState| {
@@ -152,9 +152,9 @@ impl Oracle {
     }
 }
 
-fn synapse_accepts(new: &Judged) -> bool {
+fn synapse_accepts(new: &Authorized) -> bool {
     let question = json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
-    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", question);
+    let (id, accepted): (OwnedEventId, _) = synapse::ask("authorize", question);
     assert_eq!(id, new.id, "the ID of {}", new.event.json());
     accepted
 }
@@ -163,14 +163,14 @@ pub(super) fn key_of(event: &Verified) -> Option<(StateEventType, String)> {
     Some((event.type_name().into(), event.state_key()?.to_owned()))
 }
 
-impl Judged {
+impl Authorized {
     fn accepted(event: Verified, before: WholeState) -> Self {
         let (id, after) = (event.id().to_owned(), before.clone());
         Self { id, event, accepted: true, before, after, also_cited: None }
     }
 }
 
-impl state_res::Event for Judged {
+impl state_res::Event for Authorized {
     type Id = OwnedEventId;
 
     fn event_id(&self) -> &OwnedEventId {

@@ -277,7 +277,7 @@ impl View {
         Ok(events)
     }
 
-    /// Whether the events have a parent in the `untraced` stretch that the pupil may lack too.
+    /// Whether the events have a parent in the `untraced` stretch that the peer may lack too.
     fn cite_any(
         &self,
         missed: &Missed,

@@ -1,4 +1,4 @@
-//! `judge.py`, running once for each thread that asks.
+//! `answers.py`, running once for each thread that asks.
 
 use std::{
     cell::RefCell,
@@ -32,7 +32,7 @@ impl Process {
         // This program is in `<target>/<profile>/deps/`.
         let target = env::current_exe().unwrap().ancestors().nth(3).unwrap().to_owned();
         let mut child = Command::new(target.join("tmp/interop/python/bin/python"))
-            .args(["-c", include_str!("judge.py")])
+            .args(["-c", include_str!("answers.py")])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()

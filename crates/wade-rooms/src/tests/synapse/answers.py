@@ -38,7 +38,7 @@ class Room:
         except (KeyError, TypeError):
             return []
 
-    async def judge(self, question):
+    async def authorize(self, question):
         """Checks 3 to 5 on receipt, in the order of Synapse's federation handler."""
         event = event_from_pdu_json(question["pdu"], self.version)
         if not check_event_content_hash(event):
