@@ -20,10 +20,10 @@ pub struct EventMeta {
     /// It is shallower than our join, so it may have descendants that we do not have. It counts in
     /// the state through its descendants, and never as a head.
     pub below_join: bool,
-    /// The judgement under partial state. It is kept beside the final one, so that the room can
+    /// Its result under partial state. It is kept beside the final one, so that the room can
     /// go on using partial states until the last provisional event is settled.
     pub provisional: Option<Provisional>,
-    /// The judgement under full state.
+    /// Its result under full state.
     pub under_full_state: Option<AuthResult>,
     /// The row at which it was added to the graph.
     pub log_index: Option<LogIndex>,
@@ -31,8 +31,8 @@ pub struct EventMeta {
     pub shown_early: Option<LogIndex>,
     /// It was added to the graph at that row, under partial state, and later taken out again.
     pub was_set_aside: bool,
-    /// The first row whose settled judgement relied on it as an auth event. A message has one if
-    /// anything but its own rows names it by its number, and then it is never removed.
+    /// The first row whose result under full state relied on it as an auth event. A message has one
+    /// if anything but its own rows names it by its number, and then it is never removed.
     pub first_cited: Option<LogIndex>,
 }
 
