@@ -27,7 +27,7 @@ pub(crate) struct Scenario {
     pub(crate) duration: Duration,
     /// How long the servers may take to catch up once the load has stopped.
     #[serde(with = "humantime_serde")]
-    pub(crate) patience: Duration,
+    pub(crate) settling_timeout: Duration,
     pub(crate) room: RoomShape,
     pub(crate) servers: Servers,
     pub(crate) load: Load,

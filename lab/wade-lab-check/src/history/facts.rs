@@ -146,7 +146,7 @@ pub enum Stage {
     Load,
     /// No more traffic or faults; the servers catch up.
     Settle,
-    /// Every client has caught up, or patience ran out. The audits follow.
+    /// Every client has caught up, or the settling timeout ran out. The audits follow.
     Audit,
     /// The run finished. A history without this was cut short, and proves nothing.
     End,

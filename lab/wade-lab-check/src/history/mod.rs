@@ -20,7 +20,7 @@
 //! | `order` | every [`Synced`] of at least one client on each real server, kept going across restarts with the token it had |
 //!
 //! Before the audit, stop the load, end the faults, and wait until the servers have caught up or
-//! the scenario's patience has run out. What is missing then is a violation.
+//! the scenario's settling timeout has run out. What is missing then is a violation.
 
 mod facts;
 mod ids;

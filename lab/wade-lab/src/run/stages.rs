@@ -96,15 +96,15 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
     Ok(senders)
 }
 
-/// Waits until every server has had every event, or the scenario's patience has run out. Returns
-/// what each was owed and has not shown.
+/// Waits until every server has had every event, or the scenario's settling timeout has run out.
+/// Returns what each was owed and has not shown.
 pub(super) async fn settle(
     lab: &Lab,
     machines: &mut Machines,
     senders: AbortOnDropHandle<()>,
 ) -> Result<Unseen> {
     let task = lab.progress.task("Settling", None);
-    let deadline = lab.recorder.now() + lab.plan.scenario.patience;
+    let deadline = lab.recorder.now() + lab.plan.scenario.settling_timeout;
     let lost = machines.exchange(lab.ledger.likely_lost()).await?;
     let lost = HashSet::<_>::from_iter(lost.into_iter().flatten());
     let wait_for = async |machines: &mut Machines, what: &str, left: &dyn Fn() -> u64| loop {
@@ -115,7 +115,7 @@ pub(super) async fn settle(
         }
         if notes[0].1 {
             if lab.leads() {
-                lab.progress.warn(format!("Patience ran out with {left} {what}."));
+                lab.progress.warn(format!("The settling timeout ran out with {left} {what}."));
             }
             break machines.exchange(lab.ledger.made()).await;
         }
