@@ -15,6 +15,8 @@ const LARGE_BATCH: u64 = 50;
 const SLOW_BATCH: Duration = Duration::from_millis(200);
 /// The next batch comes within this time, or within twice what the last one took.
 const NEXT_BATCH_WITHIN: Duration = Duration::from_secs(3);
+/// The next page of a backlog has been asked for already.
+const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(1);
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
@@ -26,9 +28,18 @@ impl Lag {
 
     pub(crate) fn record_batch(&self, events: u64, took: Duration) {
         if events >= LARGE_BATCH && took >= SLOW_BATCH {
-            let mut until = self.0.lock();
-            *until = until.max(Some(Instant::now() + NEXT_BATCH_WITHIN.max(2 * took)));
+            self.prolong(NEXT_BATCH_WITHIN.max(2 * took));
         }
+    }
+
+    /// Records that a page of a backlog has been added to the log, and that there are more.
+    pub fn expect_next_page(&self) {
+        self.prolong(NEXT_PAGE_WITHIN);
+    }
+
+    fn prolong(&self, time: Duration) {
+        let mut until = self.0.lock();
+        *until = until.max(Some(Instant::now() + time));
     }
 
     /// Until when the room counts as behind, if it does.

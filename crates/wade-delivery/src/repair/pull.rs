@@ -161,8 +161,8 @@ impl Round {
         let is_flowing = was_added && page.has_more && count > 0;
         Ok(match until {
             Until::WeHave(_) => {
-                if is_flowing {
-                    peer_clients.backlogs.expect_more(&self.room);
+                if is_flowing && peer_clients.backlogs.expect_more(&self.room) {
+                    self.room.lag().expect_next_page();
                 }
                 was_added
             }
