@@ -69,6 +69,8 @@ pub struct Plan {
 const FILES_PER_RELAY: usize = 20_000;
 /// What a real server may hold to each real peer, on average. One that falls behind opens more than one.
 const TO_A_REAL_SERVER: usize = 5;
+/// What one that is far behind may open besides, to ask for missing events.
+const WHILE_SEARCHING: usize = 256;
 /// Between a real server and a stand-in there is one each way, and more for a few busy servers.
 const WITH_A_STAND_IN: usize = 2;
 const BUSY_SERVERS: usize = 8;
@@ -93,7 +95,7 @@ impl Plan {
         };
         let callers = (0..self.machines.len().max(1)).map(real_on).max().unwrap_or(0);
         // A connection takes a file for each real server at its ends.
-        let files = 2 * callers * real * TO_A_REAL_SERVER
+        let files = 2 * callers * (real * TO_A_REAL_SERVER + WHILE_SEARCHING)
             + (callers + callers.min(BUSY_SERVERS)) * stand_ins * WITH_A_STAND_IN;
         let for_threads = stand_ins.div_ceil(self.machines.len().max(1) * STAND_INS_PER_RELAY);
         files.div_ceil(FILES_PER_RELAY).max(for_threads).max(1)
