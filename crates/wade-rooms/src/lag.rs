@@ -4,6 +4,7 @@
 //! without it, would only make more work (journal/falling-behind.md).
 
 use std::{
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -17,33 +18,60 @@ const SLOW_BATCH: Duration = Duration::from_millis(200);
 const NEXT_BATCH_WITHIN: Duration = Duration::from_secs(3);
 /// The next page of a backlog has been asked for already.
 const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(1);
+/// In a long overload the peers are slow too, and batches come by fits and starts. So a room stays
+/// behind for half as long as it has been, up to this.
+const LONGEST_LULL: Duration = Duration::from_secs(30);
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
-pub struct Lag(Arc<Mutex<Option<Instant>>>);
+pub struct Lag(Arc<Mutex<Option<Range<Instant>>>>);
 
 impl Lag {
     /// A peer can keep a room behind with valid events, so nothing is put off for longer than this.
     pub const LONGEST_WAIT: Duration = Duration::from_mins(5);
 
-    pub(crate) fn record_batch(&self, events: u64, took: Duration) {
+    pub(crate) fn record_batch(&self, now: Instant, events: u64, took: Duration) {
         if events >= LARGE_BATCH && took >= SLOW_BATCH {
-            self.prolong(NEXT_BATCH_WITHIN.max(2 * took));
+            let so_far = self.at(now).map_or(Duration::ZERO, |behind| now - behind.start);
+            self.prolong(now, NEXT_BATCH_WITHIN.max(2 * took).max(LONGEST_LULL.min(so_far / 2)));
         }
     }
 
     /// Records that a page of a backlog has been added to the log, and that there are more.
     pub fn expect_next_page(&self) {
-        self.prolong(NEXT_PAGE_WITHIN);
-    }
-
-    fn prolong(&self, time: Duration) {
-        let mut until = self.0.lock();
-        *until = until.max(Some(Instant::now() + time));
+        self.prolong(Instant::now(), NEXT_PAGE_WITHIN);
     }
 
     /// Until when the room counts as behind, if it does.
     pub fn lasts_until(&self) -> Option<Instant> {
-        self.0.lock().filter(|&until| Instant::now() < until)
+        self.at(Instant::now()).map(|behind| behind.end)
+    }
+
+    fn at(&self, now: Instant) -> Option<Range<Instant>> {
+        self.0.lock().clone().filter(|behind| now < behind.end)
+    }
+
+    fn prolong(&self, now: Instant, time: Duration) {
+        let behind = self.at(now).unwrap_or(now..now);
+        *self.0.lock() = Some(behind.start..behind.end.max(now + time));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_overload_outlasts_a_lull_and_one_slow_batch_does_not() {
+        let (lag, start) = (Lag::default(), Instant::now());
+        let after = |seconds| start + Duration::from_secs(seconds);
+        lag.record_batch(start, LARGE_BATCH - 1, SLOW_BATCH);
+        lag.record_batch(start, 10 * LARGE_BATCH, SLOW_BATCH / 2);
+        assert_eq!(lag.at(start), None);
+
+        lag.record_batch(start, LARGE_BATCH, SLOW_BATCH);
+        assert_eq!(lag.at(start), Some(start..after(3)));
+        (1..=100).for_each(|second| lag.record_batch(after(second), LARGE_BATCH, SLOW_BATCH));
+        assert_eq!(lag.at(after(129)), Some(start..after(130)));
     }
 }

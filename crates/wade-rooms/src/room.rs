@@ -118,7 +118,7 @@ impl Room {
     /// as behind, since much of what it lacks comes only if it asks.
     pub fn record_batch(&self, events: u64, took: Duration) {
         if !self.status.borrow().state.is_partial() {
-            self.lag.record_batch(events, took);
+            self.lag.record_batch(Instant::now(), events, took);
         }
     }
 
