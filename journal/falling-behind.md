@@ -45,12 +45,42 @@ A stream that leaves out a backlog now says where that begins, so a neighbour is
 
 ### A room that knows that it is behind
 
-A room is *behind* for a few seconds after it has taken 200 ms over a batch of 50 events or more. Then it puts off whatever
-would make more work, for five minutes at most:
+A room is *behind* for a few seconds after it has taken 200 ms over a batch of 50 events or more, and between the pages of a
+backlog. Then it puts off whatever would make more work, for five minutes at most:
 
 - It keeps its neighbours, and pulls from nobody else. A new one would have to trace.
 - It asks for no missing parent, and shows no message [past one](never-kept-waiting.md). The parent is in the queue.
 - It merges no fork.
 
-I first gave that long wait to the older and milder sign of [strain](gossip.md#what-failed), a batch of 17 ms. A healthy
+## What failed
+
+**A lull was taken for the end of the overload.** When its peers are slow too, a server gets no large batch for a few seconds.
+It then asked for thousands of parents, 256 at a time, which slowed its peers further. After 80 s of overload the lab ran out
+of sockets. Now a room stays behind for half as long as it has been, up to 30 s. With 36 servers on five cores, the lab's
+sockets stayed at 4,000 where they had passed 18,000, and 16 requests for events were refused where over 5,000 had been.
+
+**Messages passed a backlog that was still arriving,** and their senders' earlier ones then never reached a sync: more than
+one message in a hundred in `deep-fork`. That is why the pages of a backlog count as being behind.
+
+I first gave the long wait to the older and milder sign of [strain](gossip.md#what-failed), a batch of 17 ms. A healthy
 server in a busy room is strained all the time, so a healed partition would have stayed apart for five minutes.
+
+## Whether it still stands
+
+In part. Each figure is from one run.
+
+**`raid`,** on quiet machines, keeps up: sends have a p99 of 15 to 41 ms, and newcomers have full state after 4 to 9 s. Seed 1
+kept every promise. Two runs of seed 8401 each broke one, over a single message: see [the guarantees](../docs/guarantees.md).
+
+**`deep-fork`** has the right state everywhere 9 s after the heal on quiet machines, and live messages wait for the backlog. The
+goal of 1 s would take 11,000 events a second on two cores, and we take about 3,000.
+
+**`overload` has not passed.** Sixty servers on eight cores stay level at 420 events a second, and at 570 they keep 89% of their
+throughput. Twice the level rate for two minutes can be cleared in one more only if a room that is behind goes 1.4 times as
+fast as a level one, and it goes about 1.15 times as fast. The rest of what is known to be wrong:
+
+- A server that keeps up, among others that do not, still shows messages past missing ones. The check counts each message that
+  it so leaves out of a sync as never delivered. In a cut-down run that made "level again" 74 s, where the last late message
+  came after 23 s.
+- A user who has come and gone more than four times within the lag makes a merge resolve the whole conflict.
+- A send waits for the writer's whole turn, which on a starved server can be seconds.
