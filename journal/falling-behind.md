@@ -72,8 +72,9 @@ In part. Each figure is from one run.
 **`raid`,** on quiet machines, keeps up: sends have a p99 of 15 to 41 ms, and newcomers have full state after 4 to 9 s. Seed 1
 kept every promise. Two runs of seed 8401 each broke one, over a single message: see [the guarantees](../docs/guarantees.md).
 
-**`deep-fork`** has the right state everywhere 9 s after the heal on quiet machines, and live messages wait for the backlog. The
-goal of 1 s would take 11,000 events a second on two cores, and we take about 3,000.
+**`deep-fork`** has the right state everywhere 9.7 s after the heal on quiet machines, and the longest stall is 10.7 s. That is no
+better than before the listings, when three runs stalled for 5.7 to 10.1 s. We have not found out why. The goal of 1 s would
+take 11,000 events a second on two cores. In a cut-down run we took about 3,000, and then spent 4 s on other servers' merges.
 
 **`overload` has not passed.** Sixty servers on eight cores stay level at 420 events a second, and at 570 they keep 89% of their
 throughput. Twice the level rate for two minutes can be cleared in one more only if a room that is behind goes 1.4 times as
