@@ -78,7 +78,9 @@ take 11,000 events a second on two cores. In a cut-down run we took about 3,000,
 
 **`overload` has not passed.** Sixty servers on eight cores stay level at 420 events a second, and at 570 they keep 89% of their
 throughput. Twice the level rate for two minutes can be cleared in one more only if a room that is behind goes 1.4 times as
-fast as a level one, and it goes about 1.15 times as fast. The rest of what is known to be wrong:
+fast as a level one, and it goes about 1.15 times as fast. In the one full run that outlasted the surge, 167,584 of
+7 million deliveries were still outstanding seven minutes after it. That was not traced. Its build, like those of the figures for
+seed 8401 and `deep-fork`, had a bug that could leave a pending event asleep. The rest of what is known to be wrong:
 
 - A server that keeps up, among others that do not, still shows messages past missing ones. The check counts each message that
   it so leaves out of a sync as never delivered. In a cut-down run that made "level again" 74 s, where the last late message
