@@ -78,3 +78,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | an audit on real machines | A restored server told a user who had since left that their join was done, from a state that it knew to be old. | `a_restored_server_does_not_tell_a_user_who_has_since_left_that_they_are_joined` | |
 | the same | A server whose old state listed no peers declared itself caught up while its own lost events were still waiting for their parents. | `nothing_is_signed_while_a_lost_event_that_has_come_back_waits_for_its_parents` | |
 | random graphs | Once a child was woken only by its last parent, one that was listed as waiting for a parent already in the graph was never woken. | `any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled` | |
+| an outside audit of six servers under faults | While we were out, two messages were shown early past a missing one. After a rejoin backfill took them for the end of the gap, and 13 events never came. | `scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin` | |

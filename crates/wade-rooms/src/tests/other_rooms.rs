@@ -1,6 +1,6 @@
 //! Joining rooms with an unusual past, and joining with a wrong clock.
 
-use std::slice;
+use std::{collections::BTreeSet, slice, time::Duration};
 
 use ruma::OwnedEventId;
 use serde_json::json;
@@ -11,7 +11,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
-use crate::Display;
+use crate::{Arrival, Display};
 
 #[test]
 fn a_newcomer_keeps_its_join_in_a_room_that_was_once_closed() {
@@ -225,4 +225,31 @@ fn a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_part
 
     let cited = model[&hello].event.auth_events();
     assert!(cited.contains(&at_join) && !cited.contains(&own));
+}
+
+#[test]
+fn scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let unheard = model.add(message(FOUNDER, "Unheard"));
+    let fetched = model.add(message(FOUNDER, "Fetched"));
+    let pushed = model.add(message(MALLORY, "Pushed"));
+    server.push(&model, &pushed);
+    server.offer(model[&fetched].event.clone(), Arrival::Fetched).unwrap();
+    server.wait_for(Duration::from_secs(5));
+    assert!(server.shown(Display::Quiet).ends_with(&[fetched, pushed]));
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.resync(&model);
+
+    server.store_outliers(&model, model.order.clone());
+    server.engine.backfill(2, &model.history()).unwrap();
+    server.run();
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&unheard));
+    assert_eq!(shown.len(), BTreeSet::from_iter(&shown).len());
 }

@@ -270,11 +270,13 @@ impl Engine {
         Ok(outcome)
     }
 
-    /// Whether an earlier participation or an earlier backfill has shown it, and all before it.
+    /// Whether an earlier participation or an earlier backfill has shown it, and all before it. That
+    /// is not so for a message that was only shown early, whose ancestors may never have come.
     fn is_shown_as_history(&mut self, id: &EventId, participation: u32) -> Result<bool> {
-        let Some(index) = self.buffer.find(id)? else { return Ok(false) };
+        let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };
         let row = self.row_of(index)?.filter(|row| row.display != Display::Hidden);
-        Ok(row.is_some_and(|row| row.log_index < LogIndex::start_of(participation)))
+        Ok(meta.log_index.is_some()
+            && row.is_some_and(|row| row.log_index < LogIndex::start_of(participation)))
     }
 
     /// A side branch may have been walked first, past the point where it left the join's branch.

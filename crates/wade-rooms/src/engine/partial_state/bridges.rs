@@ -56,7 +56,12 @@ impl Engine {
     /// A new participation leaves the parents that are still missing to backfill.
     pub(crate) fn leave_holes_to_backfill(&mut self) -> Result<()> {
         for (parent, child) in std::mem::take(&mut self.bridges.0) {
-            if self.buffer.find_hash(parent)?.is_none() {
+            // One that is stored may still have been waiting for its own parents.
+            if self
+                .buffer
+                .find_meta(&parent.event_id())?
+                .is_none_or(|(_, it)| it.log_index.is_none())
+            {
                 self.widen_gap(&*self.buffer.event(child)?)?;
             }
         }
