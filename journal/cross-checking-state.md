@@ -193,6 +193,13 @@ lacks, comparing cannot tell who is right. Nor can a server that joined after us
 If a difference remains, or some witness has not answered after 30 s, and the room has fewer than 2,000 events, we fetch them all from any server, work out the supplied states from the room's creation, and take nobody's word for those again. A larger
 room is left with the warning in the log, as limit 8 allows.
 
+With `liar`, `forgery` and `deaths` together, 48 of 800 seeds failed while the history was sought only after a difference, and only
+from the witness that differed. Seeking it from anybody, also when no witness had answered, left 10 of 400. The ones that I traced
+had a dead witness and a deceived one that agreed with us, so now any witness that stays silent sends us to the history too.
+
+The price is that the simulator's rooms are all small. Its seeds therefore show less of what witnesses alone achieve, which is all
+that a large room has. Only the engine's tests and the end-to-end ones cover that.
+
 Only messages and our users' own memberships cite the older levels, because resolution orders other state events by
 the levels that they cite. A topic on old levels would lose to the topic that it replaces.
 
