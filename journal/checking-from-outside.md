@@ -2,9 +2,9 @@
 
 The lab and the simulator grew up with the server, so they may share its blind spots. We therefore checked the promises once more
 with a harness that was written from the documents alone, without reading the server, the lab or their checkers. It is a throwaway
-of about 1,000 lines of Python and is not in the repository: kept here, it would grow up with the server too.
+of about 1,300 lines of Python and is not in the repository: kept here, it would grow up with the server too.
 
-**No acknowledged event was lost, no sync repeated an event, no partial list passed as whole, and the states always converged.
+**No acknowledged event was lost while a copy of it survived, no Wade sync repeated an event, no partial list passed as whole, and Wade's states always converged.
 It found seven other faults, most of them after a lost disk.**
 
 ## What was promised
@@ -33,7 +33,7 @@ and every 20 s join a new room with 300 bans, which some leave and join again. A
 program judges the record. Each machine logs twice a second which others it hears, so that limit 6 is judged from facts.
 To show that the checks can fail we spoiled a clean record in 27 ways, and each was caught by the check that it was aimed at.
 
-All runs were of the commit "sim: let a passive server obey a removal that only it holds".
+All runs but the last were of the commit "sim: let a passive server obey a removal that only it holds", before any fix.
 
 | where | faults | messages | found |
 |---|---|---|---|
@@ -46,6 +46,7 @@ All runs were of the commit "sim: let a passive server obey a removal that only 
 | the same | empty disks, lost keys, `kill -9`, pauses, partitions | 2,977 | see below |
 | the same | old disks, `kill -9`, partitions | 3,606 | 1, 4 |
 | six machines in three sites | power cuts, pauses, partitions (one of them one-way), three old disks and an empty one | 4,963 | 4, 7 |
+| one machine, two faults at a time | restores, `kill -9`, pauses, partitions | 1,456 | see below |
 
 On the six machines, 107 joins under load fell under limit 6. They took 0.14 s at the median and 2.3 s at worst. These are small rooms.
 
@@ -65,7 +66,7 @@ On the six machines, 107 joins under load fell under limit 6. They took 0.14 s a
 6. **A moderator's empty disk** (`saved`). Nobody can bear out a reminder, so the room is never joined again unasked. disks.md implied
    that, but no limit covers it.
 7. **A silent name server** (`join`). The first joins on the six machines took 12 to 19 s, with no fault in force. Their names were in
-   `/etc/hosts`, and they had no DNS. One machine whose name server never answers shows the same.
+   `/etc/hosts`, and they had no DNS. On one machine whose name server never answers, the first join takes the same 12.1 s, and with `federation.hosts` the wait is gone.
 
 Seen, and within the documents: `/messages` often has one sender's messages out of order after a partition, a rejoin or a lost disk (1,344 pairs of 25,109 on the six machines).
 Synapse acknowledges a backlog and then drops part of it: 130 of 1,122 messages in one run, all of which its own list of transactions shows that it was sent.
@@ -76,6 +77,8 @@ Synapse acknowledges a backlog and then drops part of it: 130 of 1,122 messages 
   and reached a peer only after the server had caught up. That is limit 7. It now excuses a message that no other server had shown by then.
 - It compared a client's sum of syncs with a state that it had fetched earlier. Joins that were never acknowledged turned up in between.
 - It left the very first joins unjudged, as setting up. That hid finding 7 at first.
+- It knew limit 1 for destroyed events but not for their descendants. Synapse had joined through a server that then lost the join's ancestors, and
+  no Wade server showed six messages on that branch. The limit allows that, though Synapse then stays in a room whose other servers do not list it.
 - One run took a server's key and then its disk, without setting `old_keys`. The server never showed 83 messages from the time of the old
   key, most of them other servers'. disks.md now warns of that.
 
