@@ -82,7 +82,7 @@ The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0dd
 
 ### What it cost a join
 
-Nothing that we can measure, except perhaps with dead servers. These are release builds on quiet machines of 8 cores, before any of this
+At first we could measure nothing, except with dead servers. These are release builds on quiet machines of 8 cores, before any of this
 work and after nearly all of it. Much else changed in between, so the gains are not the budgets'. The
 [referee](the-job.md) ran once in each form.
 
@@ -91,6 +91,9 @@ work and after nearly all of it. Much else changed in between, so the gains are 
 | `lone-join` | 1.53 to 1.71 s | 1.51 to 1.64 s | 23 to 29 s | 22 to 27 s |
 | the referee, plain, with a late surprise, and with hidden servers | 0.1 to 0.4 s | 0.05 to 0.06 s | 34 to 41 s | 23 to 30 s |
 | the referee, with 30% of the servers dead | within that range | **0.51 s** | within that range | 28 s |
+
+Those runs were on different machines. In [pairs on one machine](../docs/performance.md#against-736b8f4), and after more work on security and on right answers, full state came
+up to 31% later than at `736b8f4`, and the time to speak was the same in four pairs of six and 0.2 and 0.6 s longer in the others. We have not found which change costs that.
 
 A join waits 400 ms for the keys of its answer, which only their owners may now supply. That would account for the 0.51 s, but we have not confirmed it.
 

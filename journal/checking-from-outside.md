@@ -50,6 +50,8 @@ All runs but the last were of the commit "sim: let a passive server obey a remov
 
 On the six machines, 107 joins under load fell under limit 6. They took 0.14 s at the median and 2.3 s at worst. These are small rooms.
 
+After faults 1 to 3 below had been mended, the same faults were played on the six machines again, at `8e56230`. The checker found nothing that the documents do not allow or list as a defect.
+
 ## What was found
 
 [guarantees.md](../docs/guarantees.md) lists those that still stand, and [bugs.md](bugs.md) those that were mended.

@@ -38,6 +38,7 @@ boundary is below its own server's heads, so they cannot both leave the other's 
 SQLite's file shrinks by incremental vacuum. PostgreSQL's files do not shrink, so steering by their size would expire everything. Its live bytes are estimated from a sample of pages.
 
 In the scenario `budget`, at 600 messages a second with 256 MiB allowed, two servers each freed 12 or 13 MiB every 100 s, and were back at 207 MiB each time.
+The run had 1.09 million events, which is an hour at the peak. Every promise held, and neither folder was ever seen over its budget.
 On PostgreSQL, with 48 MiB allowed and 500-byte messages, the files reached 65 MiB after 48,000 messages and were the same size after 180,000.
 
 ## What failed

@@ -65,3 +65,6 @@ a paused machine's monotonic or wall clock shows the pause. If neither does, the
 The scenario `failover` has since run on six machines, with the full-size room at 300 messages a second and a database 1.5 to 3 ms away. Two runs
 [found that the writer fell behind](two-databases.md#a-takeover). In the third, the server saved again 3.3 to 4.4 s after each of 15 losses of its active process. After each of five
 losses of the primary with its disk, a replica was promoted in 7.6 to 7.9 s, and the server saved again in 13.3 to 13.9 s.
+
+Neither that run nor a fourth, at `869938c`, reached a verdict. The third was stopped in its audit, which the newcomers' cross-checks had slowed to a crawl. In the
+fourth, several takeovers took 5 to 6 s, and one newcomer was still asking for states six minutes after the last fault. In both, some joins were answered with 502 before a retry got in.
