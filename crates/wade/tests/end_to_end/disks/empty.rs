@@ -78,14 +78,12 @@ async fn through_a_plain_resident_they_do_too_and_a_user_who_had_left_stays_out(
         }
     }
 
-    home.set("rooms.partial_state_wait_s", 1).set("federation.rejoin_after_s", u16::MAX);
+    home.set("rooms.partial_state_wait_s", 4).set("federation.rejoin_after_s", u16::MAX);
     keep_only_the_key(&mut home).await;
     let (bob, cleo, dora) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("dora"));
     gate.hold("/state");
     bob.join(&room, hub.name()).await;
 
-    let is_sent = async || (cleo.try_say(&room, "Hello?").await.status == 200).then_some(());
-    eventually("Cleo can speak", is_sent).await;
     ada.sees(&room, &cleo.say(&room, "Still here").await).await;
     dora.try_say(&room, "And me?").await.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
 }
