@@ -24,6 +24,7 @@ pub mod devices;
 pub mod edus;
 pub mod encryption;
 mod error;
+mod external_ids;
 pub mod joins;
 mod keys;
 pub mod log_index;

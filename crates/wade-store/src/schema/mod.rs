@@ -32,6 +32,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("checked_rooms.sql"),
     include_str!("moderation.sql"),
     include_str!("retention.sql"),
+    include_str!("external_ids.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {
