@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use ruma::api::client::discovery::{
-    discover_homeserver::{self, HomeserverInfo},
-    get_capabilities, get_supported_versions,
-};
+use ruma::api::client::discovery::{discover_homeserver, get_capabilities, get_supported_versions};
 use serde_json::{Value, json};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
 
-use crate::{session::Session, settings::Settings};
+use crate::{session::Session, settings::Settings, voip::rtc_transports};
 
 /// v1.16 would promise custom profile fields. Of the optional modules, Wade has no single sign-on,
 /// guests, application services or third-party identifiers, and says so where clients ask.
@@ -45,10 +42,14 @@ pub(crate) async fn well_known(
     settings: Arc<Settings>,
     _: Anyone,
     _: discover_homeserver::Request,
-) -> Result<discover_homeserver::Response> {
+) -> Result<Json<Value>> {
     let url = settings.public_url.clone();
     let url = url.ok_or_else(|| MatrixError::not_found("`client.public_url` is not set"))?;
-    Ok(discover_homeserver::Response::new(HomeserverInfo::new(url)))
+    let mut document = json!({ "m.homeserver": { "base_url": url } });
+    if settings.livekit_service_url.is_some() {
+        document["org.matrix.msc4143.rtc_foci"] = rtc_transports(&settings).into();
+    }
+    Ok(Json(document))
 }
 
 pub(crate) async fn versions(

@@ -36,7 +36,6 @@ use axum::{Router, extract::FromRef};
 use wade_accounts::{Accounts, RegistrationTokens, Sessions};
 pub use wade_ephemeral::PresenceMode;
 use wade_federation::{Features, Remote};
-use wade_net::WebClient;
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -44,7 +43,7 @@ use self::services::Services;
 pub use self::{
     profile::Profiles,
     rooms::Memberships,
-    settings::{Registration, Settings, Turn},
+    settings::{Registration, Settings, Turn, WebClients},
 };
 
 /// The client API, and the parts of it that the admin API shares.
@@ -64,9 +63,9 @@ impl ClientApi {
         rooms: Rooms,
         remote: Remote,
         features: Features,
-        push_gateways: WebClient,
+        web: WebClients,
     ) -> Self {
-        let services = Services::new(settings, store, rooms, remote, features, push_gateways);
+        let services = Services::new(settings, store, rooms, remote, features, web);
         Self {
             accounts: FromRef::from_ref(&services),
             memberships: FromRef::from_ref(&services),

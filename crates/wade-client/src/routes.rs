@@ -135,6 +135,8 @@ fn media(routes: Api) -> Api {
         .serve(media::download)
         .serve(media::download_as)
         .serve(media::thumbnail)
+        .serve(media::previews::get)
+        .serve(media::previews::get_deprecated)
         .serve(media::deprecated::config)
         .serve(media::deprecated::download)
         .serve(media::deprecated::download_as)
@@ -245,5 +247,5 @@ fn typing(routes: Api) -> Api {
 }
 
 fn voip(routes: Api) -> Api {
-    routes.serve(voip::turn_server)
+    routes.serve(voip::turn_server).serve_raw(Method::GET, voip::TRANSPORTS_PATH, voip::transports)
 }

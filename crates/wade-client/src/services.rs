@@ -9,8 +9,7 @@ use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice}
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
 use wade_index::Indexer;
-use wade_media::Media;
-use wade_net::WebClient;
+use wade_media::{Media, Previews};
 use wade_poll::Poller;
 use wade_push::{Notifications, Push, PushRules, Pushers};
 use wade_rooms::Rooms;
@@ -23,7 +22,7 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, StateWait, Successors, search::Searches},
-    settings::Settings,
+    settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
 
@@ -50,6 +49,7 @@ wade_http::services! {
         state_wait: StateWait,
         poller: Poller,
         presence: Presence,
+        previews: Option<Previews>,
         profiles: Profiles,
         push_rules: PushRules,
         pushers: Pushers,
@@ -77,7 +77,7 @@ impl Services {
         rooms: Rooms,
         remote: Remote,
         features: Features,
-        push_gateways: WebClient,
+        web: WebClients,
     ) -> Self {
         let Features {
             indexer,
@@ -98,7 +98,7 @@ impl Services {
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
         let poller = Poller::start(&store, rooms.clone());
         let Push { notifications, pushers } =
-            Push::start(store.clone(), poller.clone(), push_gateways);
+            Push::start(store.clone(), poller.clone(), web.push_gateways);
         let account_data = AccountData::new(store.clone());
         Self {
             sources: Sources {
@@ -130,6 +130,7 @@ impl Services {
             filters: Filters::new(store.clone()),
             limiters,
             indexer,
+            previews: web.previews.map(|web| Previews::new(media.clone(), web)),
             media,
             memberships: Memberships::new(
                 store.clone(),

@@ -6,6 +6,7 @@ use ruma::OwnedServerName;
 use wade_ephemeral::PresenceMode;
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
+use wade_net::WebClient;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -15,6 +16,8 @@ pub struct Settings {
     /// For clients that ask for a refresh token.
     pub access_token_lifetime: Duration,
     pub turn: Option<Turn>,
+    /// The service that lets users into LiveKit, which carries Element Call's calls.
+    pub livekit_service_url: Option<String>,
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
@@ -23,6 +26,13 @@ pub struct Settings {
     pub partial_state_wait: Duration,
     pub presence: PresenceMode,
     pub rate_limits: RateLimits,
+}
+
+/// The ways out to the web. Each may reach the private addresses that the operator has listed for it.
+pub struct WebClients {
+    pub push_gateways: WebClient,
+    /// `None` if links are not previewed.
+    pub previews: Option<WebClient>,
 }
 
 /// Who may create an account.

@@ -12,7 +12,7 @@ use wade_federation::{Features, Federation};
 use wade_graph::{Identity, RoomVersion};
 use wade_http::Route;
 use wade_limits::RateLimits;
-use wade_net::Transport;
+use wade_net::{Transport, WebClient};
 
 use super::*;
 
@@ -49,6 +49,7 @@ impl Api {
             public_url: None,
             access_token_lifetime: Duration::from_hours(1),
             turn: None,
+            livekit_service_url: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),
             default_room_version: RoomVersion::V12,
@@ -56,13 +57,14 @@ impl Api {
             presence: PresenceMode::On,
             rate_limits: RateLimits::Off,
         };
+        let web = WebClient::new(&Default::default()).unwrap();
         let services = Services::new(
             settings,
             store,
             rooms,
             remote,
             features,
-            WebClient::new(&Default::default()).unwrap(),
+            WebClients { push_gateways: web.clone(), previews: Some(web) },
         );
         let (sessions, routes) = (Sessions::from_ref(&services), routes::all(services));
         let table = routes.table().to_vec();

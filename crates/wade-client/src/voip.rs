@@ -1,4 +1,4 @@
-//! Credentials for the TURN server that relays calls.
+//! The servers that carry calls: TURN for a call between two, and LiveKit for Element Call.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,9 +7,12 @@ use hmac::{Hmac, KeyInit, Mac};
 use ruma::{SecondsSinceUnixEpoch, api::client::voip::get_turn_server_info::v3 as turn_server};
 use serde_json::{Value, json};
 use sha1::Sha1;
-use wade_http::{Json, MatrixError, Result};
+use wade_http::{Incoming, Json, MatrixError, Result};
 
 use crate::{session::Session, settings::Settings};
+
+pub(crate) const TRANSPORTS_PATH: &str =
+    "/_matrix/client/unstable/org.matrix.msc4143/rtc/transports";
 
 /// A call that outlasts its credentials is cut off.
 const LIFETIME: Duration = Duration::from_hours(24);
@@ -30,4 +33,18 @@ pub(crate) async fn turn_server(
     Ok(Json(
         json!({ "username": username, "password": password, "uris": turn.uris, "ttl": LIFETIME.as_secs() }),
     ))
+}
+
+/// Where newer clients look for what older ones find in `/.well-known/matrix/client` (MSC4143).
+pub(crate) async fn transports(
+    settings: Arc<Settings>,
+    _: Session,
+    _: Incoming,
+) -> Result<Json<Value>> {
+    Ok(Json(json!({ "rtc_transports": rtc_transports(&settings) })))
+}
+
+pub(crate) fn rtc_transports(settings: &Settings) -> Vec<Value> {
+    let livekit = |url| json!({ "type": "livekit", "livekit_service_url": url });
+    settings.livekit_service_url.iter().map(livekit).collect()
 }

@@ -49,3 +49,30 @@ pub const IMAGE_SIDE: u32 = 32_768;
 /// Images that are being decoded. A tiny file can take all of [`DECODED_IMAGE_BYTES`], so two at once
 /// would be too much for a small server. Users take turns, and all other servers count as one.
 pub const DECODERS: usize = 1;
+
+/// Links that one user makes us visit. A preview that is in the cache costs nothing.
+pub const PREVIEWS: Rate = Rate::each("link_previews", 120, Duration::from_mins(2));
+
+/// Previews that are being made, each of which holds a page or an image in memory. The rest wait.
+pub const PREVIEWS_AT_ONCE: usize = 16;
+
+/// One user's share of [`PREVIEWS_AT_ONCE`].
+pub const PREVIEWS_AT_ONCE_PER_USER: usize = 4;
+
+/// For a page with its redirects, and as long again for its image.
+pub const PREVIEW_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Redirects that are followed to a page, or to its image.
+pub const PREVIEW_REDIRECTS: usize = 5;
+
+/// How much of a page is read. Large sites put hundreds of kilobytes of scripts before their tags.
+pub const PREVIEW_PAGE_BYTES: u64 = MIB as u64;
+
+/// A preview goes without an image that is larger.
+pub const PREVIEW_IMAGE_BYTES: u64 = 4 * MIB as u64;
+
+/// A link to preview, and each text in its preview.
+pub const PREVIEW_TEXT_BYTES: usize = 2 * KIB;
+
+/// Previews that are remembered.
+pub const PREVIEWS_CACHED: usize = 2048;

@@ -1,8 +1,9 @@
-//! The content repository: our users' uploads, a cache of other servers' files, and thumbnails.
+//! The content repository: our users' uploads, a cache of other servers' files, thumbnails, and
+//! previews of links.
 //!
 //! Bytes live in a folder, under random names, and the store has a row for each file. A file is on
 //! the disk before its row is committed, and a row is removed before its file, so a row always has
-//! its file. No file is ever held in memory, except to make a thumbnail of it.
+//! its file. No file is ever held in memory, except for a thumbnail or a preview.
 //!
 //! This crate never knows which event or room refers to a file.
 
@@ -15,6 +16,7 @@ pub mod fuzzing;
 mod labels;
 mod moderation;
 mod multipart;
+mod previews;
 mod remote;
 mod thumbnail;
 mod turns;
@@ -32,6 +34,7 @@ use wade_store::Store;
 pub use self::{
     answer::{MediaFile, Multipart},
     labels::Labels,
+    previews::Previews,
     thumbnail::ThumbnailSize,
     uploads::Uploads,
     uri::MediaUri,
@@ -71,6 +74,7 @@ struct Shared {
     server_name: OwnedServerName,
     settings: Settings,
     store: Store,
+    folder: Folder,
     uploads: Uploads,
     cache: Cache,
     fetcher: Fetcher,
@@ -90,7 +94,8 @@ impl Media {
             uploads: Uploads::new(server_name.clone(), store.clone(), folder.clone(), quota),
             cache: Cache::new(store.clone(), folder.clone(), settings.cache_bytes),
             fetcher: Fetcher::new(transport, folder.clone(), settings.rate_limits),
-            thumbnailer: Thumbnailer::new(folder),
+            thumbnailer: Thumbnailer::new(folder.clone()),
+            folder,
             server_name,
             settings,
             store,

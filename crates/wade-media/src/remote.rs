@@ -30,7 +30,7 @@ pub(crate) struct Fetcher {
     folder: Folder,
     by_server: Turns<OwnedServerName>,
     by_user: Turns<OwnedUserId>,
-    fetched_bytes: RateLimiter<OwnedUserId>,
+    pub(crate) fetched_bytes: RateLimiter<OwnedUserId>,
 }
 
 /// An answer's body, which is charged to a user as it arrives.

@@ -51,6 +51,31 @@ pub(crate) async fn read(
     Ok(Response::from_parts(head, body.into()))
 }
 
+/// The start of a body, which may be all of it.
+#[derive(Debug)]
+pub struct BodyStart {
+    pub bytes: Bytes,
+    pub is_whole: bool,
+}
+
+/// Reads until the body ends, is over `max_bytes` or cannot be decompressed any further.
+pub(crate) async fn read_start(
+    response: Response<Incoming>,
+    max_bytes: u64,
+) -> Result<Response<BodyStart>, Error> {
+    let (head, mut body) = response.into_parts();
+    let mut decoder = Decoder::new(&head.headers, Vec::new(), max_bytes)?;
+    let start = loop {
+        let Some(chunk) = next_chunk(&mut body).await? else {
+            break BodyStart { bytes: decoder.finish()?.into(), is_whole: true };
+        };
+        if decoder.write(&chunk).is_err() {
+            break BodyStart { bytes: Bytes::copy_from_slice(decoder.sink()), is_whole: false };
+        }
+    };
+    Ok(Response::from_parts(head, start))
+}
+
 /// Writes a JSON body to `file`, and returns that rewound.
 pub(crate) async fn spool(
     response: Response<Incoming>,

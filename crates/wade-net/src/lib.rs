@@ -42,6 +42,7 @@ pub use url::Url;
 
 use self::address::AddressPolicy;
 pub use self::{
+    body::BodyStart,
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
     transport::{

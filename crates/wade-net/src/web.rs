@@ -3,7 +3,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use http::{Request, Response, header::CONTENT_TYPE};
+use http::{
+    HeaderMap, Request, Response,
+    header::{ACCEPT, CONTENT_TYPE},
+};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time;
@@ -11,7 +14,7 @@ use url::{Origin, Position, Url};
 use wade_graph::escaping::unescape;
 
 use crate::{
-    Error, Limits, Refusal, Settings, SetupError, body,
+    BodyStart, Error, Limits, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector, Route},
 };
 
@@ -57,6 +60,21 @@ impl WebClient {
             url[Position::BeforePath..Position::AfterQuery].parse().map_err(Error::local)?;
         let answer = time::timeout(limits.timeout, self.exchange(&url, request, limits.max_bytes));
         answer.await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Returns any answer to a `GET`, with as much of its body as `max_bytes` allows for its headers.
+    /// The caller sets the timeout. The connection is not kept, since the body may be left unread.
+    pub async fn get_start(
+        &self,
+        url: &Url,
+        max_bytes: impl FnOnce(&HeaderMap) -> u64,
+    ) -> Result<Response<BodyStart>, Error> {
+        let request = Request::get(&url[Position::BeforePath..Position::AfterQuery]);
+        let request = request.header(ACCEPT, "*/*").body(Bytes::new()).map_err(Error::local)?;
+        let mut connection = self.connect(url).await?;
+        let response = connection.send(request).await?;
+        let max_bytes = max_bytes(response.headers());
+        body::read_start(response, max_bytes).await
     }
 
     async fn exchange(

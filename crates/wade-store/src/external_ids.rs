@@ -5,7 +5,11 @@ use ruma::{OwnedUserId, UserId};
 use crate::{Batch, Result, Store, value::params};
 
 impl Store {
-    pub fn user_with_external_id(&self, provider: &str, subject: &str) -> Result<Option<OwnedUserId>> {
+    pub fn user_with_external_id(
+        &self,
+        provider: &str,
+        subject: &str,
+    ) -> Result<Option<OwnedUserId>> {
         let sql = "SELECT user_id FROM external_ids WHERE provider = ?1 AND subject = ?2";
         self.value(sql, params![provider, subject])
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use axum::Router;
 use wade_admin::{Activity, Monitor, Operator, Redactions};
-use wade_client::{ClientApi, Registration};
+use wade_client::{ClientApi, Registration, WebClients};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, WebClient};
 use wade_rooms::Rooms;
@@ -30,8 +30,12 @@ pub(crate) struct Assembled {
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
-    let gateways = wade_net::Settings { allow_ips: settings.push_allow_ips, ..outgoing.clone() };
-    let gateways = WebClient::new(&gateways)?;
+    let web_client =
+        |allow_ips| WebClient::new(&wade_net::Settings { allow_ips, ..outgoing.clone() });
+    let web = WebClients {
+        push_gateways: web_client(settings.push_allow_ips)?,
+        previews: settings.previews.map(|previews| web_client(previews.allow_ips)).transpose()?,
+    };
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
@@ -71,6 +75,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         server_name: settings.server_name,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
+        livekit_service_url: settings.livekit_service_url,
         public_url: settings.client_public_url,
         registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,
@@ -87,7 +92,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
             rooms.clone(),
             federation.remote(),
             features,
-            gateways,
+            web,
         );
     let admin_services = wade_admin::Services {
         accounts,

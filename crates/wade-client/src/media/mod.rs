@@ -1,6 +1,7 @@
 //! The content repository.
 
 pub(crate) mod deprecated;
+pub(crate) mod previews;
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, UInt,

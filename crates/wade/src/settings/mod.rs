@@ -47,6 +47,9 @@ pub(crate) struct Settings {
     pub client_public_url: Option<String>,
     pub access_token_lifetime: Duration,
     pub turn: Option<Turn>,
+    pub livekit_service_url: Option<String>,
+    /// `None` if links are not previewed.
+    pub previews: Option<Previews>,
     pub federation: Federation,
     pub registration: Registration,
     pub media: wade_media::Settings,
@@ -77,6 +80,11 @@ pub(crate) struct Federation {
 pub(crate) enum Tls {
     Files(Files),
     Acme(Acme),
+}
+
+#[derive(Debug)]
+pub(crate) struct Previews {
+    pub allow_ips: Vec<wade_net::IpNet>,
 }
 
 #[derive(Debug)]
@@ -124,7 +132,7 @@ impl Settings {
         let log_format = source.take("log_format")?.unwrap_or_default();
         let client_listen = source.take("client.listen")?;
         let client_serves_federation = source.take("client.serve_federation")?.unwrap_or(false);
-        let client_public_url: Option<String> = source.take("client.public_url")?;
+        let client_public_url = read_url(&mut source, "client.public_url")?;
         let rate_limits = match source.take("limits.rate_limits")? {
             Some(false) => RateLimits::Off,
             Some(true) | None => RateLimits::Enforced,
@@ -136,6 +144,8 @@ impl Settings {
         let lifetime_s: Option<NonZeroU32> = source.take("client.access_token_lifetime_s")?;
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
+        let livekit_service_url = read_url(&mut source, "element_call.livekit_service_url")?;
+        let previews = Previews::read(&mut source)?;
         let registration = Registration::read(&mut source)?;
         let retention = retention::read(&mut source)?;
         let mut media = read_media(&mut source, &data_dir, rate_limits)?;
@@ -158,12 +168,6 @@ impl Settings {
         let postgres = storage_url.map(|url| postgres::Address::new(&url, &storage_ca)).transpose();
         let postgres = postgres.map_err(|why| anyhow!("cannot use `storage.url`: {why}"))?;
         ensure!(
-            client_public_url
-                .iter()
-                .all(|url| url.starts_with("https://") || url.starts_with("http://")),
-            "wrong value for `client.public_url`: it must begin with https:// or http://"
-        );
-        ensure!(
             turn_uris.is_empty() == turn_secret.is_none(),
             "set both `turn.uris` and `turn.shared_secret`, or neither"
         );
@@ -184,6 +188,8 @@ impl Settings {
             client_public_url,
             access_token_lifetime: Duration::from_secs(lifetime_s.map_or(3600, |s| s.get().into())),
             turn: turn_secret.map(|shared_secret| Turn { uris: turn_uris, shared_secret }),
+            livekit_service_url,
+            previews,
             federation,
             registration,
             media,
@@ -264,6 +270,14 @@ impl Federation {
     }
 }
 
+impl Previews {
+    fn read(source: &mut Source) -> Result<Option<Self>> {
+        let allow_ips: Vec<IpRange> = source.take("previews.allow_ips")?.unwrap_or_default();
+        let allow_ips = allow_ips.into_iter().map(|range| range.0).collect();
+        Ok(source.take("previews.enabled")?.unwrap_or(false).then_some(Self { allow_ips }))
+    }
+}
+
 impl Registration {
     fn read(source: &mut Source) -> Result<Self> {
         let mut secret = |name| match source.take::<String>(name)? {
@@ -276,6 +290,15 @@ impl Registration {
             mode: source.take("registration.mode")?.unwrap_or_default(),
         })
     }
+}
+
+fn read_url(source: &mut Source, name: &'static str) -> Result<Option<String>> {
+    let url: Option<String> = source.take(name)?;
+    ensure!(
+        url.iter().all(|url| url.starts_with("https://") || url.starts_with("http://")),
+        "wrong value for `{name}`: it must begin with https:// or http://"
+    );
+    Ok(url)
 }
 
 fn read_media(

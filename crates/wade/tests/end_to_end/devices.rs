@@ -195,3 +195,17 @@ async fn the_empty_list_of_addresses_is_there_for_elements_settings() {
         json!({ "threepids": [] })
     );
 }
+
+#[tokio::test]
+async fn element_call_finds_livekit_in_both_places_where_it_looks() {
+    let (mut server, url) = (Server::new(&World::new()), "https://livekit-jwt.test");
+    server.set("client.public_url", "https://matrix.test");
+    server.set("element_call.livekit_service_url", url).start().await;
+    let ada = server.user("ada").await;
+    let expected = json!([{ "type": "livekit", "livekit_service_url": url }]);
+
+    let well_known = server.client().get("/.well-known/matrix/client").await.ok();
+    assert_eq!(well_known["org.matrix.msc4143.rtc_foci"], expected);
+    let transports = ada.get("/_matrix/client/unstable/org.matrix.msc4143/rtc/transports").await;
+    assert_eq!(transports.ok()["rtc_transports"], expected);
+}

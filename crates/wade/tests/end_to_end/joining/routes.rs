@@ -66,6 +66,7 @@ const UNRELATED: &[&str] = &[
     "/openid/",
     "/org.matrix.msc2918/refresh",
     "/org.matrix.msc3916/media/",
+    "/org.matrix.msc4143/rtc/",
     "/presence/",
     "/profile/",
     "/pushers",

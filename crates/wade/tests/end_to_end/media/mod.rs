@@ -1,5 +1,6 @@
 //! The content repository.
 
+mod previews;
 mod remote;
 mod thumbnails;
 mod uploads;

@@ -1,0 +1,142 @@
+//! Previews of links (Client-Server API, "Content repository", `preview_url`).
+//!
+//! A user chooses the page, and the page chooses its redirects and its image. All three are fetched
+//! through one [`WebClient`], which checks the address of every connection that it opens.
+
+mod fetch;
+mod page;
+mod picture;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use http::StatusCode;
+use quick_cache::sync::Cache;
+use ruma::{OwnedUserId, UserId, api::error::ErrorCode, serde::JsonObject};
+use serde_json::Value;
+use tokio::{sync::Semaphore, task};
+use wade_http::{MatrixError, Result};
+use wade_limits::{
+    RateLimiter,
+    media::{PREVIEWS, PREVIEWS_AT_ONCE, PREVIEWS_AT_ONCE_PER_USER, PREVIEWS_CACHED},
+};
+use wade_net::{Url, WebClient};
+
+use self::{
+    fetch::{Fetched, Kind, fetch, web_url},
+    page::Page,
+    picture::Picture,
+};
+use crate::{Labels, Media, MediaUri, turns::Turns};
+
+/// Everybody in a room asks for a link's preview when they read it, and the site sees one visit.
+const LIFETIME: Duration = Duration::from_hours(1);
+const LIFETIME_OF_FAILURE: Duration = Duration::from_mins(1);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Previews(Arc<Shared>);
+
+struct Shared {
+    media: Media,
+    web: WebClient,
+    /// Each with its expiry. `None` stands for a link that could not be previewed.
+    cache: Cache<Url, (Option<JsonObject>, Instant)>,
+    visits: RateLimiter<OwnedUserId>,
+    by_user: Turns<OwnedUserId>,
+    /// One caller makes a missing preview while the others wait for it.
+    by_url: Turns<Url>,
+    in_all: Semaphore,
+}
+
+impl Previews {
+    pub fn new(media: Media, web: WebClient) -> Self {
+        Self(Arc::new(Shared {
+            cache: Cache::new(PREVIEWS_CACHED),
+            visits: RateLimiter::new(PREVIEWS, media.settings().rate_limits),
+            by_user: Turns::new(PREVIEWS_AT_ONCE_PER_USER),
+            by_url: Turns::new(1),
+            in_all: Semaphore::new(PREVIEWS_AT_ONCE),
+            media,
+            web,
+        }))
+    }
+
+    /// The Open Graph properties of `link`, with its image in the media cache.
+    pub async fn get(&self, link: &str, user: &UserId) -> Result<JsonObject> {
+        let url = web_url(None, link).map_err(MatrixError::invalid_param)?;
+        let preview = match self.cached(&url) {
+            Some(preview) => preview,
+            None => self.make_once(url, user.to_owned()).await?,
+        };
+        // The reason would tell the user what a name resolves to, and which ports are open there.
+        let why = "That link cannot be previewed";
+        preview.ok_or_else(|| MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why))
+    }
+
+    fn cached(&self, url: &Url) -> Option<Option<JsonObject>> {
+        let (preview, expiry) = self.0.cache.get(url)?;
+        (Instant::now() < expiry).then_some(preview)
+    }
+
+    async fn make_once(&self, url: Url, user: OwnedUserId) -> Result<Option<JsonObject>> {
+        self.0.visits.admit(&user)?;
+        // In this order, nobody waits for a link behind a user who has no turn left.
+        let _turns =
+            (self.0.by_user.take(user.clone()).await, self.0.by_url.take(url.clone()).await);
+        if let Some(preview) = self.cached(&url) {
+            return Ok(preview);
+        }
+        let _turn = self.0.in_all.acquire().await.map_err(MatrixError::internal)?;
+        let preview = self.make(url.clone(), &user).await?;
+        let lifetime = if preview.is_some() { LIFETIME } else { LIFETIME_OF_FAILURE };
+        self.0.cache.insert(url, (preview.clone(), Instant::now() + lifetime));
+        Ok(preview)
+    }
+
+    async fn make(&self, url: Url, user: &OwnedUserId) -> Result<Option<JsonObject>> {
+        let Some(fetched) = fetch(&self.0.web, url).await else { return Ok(None) };
+        let (mut preview, image) = match fetched.kind {
+            Kind::Page { charset } => {
+                let reading =
+                    task::spawn_blocking(move || Page::read(&fetched.body.bytes, charset));
+                let Page { properties, image } = reading.await.map_err(MatrixError::internal)?;
+                let image = match image.and_then(|link| web_url(Some(&fetched.url), &link).ok()) {
+                    Some(url) => fetch(&self.0.web, url).await,
+                    None => None,
+                };
+                (properties, image)
+            }
+            Kind::Image => (JsonObject::new(), Some(fetched)),
+            Kind::Other => (JsonObject::new(), None),
+        };
+        if let Some(Fetched { body, .. }) = image.filter(|image| image.body.is_whole)
+            && let Some(picture) = Picture::recognize(body.bytes).await
+        {
+            preview.extend(self.keep(picture, user).await?);
+        }
+        Ok(Some(preview))
+    }
+
+    /// Puts `picture` in the media cache, and returns the properties that describe it.
+    async fn keep(&self, picture: Picture, user: &OwnedUserId) -> Result<JsonObject> {
+        let (media, size) = (&self.0.media.0, picture.bytes.len());
+        if media.folder.check_size(size as u64).is_err() {
+            return Ok(JsonObject::new());
+        }
+        media.fetcher.fetched_bytes.spend(user, size)?;
+        let (uri, mut bytes) = (MediaUri::random(media.server_name.clone()), Some(picture.bytes));
+        let draft = media.folder.receive(&mut bytes, Labels::new(Some(picture.content_type), None));
+        media.cache.get_or_add(uri.original(), draft).await?;
+        let properties: [(_, Value); _] = [
+            ("og:image", uri.to_mxc().as_str().into()),
+            ("og:image:type", picture.content_type.into()),
+            ("og:image:width", picture.width.into()),
+            ("og:image:height", picture.height.into()),
+            ("matrix:image:size", size.into()),
+        ];
+        Ok(properties.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
+    }
+}
