@@ -81,7 +81,7 @@ A false digest costs its sender nothing, so it must cost us little. A peer is he
 one dispute at a time, with a pause that doubles from 2 s to an hour, and strangers share one such pause while witnesses
 have their own. With a new liar every minute that is fewer than 40 disputes in a day.
 
-**What a liar can cost us** as a witness: four long answers that prove nothing, or one for each of 64 supplied states if
+**What a liar can cost us** as a witness: four long answers that prove nothing, or one for each supplied state if
 it agrees at every one after differing at the common descendant; and 15 minutes at most.
 
 ### What cannot be removed is handed to the others (`0ee74f4`)
@@ -178,7 +178,7 @@ failures had one of these causes, and each is a rule that was too narrow.
 |---|---|
 | The lie made us reject our own join. We were then out, and so never checked it. | Checks go on for an hour after our last user is out. |
 | We left and came back. The new state was worked out from the old lie, and the old supplied states were forgotten. | Supplied states outlast their participation, and a correction re-authorizes from where they were first used. |
-| A state that was fetched for backfill was never checked, and later news was built on it. | Every supplied state is checked. |
+| A state that was fetched for backfill was never checked, and later news was built on it. | Every supplied state is checked, in a large room [once it is used](#what-a-join-costs-to-check). |
 | A witness listed an event that we rejected because of a lie about another state. We counted that as its say. | It has not been heard until we accept all that it lists, or an hour has passed. |
 | An event that we had since rejected kept its slot against the witness's. | It is dropped before the two are compared. |
 | An honest message soft-failed against a current state that the lie had allowed. | Re-authorization tests soft failures again. |
@@ -202,6 +202,34 @@ that a large room has. Only the engine's tests and the end-to-end ones cover tha
 
 Only messages and our users' own memberships cite the older levels, because resolution orders other state events by
 the levels that they cite. A topic on old levels would lose to the topic that it replaces.
+
+## What a join costs to check
+
+In `failover` the check took most of a newcomer's core for over ten minutes. Six newcomers had asked 228 to 926 times when we
+stopped the run. The logs show three causes:
+
+| | questions to one witness |
+|---|---|
+| Supplied states from which no later state derives, so that no descendant could stand for them. Scrolling back made more. | 4 to 35, each answered with 19 MB by a plain one |
+| One descendant stood for 64 states at most. | 2 or 3 |
+| A witness that had joined after us was asked about every state, and denied each. It had then not been heard, and was asked again. | 56 to 65 in each round |
+
+The first breaks the rule by which we chose a common descendant: **a witness is asked about what decides the room's state, and
+not about everything that we were told.** We had widened that to every supplied state because news can later be built on any of them.
+
+| option | whole lists for one join | misses |
+|---|---|---|
+| Ask fewer witnesses | states × 3 | a lie, if the honest witness is not among them |
+| Ask as before, but slowly | states × witnesses, over days | nothing, but it finds a lie late |
+| Never check a state that has no descendant at the time | witnesses | a lie that an accomplice builds on once the checks have ended |
+| **Check a state when something comes to rest on it** | witnesses | whether one old message is shown |
+
+So in a room of more than 200 state entries a supplied state is kept aside until it can change the room's state. That is when an
+event that is not below our join derives from it or has nothing else to vouch for an auth event, or when it rejects a state event. The
+list is on disk, and it makes no difference how late that happens. One descendant now stands for any number of states.
+
+A hearing also ends after four denials, and a stranger's after four whole lists that correct nothing. A witness that differs at the
+descendant can still have us ask about each state once, since one of them is then wrong or it is lying.
 
 ## Whether it still stands
 

@@ -4,10 +4,10 @@
 //! ours to lack. It is made on three occasions.
 //!
 //! - [`at_join`]: the state at our join waits for every Wade witness.
-//! - Every supplied state is compared afterwards, with plain witnesses and live senders too. The
-//!   [`machine`] decides whom to ask and when, and each room's [`driver`] carries out one
-//!   [`comparison`] at a time. Only the list of unchecked states is saved, so a restart begins
-//!   those again.
+//! - Each supplied state that the room lists as unchecked is compared afterwards, with plain
+//!   witnesses and live senders too. The [`machine`] decides whom to ask and when, and each room's
+//!   [`driver`] carries out one [`comparison`] at a time. Only that list is saved, so a restart
+//!   begins those again.
 //! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
 //!   states compared again, with that peer.
 //!

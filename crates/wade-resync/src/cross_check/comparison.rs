@@ -25,9 +25,6 @@ const FIRST_BYTE: Duration = Duration::from_secs(90);
 /// How many long answers a server may give that prove nothing.
 const MAX_FRUITLESS: usize = 4;
 
-/// In a room whose state has no more entries than this, an answer is ten kilobytes.
-const SMALL_STATE: u32 = 200;
-
 #[derive(Default)]
 pub(super) struct Findings {
     /// The supplied states on which the server has had its say.
@@ -43,6 +40,8 @@ pub(super) struct Hearing {
     witness: OwnedServerName,
     trust: Trust,
     findings: Findings,
+    /// Whether the room's state is so small that a whole list is a short answer.
+    is_small: bool,
     fruitless: usize,
     until: Instant,
 }
@@ -61,6 +60,7 @@ impl Hearing {
             witness,
             trust,
             findings: Findings::default(),
+            is_small: true,
             fruitless: 0,
             until,
         }
@@ -89,6 +89,9 @@ impl Hearing {
     }
 
     async fn by_common_descendants(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
+        let state = self.room.status().state.known();
+        let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
+        self.is_small = size <= View::SMALL_STATE;
         while self.fruitless < MAX_FRUITLESS {
             let these = rest.clone();
             let Some(common_descendant) =
@@ -107,9 +110,7 @@ impl Hearing {
         CommonDescendant { event, supplied }: CommonDescendant,
     ) -> Result<()> {
         let is_lone = supplied.iter().any(|it| it.index == event.index);
-        let state = self.room.status().state.known();
-        let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
-        let theirs = if is_lone || size <= SMALL_STATE { None } else { self.ask(&event).await? };
+        let theirs = if is_lone || self.is_small { None } else { self.ask(&event).await? };
         let mut compared_with = None;
         for (done, one) in supplied.iter().enumerate() {
             // At the start, and again after each correction, which may have been the last one needed.
@@ -153,8 +154,15 @@ impl Hearing {
         if self.fruitless >= MAX_FRUITLESS {
             return Ok(());
         }
-        let Some(theirs) = self.ask(supplied).await? else { return Ok(()) };
-        let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
+        let Some(theirs) = self.ask(supplied).await? else {
+            // One that joined after us knows none of them.
+            self.fruitless += usize::from(!self.is_small);
+            return Ok(());
+        };
+        // Any number of strangers could differ at the common descendant, and agree at each state.
+        let must_be_brief =
+            self.source.has_digests() || self.trust == Trust::Stranger && !self.is_small;
+        let is_needlessly_long = must_be_brief && matches!(*theirs, StateIds::Whole(_));
         let (Comparison { differing, corrected, has_rejected, surplus }, heard) =
             self.source.compare_state(supplied, theirs, self.trust, FIRST_BYTE).await?;
         self.findings.corrected += corrected;

@@ -7,7 +7,6 @@ use std::{
 
 use ruma::OwnedServerName;
 use wade_graph::{EventIndex, Trust};
-use wade_rooms::View;
 use wade_tasks::Backoff;
 
 /// Ruling 10. It also gathers the boundary events of a join, so that one question covers them all.
@@ -210,7 +209,7 @@ impl Machine {
             let others = self.cases.iter_mut().filter(|(event, case)| {
                 **event != first && case.still_to_hear(candidates).contains(&witness)
             });
-            let others = others.take(View::MAX_ANCESTORS - 1).map(|(&event, case)| {
+            let others = others.map(|(&event, case)| {
                 case.due = case.due.min(now);
                 event
             });

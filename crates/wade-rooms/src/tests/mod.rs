@@ -30,5 +30,6 @@ mod stories;
 mod synapse;
 mod tips;
 mod unconfirmed_auth;
+mod unused_states;
 mod visibility;
 mod witnesses;

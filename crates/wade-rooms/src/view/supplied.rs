@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use roaring::{MultiOps, RoaringBitmap};
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph};
 use wade_store::rooms::{Display, LogIndex};
@@ -24,8 +25,8 @@ pub struct CommonDescendant {
 }
 
 impl View {
-    /// The most peer-supplied states that [`Self::common_descendant`] looks at.
-    pub const MAX_ANCESTORS: usize = u64::BITS as usize;
+    /// A plain peer's list of a state with no more entries than this is ten kilobytes.
+    pub const SMALL_STATE: u32 = 200;
 
     /// The events before which a peer supplied the state. Every other state is
     /// derived from theirs. The oldest come first and should be compared first: a lie about one can
@@ -39,45 +40,48 @@ impl View {
     /// The first event that clients are shown which descends from as many of `supplied` as any does.
     /// Failing that it is the oldest of them, alone. `None` only if there are none.
     pub fn common_descendant(&self, supplied: &[EventIndex]) -> Result<Option<CommonDescendant>> {
-        let supplied = self.oldest_first(supplied.iter().copied().take(Self::MAX_ANCESTORS))?;
+        let supplied = self.oldest_first(supplied.iter().copied())?;
         let Some(oldest) = supplied.first() else { return Ok(None) };
-        // For each event, a bit for each peer-supplied state behind it.
+        // For each event, the positions in `supplied` of the states behind it.
         let mut behind = HashMap::new();
-        let mut start = self.status.log_end;
-        let join = LogIndex::start_of(start.participation());
-        for (bit, supplied_at) in supplied.iter().enumerate() {
-            behind.insert(supplied_at.id().to_owned(), 1_u64 << bit);
-            // A parent of the join has its row after the join's.
-            let log_index = self.meta(supplied_at.index)?.log_index;
-            let log_index =
-                log_index.filter(|_| supplied_at.depth() >= self.status.join_boundary.depth);
-            start = start.min(log_index.unwrap_or(join));
+        for (position, supplied_at) in (0..).zip(&supplied) {
+            behind.insert(supplied_at.id().to_owned(), RoaringBitmap::from([position]));
         }
 
-        let (mut best, mut best_bits) = (oldest.clone(), 1_u64);
-        let (rest, all) = (start..self.status.log_end, Display::Hidden);
+        let (mut best, mut covered) = (oldest.clone(), RoaringBitmap::from([0]));
+        let (rest, all) =
+            (self.first_row_to_search(&supplied)?..self.status.log_end, Display::Hidden);
         let (store, room) = (&self.cache.store, self.cache.number);
         for row in store.log(room, rest, Direction::Forward, all, ROWS_TO_SEARCH)? {
-            if best_bits.count_ones() as usize == supplied.len() {
+            if covered.len() == supplied.len() as u64 {
                 break;
             }
             let (event, meta) = (self.event(row.event)?, self.meta(row.event)?);
             if meta.supplied_state.is_some() || meta.under_full_state.is_none() {
                 continue;
             }
-            let parents = event.prev_events().iter().filter_map(|parent| behind.get(parent));
-            let bits = parents.fold(0, |bits, more| bits | more);
-            behind.insert(event.id().to_owned(), bits);
-            if row.display != Display::Hidden && bits.count_ones() > best_bits.count_ones() {
-                (best, best_bits) = (event, bits);
+            let reached = event.prev_events().iter().filter_map(|id| behind.get(id)).union();
+            if row.display != Display::Hidden && reached.len() > covered.len() {
+                (best, covered) = (event.clone(), reached.clone());
             }
+            behind.insert(event.id().to_owned(), reached);
         }
-        let supplied =
-            supplied.into_iter().enumerate().filter(|(bit, _)| best_bits >> bit & 1 == 1);
-        Ok(Some(CommonDescendant {
-            event: best,
-            supplied: supplied.map(|(_, supplied_at)| supplied_at).collect(),
-        }))
+        let supplied = covered.iter().map(|position| supplied[position as usize].clone()).collect();
+        Ok(Some(CommonDescendant { event: best, supplied }))
+    }
+
+    /// No child of one of `events` has an earlier row.
+    fn first_row_to_search(&self, events: &[Arc<Event>]) -> Result<LogIndex> {
+        let join = LogIndex::start_of(self.status.log_end.participation());
+        let mut start = self.status.log_end;
+        for event in events {
+            // A parent of the join has its row after the join's, and so may any that came under
+            // partial state.
+            let meta = self.meta(event.index)?;
+            let row = meta.log_index.filter(|&row| row > join && meta.provisional.is_none());
+            start = start.min(row.unwrap_or(join));
+        }
+        Ok(start)
     }
 
     fn oldest_first(&self, events: impl Iterator<Item = EventIndex>) -> Result<Vec<Arc<Event>>> {

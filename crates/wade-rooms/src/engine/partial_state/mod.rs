@@ -11,3 +11,4 @@ pub(super) mod supplied_state;
 pub(super) mod unchecked_auth;
 pub(super) mod unconfirmed_auth;
 pub(crate) mod unproven;
+pub(super) mod unused_states;

@@ -267,6 +267,7 @@ impl Engine {
                 return Ok(());
             }
         };
+        self.check_states_used_by(&event)?;
         if self.has_assumed_state(row.event) {
             self.close_boundary_event(row.event, event.id());
         }

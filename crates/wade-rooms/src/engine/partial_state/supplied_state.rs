@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{EventId, ServerName, events::StateEventType};
+use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_store::{
     Batch,
@@ -35,6 +35,8 @@ pub(crate) struct SuppliedStates {
     /// Those that were supplied in a participation that has ended, each with its number.
     earlier: Saved<BTreeMap<EventIndex, u32>>,
     unchecked: Saved<Unchecked>,
+    /// Those that are [not checked until they are used](super::unused_states), each with its source.
+    unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     /// Whether one has been corrected since the last re-authorization ended.
     was_corrected: Saved<bool>,
 }
@@ -45,6 +47,7 @@ impl SuppliedStates {
             at: Saved::load(cache, SUPPLIED_FIELD)?,
             earlier: Saved::load(cache, "earlier supplied states")?,
             unchecked: Saved::load(cache, "unchecked states")?,
+            unused: Saved::load(cache, "unused supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
         })
     }
@@ -64,6 +67,7 @@ impl SuppliedStates {
     /// The state before `event` is no longer a peer's word.
     pub(crate) fn remove(&mut self, event: EventIndex) {
         self.at.remove(&event);
+        self.unused.remove(&event);
         Arc::make_mut(&mut self.unchecked).remove(&event);
     }
 
@@ -86,7 +90,33 @@ impl SuppliedStates {
 
     /// Has the state before `event` cross-checked with servers other than `source`.
     pub(crate) fn check(&mut self, event: EventIndex, source: &ServerName) {
-        Arc::make_mut(&mut self.unchecked).insert(event, source.to_owned());
+        match self.is_unused(event) {
+            true => self.check_later(event, source),
+            false => _ = Arc::make_mut(&mut self.unchecked).insert(event, source.to_owned()),
+        }
+    }
+
+    /// The same, once it is [marked as used](Self::mark_used).
+    pub(super) fn check_later(&mut self, event: EventIndex, source: &ServerName) {
+        self.unused.insert(event, source.to_owned());
+    }
+
+    pub(super) fn has_unused(&self) -> bool {
+        !self.unused.is_empty()
+    }
+
+    pub(super) fn is_unused(&self, event: EventIndex) -> bool {
+        self.unused.contains_key(&event)
+    }
+
+    pub(super) fn mark_used(&mut self, event: EventIndex) {
+        if self.is_unused(event) {
+            Arc::make_mut(&mut self.unchecked).extend(self.unused.remove_entry(&event));
+        }
+    }
+
+    pub(super) fn mark_all_used(&mut self) {
+        Arc::make_mut(&mut self.unchecked).append(&mut self.unused);
     }
 }
 
@@ -95,6 +125,7 @@ impl Part for SuppliedStates {
         self.at.save(cache, batch);
         self.earlier.save(cache, batch);
         self.unchecked.save(cache, batch);
+        self.unused.save(cache, batch);
         self.was_corrected.save(cache, batch);
     }
 }
@@ -114,7 +145,7 @@ impl Engine {
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
             self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
             self.supplied.insert(index);
-            self.supplied.check(index, source);
+            self.check_when_used(index, state, source)?;
             let is_in_use = self.pending.get(id).is_some() || self.has_assumed_state(index);
             if let Some(row) = meta.log_index.filter(|&row| row < self.log.floor())
                 && meta.provisional.is_some()

@@ -39,6 +39,12 @@ impl Engine {
     pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
         let mut lineage = Lineage::of(before, STALE);
         for &cited in &citer.auth {
+            if self.supplied.is_unused(cited)
+                && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?
+            {
+                // Only its supplied state vouches for it.
+                self.supplied.mark_used(cited);
+            }
             if self.buffer.meta(cited)?.under_full_state.is_none()
                 && !self.unconfirmed_auth.0.contains_key(&cited)
                 && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?

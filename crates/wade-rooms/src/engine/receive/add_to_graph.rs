@@ -84,6 +84,7 @@ impl Engine {
             self.add_lasting_tip(event)?;
         }
         if mode == AuthMode::Full {
+            self.check_states_used_by(event)?;
             self.check_bridges_from(event)?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);

@@ -1,0 +1,63 @@
+//! Supplied states that nothing since our join rests on, and that are therefore not cross-checked yet.
+//!
+//! A join into a busy room leaves dozens: those of old events that nothing later derives its state
+//! from, and those that were asked for to show history. Such a state decides whether one old event
+//! is shown, and checking it would cost a whole list from each plain witness. So in a large room it
+//! is checked only once it can change the room's state (journal/cross-checking-state.md).
+
+use std::collections::HashSet;
+
+use ruma::ServerName;
+use wade_graph::{Event, EventIndex, Graph, Prefix, State};
+
+use crate::{Result, View, engine::Engine};
+
+/// How many events from before our join are traced to find the supplied states behind them.
+const MAX_TRACED: usize = 256;
+
+impl Engine {
+    /// Has the `state` that `source` has supplied before `event` checked, now or when it is used.
+    pub(crate) fn check_when_used(
+        &mut self,
+        event: EventIndex,
+        state: State,
+        source: &ServerName,
+    ) -> Result<()> {
+        let is_small = state.tally(&self.buffer, Prefix::ALL)?.entries <= View::SMALL_STATE;
+        if is_small || self.unconfirmed_auth.cited_by(event).is_some() {
+            self.supplied.check(event, source);
+        } else {
+            self.supplied.check_later(event, source);
+        }
+        Ok(())
+    }
+
+    /// Has the supplied states checked through which `event` may change the room's state, whatever
+    /// its verdict. It has just been authorized under full state.
+    pub(crate) fn check_states_used_by(&mut self, event: &Event) -> Result<()> {
+        if !self.supplied.has_unused() {
+            return Ok(());
+        }
+        let meta = self.buffer.meta(event.index)?;
+        // The rejection of a state event spreads to whatever cites it.
+        if meta.below_join && !(event.state_key().is_some() && meta.is_rejected()) {
+            return Ok(());
+        }
+        let (mut unvisited, mut seen) = (vec![(event.index, meta)], HashSet::new());
+        while let Some((index, meta)) = unvisited.pop() {
+            if meta.supplied_state.is_some() {
+                self.supplied.mark_used(index);
+                continue;
+            } else if seen.len() > MAX_TRACED {
+                self.supplied.mark_all_used();
+                break;
+            }
+            for parent in self.buffer.event(index)?.prev_events() {
+                // Any other parent has had its own turn here.
+                let parent = self.buffer.find_meta(parent)?.filter(|(_, meta)| meta.below_join);
+                unvisited.extend(parent.filter(|&(index, _)| seen.insert(index)));
+            }
+        }
+        Ok(())
+    }
+}
