@@ -50,6 +50,7 @@ comes, and goes only into `/messages` (limit 7 of [the design](../docs/design.md
 | Pass it after 1.5 s, but not while all that waits came from one server | Chosen. A few hundred events can be fetched in that time, and a conversation between two servers keeps every message. |
 
 A newcomer has spent part of its 3 s on the join, so its first messages wait only until 2.2 s after the user asked to join.
+That ends once the user has been shown a message from beyond the servers that they joined through.
 
 ## What came of it
 

@@ -84,6 +84,19 @@ fn after_a_slow_join_the_first_messages_wait_less() {
 }
 
 #[test]
+fn once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any() {
+    let (mut server, mut model) = in_a_conversation();
+    server.engine.hurry_first_messages(Instant::now() - Duration::from_secs(2));
+    let said = said(&mut model, [MALLORY, FOUNDER, FOUNDER, MALLORY]);
+    [0, 2, 3].into_iter().for_each(|nth| server.push(&model, &said[nth]));
+
+    server.wait_for(Duration::from_millis(300));
+    server.fetch_all(&model);
+
+    assert!(server.shown(Display::Live).ends_with(&said));
+}
+
+#[test]
 fn the_state_is_asked_for_before_each_child_of_a_parent_whose_key_nobody_has() {
     let mut model = room();
     let old = model.add(message(MALLORY, "long ago"));

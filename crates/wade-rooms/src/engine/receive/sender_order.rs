@@ -121,6 +121,7 @@ impl Engine {
 
     /// The row at `log_index` has put `event` into the sync timeline.
     pub(crate) fn record_shown(&mut self, event: &Pdu, log_index: LogIndex) -> Result<()> {
+        self.end_hurry_after(event);
         if let Some(skips) = *self.sender_order.skips {
             self.unflushed(skips)?
                 .insert(SenderKey::of(event.sender()), last_shown(event, log_index));

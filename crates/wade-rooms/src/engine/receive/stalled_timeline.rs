@@ -16,7 +16,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId};
-use wade_graph::Event;
+use wade_graph::{Event, Pdu};
 
 use crate::{Lag, Result, engine::Engine};
 
@@ -67,6 +67,20 @@ impl Engine {
     /// Records when the user asked for the join that begins this participation.
     pub(crate) fn hurry_first_messages(&mut self, asked_to_join: Instant) {
         self.stalled.asked_to_join = Some(asked_to_join);
+    }
+
+    /// Ends that hurry once the user has been shown news from beyond the servers that they joined
+    /// through. From then on it would only cost them the messages that are passed.
+    pub(super) fn end_hurry_after(&mut self, shown: &Pdu) {
+        if self.stalled.asked_to_join.is_some()
+            && shown.state_key().is_none()
+            && shown.depth() > self.log.join_boundary().depth
+            && let server = shown.sender().server_name()
+            && server != self.identity.server_name
+            && self.join.via().iter().all(|via| via != server)
+        {
+            self.stalled.asked_to_join = None;
+        }
     }
 
     /// Records until when the room counts as behind.
