@@ -106,6 +106,25 @@ fn history_lacks_what_was_said_under_a_ban_and_costs_no_request_for_state() {
 }
 
 #[test]
+fn history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room() {
+    let mut model = room();
+    model.add(member(FOUNDER, ADA, "invite"));
+    let fork = model.heads();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let join = [model.add_after(member(EVE, EVE, "join"), &fork, &[])];
+    let merge = model.add(message(FOUNDER, "closed"));
+    let spam = model.add_after(message(EVE, "spam"), &[merge], &join);
+    assert!(!model[&spam].accepted);
+    cite_newest(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(scroll_back(&mut server, &model).is_empty());
+
+    assert_shows_the_accepted(&server, &model);
+}
+
+#[test]
 fn history_that_was_fetched_during_partial_state_is_withdrawn_if_full_state_rejects_it() {
     let mut model = room();
     a_ban_defied(&mut model);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use ruma::{OwnedEventId, api::Direction};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, Slot, State};
 use wade_store::rooms::{Display, LogIndex, LogRow, Verdict};
 
 use super::{lineage::Lineage, states::Derived};
@@ -39,6 +39,8 @@ pub(crate) struct BackfillAuth<'a> {
     /// See [`Engine::derive_states`].
     pub(super) states: HashMap<EventIndex, Derived>,
     lineage: Lineage,
+    /// Whether the lineage is that of a full state, so that a user whom it lacks was no member.
+    has_all_members: bool,
     /// Those that a peer rejects, or will not answer for.
     disowned: &'a [OwnedEventId],
     /// The verdicts so far.
@@ -69,9 +71,10 @@ impl Engine {
                 best = self.state_at_start_of(later)?;
             }
         }
+        let has_all_members = best.is_some_and(|state| !state.is_partial());
         let [at_join, best] = [own, best].map(|it| it.map_or(State::EMPTY, RoomState::known));
         let (lineage, (states, is_allowed)) = (Lineage::of(best, REACH), Default::default());
-        Ok(BackfillAuth { at_join, states, lineage, disowned, is_allowed })
+        Ok(BackfillAuth { at_join, states, lineage, has_all_members, disowned, is_allowed })
     }
 
     fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
@@ -116,7 +119,7 @@ impl Engine {
                 backfill_auth.state_before(index).or(self.buffer.meta(index)?.supplied_state);
             let is_allowed = match before {
                 Some(before) => self.check_at(AuthMode::Full, &link, &link.auth, before)?.is_ok(),
-                None => self.was_allowed(&mut backfill_auth.lineage, &link)?,
+                None => self.was_allowed(backfill_auth, &link)?,
             };
             if !is_allowed {
                 let is_final = before.is_some() || index == event.index;
@@ -148,15 +151,37 @@ impl Engine {
     }
 
     /// Where the lineage does not know, what the event cites stands in.
-    fn was_allowed(&self, lineage: &mut Lineage, event: &Event) -> Result<bool> {
+    fn was_allowed(&mut self, auth: &mut BackfillAuth, event: &Event) -> Result<bool> {
         let Ok(slots) = event.auth_slots(self.version) else { return Ok(false) };
         let (cited, mut then) = (AuthEvents::load(&self.buffer, &event.auth)?, Vec::new());
         for &slot in &slots {
-            let in_force = lineage.below(&self.buffer, slot, event.depth())?;
-            then.extend(in_force.or(cited.in_slot(slot).map(|cited| cited.index)));
+            match (auth.lineage.below(&self.buffer, slot, event.depth())?, cited.in_slot(slot)) {
+                (None, Some(cited)) if !self.has_lost_membership(auth, event, cited)? => {
+                    then.push(cited.index);
+                }
+                (in_force, _) => then.extend(in_force),
+            }
         }
         let then = AuthEvents::load(&self.buffer, &then)?;
         Ok(then.same_as(&cited) || then.check(self.version, event).is_ok())
+    }
+
+    /// Whether `cited` is a membership of the sender of the message `event`, and one that the room has
+    /// never counted. A join that crosses the closing of a room is valid, and is dropped by the first
+    /// merge with that. Nearly all that its user says then comes after such a merge, and is rejected.
+    fn has_lost_membership(
+        &mut self,
+        auth: &mut BackfillAuth,
+        event: &Event,
+        cited: &Event,
+    ) -> Result<bool> {
+        let slot = Slot::member(event.sender());
+        Ok(event.state_key().is_none()
+            && cited.slot() == Some(slot)
+            && auth.has_all_members
+            && !auth.lineage.goes_beyond_reach(slot)
+            && !auth.lineage.includes(&self.buffer, cited)?
+            && !self.is_in_a_full_state(cited)?)
     }
 
     /// Looks again at some of the `rows` before our join, now that the states which they were

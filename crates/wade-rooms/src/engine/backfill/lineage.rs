@@ -48,6 +48,12 @@ impl Lineage {
         self.newest(buffer, slot, |holder| holder.depth < depth)
     }
 
+    /// Whether the line of `slot` has been followed as far as it may be, and goes on.
+    pub(crate) fn goes_beyond_reach(&self, slot: Slot) -> bool {
+        let line = self.lines.get(&slot);
+        line.is_some_and(|line| line.next.is_some() && line.newest_first.len() == self.reach)
+    }
+
     fn newest(
         &mut self,
         buffer: &WriteBuffer,
