@@ -73,6 +73,7 @@ is the machine's load average.
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
+- [A login in progress lives in a cookie](single-sign-on.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating

@@ -72,6 +72,18 @@ impl Accounts {
         self.create_in(batch, user_id, password, Role::Admin).await
     }
 
+    /// An account without a password, made in one commit with its `link` to a provider of single sign-on.
+    pub async fn create_linked(
+        &self,
+        mut link: Batch,
+        user_id: &UserId,
+        displayname: Option<String>,
+    ) -> Result<()> {
+        let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
+        link.add_account(user_id, account, displayname.as_deref().unwrap_or(user_id.localpart()));
+        self.commit_new_account(link).await
+    }
+
     pub async fn is_admin_token_spent(&self, token: &str) -> Result<bool> {
         let token = hash(token);
         Ok(self.store.read(move |store| store.is_admin_token_spent(token)).await?)
@@ -91,6 +103,10 @@ impl Accounts {
         let account =
             Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
         batch.add_account(user_id, account, user_id.localpart());
+        self.commit_new_account(batch).await
+    }
+
+    async fn commit_new_account(&self, batch: Batch) -> Result<()> {
         match self.store.commit(batch).await {
             Ok(_) => Ok(()),
             Err(wade_store::Error::Conflict) => Err(user_in_use()),
@@ -110,14 +126,18 @@ impl Accounts {
 
     /// `None` if the password is wrong.
     pub async fn prove(&self, user_id: &UserId, password: String) -> Result<Option<PasswordProof>> {
-        let account = self.find(user_id).await?;
-        if account.as_ref().is_some_and(|account| account.is_deactivated) {
-            let why = "The account has been deactivated";
-            return Err(MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::UserDeactivated, why));
-        }
-        let hash = account.and_then(|account| account.password_hash);
+        let hash = self.find_active(user_id).await?.and_then(|account| account.password_hash);
         let matches = self.passwords.matches(password, hash.clone()).await?;
         Ok(hash.filter(|_| matches).map(PasswordProof))
+    }
+
+    /// Refuses an account into which nobody may log in any more.
+    pub async fn require_active(&self, user_id: &UserId) -> Result<()> {
+        self.find_active(user_id).await.map(drop)
+    }
+
+    pub async fn has_password(&self, user_id: &UserId) -> Result<bool> {
+        Ok(self.find(user_id).await?.is_some_and(|account| account.password_hash.is_some()))
     }
 
     /// Whether the password has not been changed since `proof` was made.
@@ -154,6 +174,15 @@ impl Accounts {
     pub async fn role(&self, user_id: &UserId) -> Result<Role> {
         let is_admin = self.find(user_id).await?.is_some_and(|account| account.is_admin);
         Ok(if is_admin { Role::Admin } else { Role::User })
+    }
+
+    async fn find_active(&self, user_id: &UserId) -> Result<Option<Account>> {
+        let account = self.find(user_id).await?;
+        if account.as_ref().is_some_and(|account| account.is_deactivated) {
+            let why = "The account has been deactivated";
+            return Err(MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::UserDeactivated, why));
+        }
+        Ok(account)
     }
 
     async fn find(&self, user_id: &UserId) -> Result<Option<Account>> {

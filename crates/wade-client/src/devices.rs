@@ -15,10 +15,11 @@ use ruma::{
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role, Sessions};
 use wade_http::{Json, Result};
+use wade_sso::Action;
 use wade_store::devices::Device;
 
 use crate::{
-    account::{Interactive, PasswordStage},
+    account::{Interactive, Reauthentication},
     session::Session,
 };
 
@@ -52,7 +53,7 @@ pub(crate) async fn update(
 }
 
 pub(crate) async fn delete_one(
-    (stage, sessions): (PasswordStage, Sessions),
+    (stage, sessions): (Reauthentication, Sessions),
     Session { user_id, .. }: Session,
     delete_one::Request { device_id, auth, .. }: delete_one::Request,
 ) -> Result<Interactive<delete_one::Response>> {
@@ -60,11 +61,11 @@ pub(crate) async fn delete_one(
         sessions.end(&user_id, |device| device == device_id).await?;
         Ok(delete_one::Response::new())
     };
-    stage.guard(&user_id, auth, delete).await
+    stage.guard(&user_id, Action::DeleteDevices, auth, delete).await
 }
 
 pub(crate) async fn delete_many(
-    (stage, sessions): (PasswordStage, Sessions),
+    (stage, sessions): (Reauthentication, Sessions),
     Session { user_id, .. }: Session,
     delete_many::Request { devices, auth, .. }: delete_many::Request,
 ) -> Result<Interactive<delete_many::Response>> {
@@ -73,7 +74,7 @@ pub(crate) async fn delete_many(
         sessions.end(&user_id, |device| devices.contains(device)).await?;
         Ok(delete_many::Response::new())
     };
-    stage.guard(&user_id, auth, delete).await
+    stage.guard(&user_id, Action::DeleteDevices, auth, delete).await
 }
 
 /// When each of a user's devices was last used, for that user or an administrator.

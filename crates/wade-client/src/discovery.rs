@@ -7,9 +7,13 @@ use serde_json::{Value, json};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
 
-use crate::{session::Session, settings::Settings, voip::rtc_transports};
+use crate::{
+    session::Session,
+    settings::{PasswordLogin, Settings},
+    voip::rtc_transports,
+};
 
-/// v1.16 would promise custom profile fields. Of the optional modules, Wade has no single sign-on,
+/// v1.16 would promise custom profile fields. Of the optional modules, Wade has no
 /// guests, application services or third-party identifiers, and says so where clients ask.
 const VERSIONS: [&str; 16] = [
     "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
@@ -71,7 +75,7 @@ pub(crate) async fn capabilities(
     let available = RoomVersion::ALL.map(|version| (version.id().to_string(), "stable"));
     Ok(Json(json!({ "capabilities": {
         "m.3pid_changes": { "enabled": false },
-        "m.change_password": { "enabled": true },
+        "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
         "m.get_login_token": { "enabled": false },
         "m.room_versions": {
             "default": settings.default_room_version.id(),

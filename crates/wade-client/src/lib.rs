@@ -43,7 +43,7 @@ use self::services::Services;
 pub use self::{
     profile::Profiles,
     rooms::Memberships,
-    settings::{Registration, Settings, Turn, WebClients},
+    settings::{PasswordLogin, Registration, Settings, Turn, WebClients},
 };
 
 /// The client API, and the parts of it that the admin API shares.

@@ -54,6 +54,12 @@ fn account(routes: Api) -> Api {
         .serve(account::register::check_token)
         .serve_raw(Method::GET, account::shared_secret::PATH, account::shared_secret::nonce)
         .serve_raw(Method::POST, account::shared_secret::PATH, account::shared_secret::register)
+        .serve(account::sso::redirect)
+        .serve(account::sso::redirect_to_provider)
+        .serve(account::sso::fallback)
+        .serve_raw(Method::GET, account::sso::LOG_IN_PATH, account::sso::log_in)
+        .serve_raw(Method::GET, account::sso::CONFIRM_PATH, account::sso::confirm)
+        .serve_raw(Method::GET, account::sso::CALLBACK_PATH, account::sso::callback)
 }
 
 fn account_data(routes: Api) -> Api {

@@ -13,10 +13,11 @@ use wade_media::{Media, Previews};
 use wade_poll::Poller;
 use wade_push::{Notifications, Push, PushRules, Pushers};
 use wade_rooms::Rooms;
+use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Nonces, PasswordStage},
+    account::{Nonces, Reauthentication},
     filters::Filters,
     lookups::Lookups,
     profile::Profiles,
@@ -45,7 +46,7 @@ wade_http::services! {
         memberships: Memberships,
         nonces: Arc<Nonces>,
         notifications: Notifications,
-        password_stage: PasswordStage,
+        reauthentication: Reauthentication,
         state_wait: StateWait,
         poller: Poller,
         presence: Presence,
@@ -61,6 +62,7 @@ wade_http::services! {
         sent_members: SentMembersCache,
         sessions: Sessions,
         settings: Arc<Settings>,
+        single_sign_on: Option<SingleSignOn>,
         sliding_connections: sliding::Connections,
         sources: Sources,
         store: Store,
@@ -93,6 +95,9 @@ impl Services {
         let accounts = Accounts::new(us.clone(), store.clone());
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
+        let single_sign_on = settings.single_sign_on.clone().map(|chosen| {
+            SingleSignOn::new(chosen, store.clone(), accounts.clone(), &web.identity_providers)
+        });
         let edus = (edu_queue, &edu_handlers);
         let Ephemeral { presence, receipts, typing } =
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
@@ -119,7 +124,13 @@ impl Services {
             user_directory: UserDirectory::new(rooms.clone()),
             push_rules: PushRules::new(account_data.clone()),
             account_data,
-            password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
+            reauthentication: Reauthentication::new(
+                accounts.clone(),
+                limiters.clone(),
+                settings.passwords,
+                single_sign_on.clone(),
+            ),
+            single_sign_on,
             registration_tokens: RegistrationTokens::new(store.clone(), accounts.clone()),
             accounts,
             aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), lookups.clone()),

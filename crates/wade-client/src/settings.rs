@@ -5,6 +5,7 @@ use std::time::Duration;
 use ruma::OwnedServerName;
 use wade_ephemeral::PresenceMode;
 use wade_graph::RoomVersion;
+use wade_http::{MatrixError, Result};
 use wade_limits::RateLimits;
 use wade_net::WebClient;
 
@@ -18,6 +19,8 @@ pub struct Settings {
     pub turn: Option<Turn>,
     /// The service that lets users into LiveKit, which carries Element Call's calls.
     pub livekit_service_url: Option<String>,
+    pub passwords: PasswordLogin,
+    pub single_sign_on: Option<wade_sso::Settings>,
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
@@ -33,6 +36,23 @@ pub struct WebClients {
     pub push_gateways: WebClient,
     /// `None` if links are not previewed.
     pub previews: Option<WebClient>,
+    pub identity_providers: WebClient,
+}
+
+/// Whether a password is good for anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PasswordLogin {
+    On,
+    Off,
+}
+
+impl PasswordLogin {
+    pub(crate) fn require(self) -> Result<()> {
+        match self {
+            Self::On => Ok(()),
+            Self::Off => Err(MatrixError::forbidden("This server does not use passwords")),
+        }
+    }
 }
 
 /// Who may create an account.

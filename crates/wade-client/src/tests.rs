@@ -50,6 +50,8 @@ impl Api {
             access_token_lifetime: Duration::from_hours(1),
             turn: None,
             livekit_service_url: None,
+            passwords: PasswordLogin::On,
+            single_sign_on: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),
             default_room_version: RoomVersion::V12,
@@ -64,7 +66,11 @@ impl Api {
             rooms,
             remote,
             features,
-            WebClients { push_gateways: web.clone(), previews: Some(web) },
+            WebClients {
+                push_gateways: web.clone(),
+                previews: Some(web.clone()),
+                identity_providers: web,
+            },
         );
         let (sessions, routes) = (Sessions::from_ref(&services), routes::all(services));
         let table = routes.table().to_vec();

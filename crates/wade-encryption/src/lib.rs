@@ -27,7 +27,7 @@ pub use self::{
     backups::{BackupInfo, Backups},
     device_lists::{DeviceListChanges, DeviceLists, PartialRooms, Window},
     identity_keys::{
-        Authority, IdentityKeys, KeyQuery, KeysAnswer, NeedsPassword, NewSigningKeys,
+        Authority, IdentityKeys, KeyQuery, KeysAnswer, NeedsReauthentication, NewSigningKeys,
         SignatureFailures, SignedObjects, UserDevices,
     },
     one_time_keys::{ClaimAnswer, Claims, KeyStock, OneTimeKeys},

@@ -55,3 +55,6 @@ pub const DEVICE_KEYS: usize = 8 * MIB;
 
 /// One EDU. The specification sets no limit, and Synapse applies that of an event.
 pub const EDU: usize = EVENT;
+
+/// An answer from a provider of single sign-on: its metadata, its keys, or a person's claims.
+pub const PROVIDER_ANSWER: usize = 256 * KIB;

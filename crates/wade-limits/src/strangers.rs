@@ -58,6 +58,12 @@ pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_s
 /// Logins from one address.
 pub const LOGINS: Rate = Rate::each("logins", 10, Duration::from_secs(50));
 
+/// Returns from a provider of single sign-on, each of which makes us ask the provider.
+pub const SIGN_ONS: Rate = Rate {
+    quota: Quota { name: "sign_ons", each: 30, light: 3, total: 1000 },
+    period: Duration::from_mins(1),
+};
+
 /// Logins to one account, so that guesses at its password cannot be spread over many addresses.
 /// Each account has this twice: for addresses within [`FIRST_LOGINS`], and for all others. So a few
 /// addresses that keep guessing use up only the second, and its owner can still log in.

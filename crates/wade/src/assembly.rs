@@ -35,6 +35,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let web = WebClients {
         push_gateways: web_client(settings.push_allow_ips)?,
         previews: settings.previews.map(|previews| web_client(previews.allow_ips)).transpose()?,
+        identity_providers: WebClient::new(&outgoing.clone().allowing_any_address())?,
     };
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
@@ -77,6 +78,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         turn: settings.turn,
         livekit_service_url: settings.livekit_service_url,
         public_url: settings.client_public_url,
+        passwords: settings.login.passwords,
+        single_sign_on: settings.login.single_sign_on,
         registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,

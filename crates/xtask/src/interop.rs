@@ -1,5 +1,5 @@
-//! Installs Synapse, `synadm`, three client libraries and a client under `target/`, and an ACME authority.
-//! Then it runs the tests that use them.
+//! Installs Synapse, `synadm`, three client libraries and a client under `target/`, an ACME authority
+//! and an OpenID provider. Then it runs the tests that use them.
 
 use std::{
     env, fs,
@@ -30,6 +30,8 @@ pub(crate) fn install() -> Result<()> {
     install_once("python", &["requirements.txt"], |it| python_packages(it, "requirements.txt"))?;
     install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
+    let provider = ["provider/package.json", "provider/package-lock.json"];
+    install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;
     install_pebble()?;
     link_chromium()
 }

@@ -1,5 +1,5 @@
 //! User-interactive authentication. Every flow here has one stage, so there is no progress to
-//! remember, and a session is a name and nothing more.
+//! remember. A session is a name and nothing more, unless single sign-on is to confirm it.
 
 use std::sync::Arc;
 
@@ -7,15 +7,18 @@ use rand::distr::{Alphanumeric, SampleString};
 use ruma::{
     UserId,
     api::{
-        client::uiaa::{AuthData, AuthFlow, AuthType, UiaaInfo, UiaaResponse, UserIdentifier},
+        client::uiaa::{
+            AuthData, AuthFlow, AuthType, Password, UiaaInfo, UiaaResponse, UserIdentifier,
+        },
         error::{ErrorKind, StandardErrorBody},
     },
 };
 use serde_json::{Map, value::to_raw_value};
 use wade_accounts::Accounts;
 use wade_http::{MatrixError, Reply, Result};
+use wade_sso::{Action, SingleSignOn};
 
-use crate::rate_limit::Limiters;
+use crate::{rate_limit::Limiters, settings::PasswordLogin};
 
 /// The answer of an endpoint that may first ask the user to authenticate.
 pub(crate) enum Interactive<T> {
@@ -49,49 +52,81 @@ pub(super) fn random_word() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 16)
 }
 
-/// Has a user who is logged in give their password again, before something that cannot be undone.
+/// Has a user who is logged in prove again who they are, before something that cannot be undone.
 #[derive(Clone)]
-pub(crate) struct PasswordStage {
+pub(crate) struct Reauthentication {
     accounts: Accounts,
     limiters: Arc<Limiters>,
+    passwords: PasswordLogin,
+    sso: Option<SingleSignOn>,
 }
 
-impl PasswordStage {
-    pub(crate) fn new(accounts: Accounts, limiters: Arc<Limiters>) -> Self {
-        Self { accounts, limiters }
+impl Reauthentication {
+    pub(crate) fn new(
+        accounts: Accounts,
+        limiters: Arc<Limiters>,
+        passwords: PasswordLogin,
+        sso: Option<SingleSignOn>,
+    ) -> Self {
+        Self { accounts, limiters, passwords, sso }
     }
 
-    /// Does `action` if `attempt` has the user's password, and otherwise asks for that.
+    /// Does `work` if `attempt` proves who the user is, and otherwise asks for that.
     pub(crate) async fn guard<T>(
         &self,
         user: &UserId,
+        action: Action,
         attempt: Option<AuthData>,
-        action: impl Future<Output = Result<T>>,
+        work: impl Future<Output = Result<T>>,
     ) -> Result<Interactive<T>> {
-        Ok(match self.challenge(user, attempt).await? {
+        Ok(match self.challenge(user, action, attempt).await? {
             Some(challenge) => Interactive::Challenged(challenge),
-            None => Interactive::Done(action.await?),
+            None => Interactive::Done(work.await?),
         })
     }
 
-    /// `None` if `attempt` has the user's password.
+    /// `None` if `attempt` proves who the user is.
     pub(crate) async fn challenge(
         &self,
         user: &UserId,
+        action: Action,
         attempt: Option<AuthData>,
     ) -> Result<Option<UiaaInfo>> {
-        if let Some(AuthData::Password(given)) = &attempt {
-            let UserIdentifier::Matrix(identifier) = &given.identifier else {
-                return Err(MatrixError::forbidden("Authenticate with a username"));
-            };
-            if self.accounts.identify(&identifier.user).as_deref() != Some(user) {
-                return Err(MatrixError::forbidden("That is not the user who is logged in"));
-            }
-            self.limiters.password_checks.admit(&user.to_owned())?;
-            if self.accounts.prove(user, given.password.clone()).await?.is_some() {
-                return Ok(None);
-            }
+        if let Some(AuthData::Password(given)) = &attempt
+            && self.is_password_of(user, given).await?
+        {
+            return Ok(None);
         }
-        Ok(Some(challenge(AuthType::Password, attempt.as_ref())))
+        let mut challenge = challenge(AuthType::Password, attempt.as_ref());
+        let Some(sso) = &self.sso else { return Ok(Some(challenge)) };
+
+        let named =
+            attempt.as_ref().and_then(AuthData::session).and_then(|id| sso.auth_session(id));
+        match named.filter(|session| session.user == user && session.action == action) {
+            Some(session) if sso.take_confirmation(&session) => return Ok(None),
+            Some(_) => {}
+            None => match sso.new_auth_session(user, action).await? {
+                Some(id) => challenge.session = Some(id),
+                None => return Ok(Some(challenge)),
+            },
+        }
+        // Clients take the first flow that they know, so none is offered that cannot succeed.
+        if self.passwords == PasswordLogin::Off || !self.accounts.has_password(user).await? {
+            challenge.flows.clear();
+        }
+        challenge.flows.push(AuthFlow::new(vec![AuthType::Sso]));
+        Ok(Some(challenge))
+    }
+
+    async fn is_password_of(&self, user: &UserId, given: &Password) -> Result<bool> {
+        self.passwords.require()?;
+        let UserIdentifier::Matrix(identifier) = &given.identifier else {
+            return Err(MatrixError::forbidden("Authenticate with a username"));
+        };
+        if self.accounts.identify(&identifier.user).as_deref() != Some(user) {
+            return Err(MatrixError::forbidden("That is not the user who is logged in"));
+        }
+        self.limiters.password_checks.admit(&user.to_owned())?;
+        Ok(self.accounts.prove(user, given.password.clone()).await?.is_some())
     }
 }

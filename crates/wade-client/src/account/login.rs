@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use ruma::{
-    OwnedDeviceId,
+    OwnedDeviceId, OwnedUserId,
     api::{
         client::{
             account::whoami::v3 as whoami,
             session::{
-                get_login_types::v3::{self as get_login_types, LoginType, PasswordLoginType},
+                get_login_types::v3::{
+                    self as get_login_types, IdentityProvider, LoginType, PasswordLoginType,
+                    SsoLoginType, TokenLoginType,
+                },
                 login::v3 as login,
                 logout::v3 as logout,
                 logout_all::v3 as logout_all,
@@ -18,59 +21,93 @@ use ruma::{
         },
         error::ErrorCode,
     },
+    serde::Raw,
 };
 use serde::Deserialize;
-use wade_accounts::{Accounts, NewSession, Sessions, Started};
+use wade_accounts::{Accounts, NewSession, PasswordProof, Sessions, Started};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
+use wade_sso::SingleSignOn;
 
-use crate::{rate_limit::Limiters, session::Session};
+use crate::{
+    rate_limit::Limiters,
+    session::Session,
+    settings::{PasswordLogin, Settings},
+};
 
 pub(crate) async fn login_types(
-    (): (),
+    (settings, sso): (Arc<Settings>, Option<SingleSignOn>),
     _: Anyone,
     _: get_login_types::Request,
 ) -> Result<get_login_types::Response> {
-    Ok(get_login_types::Response::new(vec![LoginType::Password(PasswordLoginType::new())]))
+    let mut types = Vec::new();
+    if settings.passwords == PasswordLogin::On {
+        types.push(LoginType::Password(PasswordLoginType::new()));
+    }
+    if let Some(sso) = sso {
+        let mut offer = SsoLoginType::new();
+        offer.identity_providers.extend(
+            sso.providers().map(|it| IdentityProvider::new(it.id.clone(), it.name.clone())),
+        );
+        types.extend([LoginType::Sso(offer), LoginType::Token(TokenLoginType::new())]);
+    }
+    Ok(get_login_types::Response::new(types))
 }
 
 /// Ours rather than ruma's, whose parser panics on a body without a `type`.
 #[derive(Deserialize)]
 struct Login {
     r#type: String,
-    identifier: Option<UserIdentifier>,
+    /// Parsed only where it is needed. With a login token, Hydrogen sends one that names nobody.
+    identifier: Option<Raw<UserIdentifier>>,
     /// What `identifier` replaced, and clients still send.
     user: Option<String>,
     password: Option<String>,
+    token: Option<String>,
     device_id: Option<OwnedDeviceId>,
     initial_device_display_name: Option<String>,
     #[serde(default)]
     refresh_token: bool,
 }
 
+impl Login {
+    fn username(&self) -> Result<String> {
+        let identifier = self.identifier.as_ref().map(Raw::deserialize).transpose();
+        match (identifier.map_err(MatrixError::bad_json)?, self.user.clone()) {
+            (Some(UserIdentifier::Matrix(identifier)), _) => Ok(identifier.user),
+            (None, Some(user)) => Ok(user),
+            (Some(_), _) => Err(MatrixError::forbidden("Log in with a username")),
+            (None, None) => Err(MatrixError::missing_param("`identifier` is missing")),
+        }
+    }
+}
+
 pub(crate) async fn login(
-    (accounts, sessions, limiters): (Accounts, Sessions, Arc<Limiters>),
+    (settings, accounts, sessions, limiters, sso): (
+        Arc<Settings>,
+        Accounts,
+        Sessions,
+        Arc<Limiters>,
+        Option<SingleSignOn>,
+    ),
     address: Address,
     request: Incoming,
 ) -> Result<login::Response> {
     let login: Login = request.json()?;
-    if login.r#type != "m.login.password" {
-        return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type"));
-    }
-    let name = match (login.identifier, login.user) {
-        (Some(UserIdentifier::Matrix(identifier)), _) => identifier.user,
-        (None, Some(user)) => user,
-        (Some(_), _) => return Err(MatrixError::forbidden("Log in with a username")),
-        (None, None) => return Err(MatrixError::missing_param("`identifier` is missing")),
+    let (user_id, password_proof) = match (&*login.r#type, sso) {
+        ("m.login.password", _) => {
+            settings.passwords.require()?;
+            let (user_id, proof) = check_password(&accounts, &limiters, &login, address).await?;
+            (user_id, Some(proof))
+        }
+        ("m.login.token", Some(sso)) => {
+            let token =
+                login.token.ok_or_else(|| MatrixError::missing_param("`token` is missing"))?;
+            let why = "The login token is wrong, used or expired";
+            (sso.redeem(&token).ok_or_else(|| MatrixError::forbidden(why))?, None)
+        }
+        _ => return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type")),
     };
-    let password =
-        login.password.ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
-
-    limiters.logins.admit(&address)?;
-    let wrong = || MatrixError::forbidden("Wrong username or password");
-    let user_id = accounts.identify(&name).ok_or_else(wrong)?;
-    limiters.admit_login_to(&user_id, address)?;
-    let proof = accounts.prove(&user_id, password).await?.ok_or_else(wrong)?;
     let new = NewSession {
         device_id: login.device_id,
         display_name: login.initial_device_display_name,
@@ -78,14 +115,43 @@ pub(crate) async fn login(
         address: Some(address),
     };
     let Started { device_id, tokens } = sessions.start(&user_id, new).await?;
-    // A change of password ends the sessions that it finds, and may have come just before this one.
-    if !accounts.is_current(&user_id, proof).await? {
+    // A deactivation or a change of password ends the sessions that it finds, and may have come
+    // just before this one.
+    let standing = match password_proof {
+        Some(proof) => {
+            accounts.is_current(&user_id, proof).await?.then_some(()).ok_or_else(wrong_password)
+        }
+        None => accounts.require_active(&user_id).await,
+    };
+    if let Err(refusal) = standing {
         sessions.end(&user_id, |device| device == device_id).await?;
-        return Err(wrong());
+        return Err(refusal);
     }
     let mut response = login::Response::new(user_id, tokens.access_token, device_id);
     (response.refresh_token, response.expires_in) = tokens.refresh_token.unzip();
     Ok(response)
+}
+
+async fn check_password(
+    accounts: &Accounts,
+    limiters: &Limiters,
+    login: &Login,
+    address: Address,
+) -> Result<(OwnedUserId, PasswordProof)> {
+    let name = login.username()?;
+    let password = login
+        .password
+        .clone()
+        .ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
+    limiters.logins.admit(&address)?;
+    let user_id = accounts.identify(&name).ok_or_else(wrong_password)?;
+    limiters.admit_login_to(&user_id, address)?;
+    let proof = accounts.prove(&user_id, password).await?.ok_or_else(wrong_password)?;
+    Ok((user_id, proof))
+}
+
+fn wrong_password() -> MatrixError {
+    MatrixError::forbidden("Wrong username or password")
 }
 
 pub(crate) async fn refresh(

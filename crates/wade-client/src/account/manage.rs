@@ -1,5 +1,7 @@
 //! What a user who is logged in can do with their account.
 
+use std::sync::Arc;
+
 use ruma::{
     api::client::account::{
         ThirdPartyIdRemovalStatus, change_password::v3 as change_password,
@@ -9,15 +11,17 @@ use ruma::{
 };
 use wade_accounts::{Accounts, OpenIdTokens, Sessions};
 use wade_http::{MatrixError, Result};
+use wade_sso::Action;
 
-use super::{Interactive, PasswordStage};
-use crate::{rooms::Memberships, session::Session};
+use super::{Interactive, Reauthentication};
+use crate::{rooms::Memberships, session::Session, settings::Settings};
 
 pub(crate) async fn change_password(
-    (stage, accounts, sessions): (PasswordStage, Accounts, Sessions),
+    (stage, accounts, sessions, settings): (Reauthentication, Accounts, Sessions, Arc<Settings>),
     Session { user_id, device_id, .. }: Session,
     change_password::Request { auth, new_password, logout_devices, .. }: change_password::Request,
 ) -> Result<Interactive<change_password::Response>> {
+    settings.passwords.require()?;
     let change = async {
         accounts.set_password(&user_id, new_password).await?;
         if logout_devices {
@@ -25,11 +29,11 @@ pub(crate) async fn change_password(
         }
         Ok(change_password::Response::new())
     };
-    stage.guard(&user_id, auth, change).await
+    stage.guard(&user_id, Action::ChangePassword, auth, change).await
 }
 
 pub(crate) async fn deactivate(
-    (stage, accounts, sessions, memberships): (PasswordStage, Accounts, Sessions, Memberships),
+    (stage, accounts, sessions, memberships): (Reauthentication, Accounts, Sessions, Memberships),
     Session { user_id, .. }: Session,
     request: deactivate::Request,
 ) -> Result<Interactive<deactivate::Response>> {
@@ -46,7 +50,7 @@ pub(crate) async fn deactivate(
         // The account never had a third-party ID, so none is left bound.
         Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
     };
-    stage.guard(&user_id, request.auth, close).await
+    stage.guard(&user_id, Action::DeactivateAccount, request.auth, close).await
 }
 
 pub(crate) async fn openid(

@@ -5,8 +5,9 @@ pub(crate) mod login;
 pub(crate) mod manage;
 pub(crate) mod register;
 pub(crate) mod shared_secret;
+pub(crate) mod sso;
 
 pub(crate) use self::{
-    interactive::{Interactive, PasswordStage},
+    interactive::{Interactive, Reauthentication},
     shared_secret::Nonces,
 };

@@ -4,16 +4,17 @@ use ruma::api::client::keys::{
     upload_signatures::v3 as upload_signatures, upload_signing_keys::v3 as upload_keys,
 };
 use serde_json::{Value, json};
-use wade_encryption::{Authority, IdentityKeys, NeedsPassword, NewSigningKeys};
+use wade_encryption::{Authority, IdentityKeys, NeedsReauthentication, NewSigningKeys};
 use wade_http::{Json, Result};
+use wade_sso::Action;
 
 use crate::{
-    account::{Interactive, PasswordStage},
+    account::{Interactive, Reauthentication},
     session::Session,
 };
 
 pub(crate) async fn upload_keys(
-    (keys, stage): (IdentityKeys, PasswordStage),
+    (keys, stage): (IdentityKeys, Reauthentication),
     Session { user_id, .. }: Session,
     request: upload_keys::Request,
 ) -> Result<Interactive<upload_keys::Response>> {
@@ -22,10 +23,12 @@ pub(crate) async fn upload_keys(
         self_signing: request.self_signing_key,
         user_signing: request.user_signing_key,
     };
-    let challenge = stage.challenge(&user_id, request.auth).await?;
-    let authority = if challenge.is_none() { Authority::Password } else { Authority::AccessToken };
+    let challenge =
+        stage.challenge(&user_id, Action::ReplaceCrossSigningKeys, request.auth).await?;
+    let authority =
+        if challenge.is_none() { Authority::Reauthenticated } else { Authority::AccessToken };
     Ok(match (keys.upload_signing_keys(&user_id, &new, authority).await?, challenge) {
-        (Err(NeedsPassword), Some(challenge)) => Interactive::Challenged(challenge),
+        (Err(NeedsReauthentication), Some(challenge)) => Interactive::Challenged(challenge),
         _ => Interactive::Done(upload_keys::Response::new()),
     })
 }

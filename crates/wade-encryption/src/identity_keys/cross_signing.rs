@@ -22,12 +22,12 @@ pub struct NewSigningKeys {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Authority {
     AccessToken,
-    Password,
+    Reauthenticated,
 }
 
 /// The upload would change an identity that exists, for which an access token is not enough.
 #[derive(Debug)]
-pub struct NeedsPassword;
+pub struct NeedsReauthentication;
 
 impl IdentityKeys {
     pub async fn upload_signing_keys(
@@ -35,7 +35,7 @@ impl IdentityKeys {
         user: &UserId,
         new: &NewSigningKeys,
         authority: Authority,
-    ) -> Result<Result<(), NeedsPassword>> {
+    ) -> Result<Result<(), NeedsReauthentication>> {
         let master = parse(user, &new.master, KeyUsage::Master)?;
         let self_signing = parse(user, &new.self_signing, KeyUsage::SelfSigning)?;
         let user_signing = parse(user, &new.user_signing, KeyUsage::UserSigning)?;
@@ -60,8 +60,8 @@ impl IdentityKeys {
         }
         has_changed |= replace(user, &mut keys.self_signing, self_signing);
         has_changed |= replace(user, &mut keys.user_signing, user_signing);
-        if has_identity && has_changed && authority != Authority::Password {
-            return Ok(Err(NeedsPassword));
+        if has_identity && has_changed && authority != Authority::Reauthenticated {
+            return Ok(Err(NeedsReauthentication));
         }
         let mut batch = Batch::default();
         batch.set_cross_signing_keys(user, keys.stored_cross_signing_keys()?);

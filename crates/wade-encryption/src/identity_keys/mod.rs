@@ -11,7 +11,7 @@ use wade_http::Result;
 use wade_store::Store;
 
 pub use self::{
-    cross_signing::{Authority, NeedsPassword, NewSigningKeys},
+    cross_signing::{Authority, NeedsReauthentication, NewSigningKeys},
     for_peers::UserDevices,
     query::{KeyQuery, KeysAnswer},
     signatures::{SignatureFailures, SignedObjects},

@@ -1,5 +1,6 @@
 //! Every setting, its default, and what makes it wrong. `wade.example.toml` explains them.
 
+mod login;
 mod retention;
 mod source;
 #[cfg(test)]
@@ -17,13 +18,13 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
-use wade_client::{PresenceMode, Turn};
+use wade_client::{PasswordLogin, PresenceMode, Turn};
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
 use wade_net::Url;
 use wade_store::postgres;
 
-use self::source::Source;
+use self::{login::Login, source::Source};
 use crate::{
     log,
     tls::{
@@ -51,6 +52,7 @@ pub(crate) struct Settings {
     /// `None` if links are not previewed.
     pub previews: Option<Previews>,
     pub federation: Federation,
+    pub login: Login,
     pub registration: Registration,
     pub media: wade_media::Settings,
     pub retention: wade_retention::Policy,
@@ -146,7 +148,12 @@ impl Settings {
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
         let livekit_service_url = read_url(&mut source, "element_call.livekit_service_url")?;
         let previews = Previews::read(&mut source)?;
-        let registration = Registration::read(&mut source)?;
+        let login = Login::read(&mut source, client_public_url.as_deref())?;
+        let mut registration = Registration::read(&mut source)?;
+        if login.passwords == PasswordLogin::Off {
+            // Whoever registered could never log in again.
+            registration.mode = RegistrationMode::Closed;
+        }
         let retention = retention::read(&mut source)?;
         let mut media = read_media(&mut source, &data_dir, rate_limits)?;
         if let Some(budget) = retention.budget {
@@ -191,6 +198,7 @@ impl Settings {
             livekit_service_url,
             previews,
             federation,
+            login,
             registration,
             media,
             retention,

@@ -73,6 +73,13 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nfederation.tls_key = 'k'", "`federation.tls_cert`"),
         ("server_name = 'a'\nfederation.allow_ips = ['lan']", "`lan`"),
         ("server_name = 'a'\nfederation.extra_ca = ['ca.pem']", "ca.pem"),
+        ("server_name = 'a'\nlogin.passwords = false", "`login.providers`"),
+        ("server_name = 'a'\nlogin.trusted_clients = ['app.test']", "`login.trusted_clients`"),
+        ("login.providers = [{ issuer = 'http://id.test' }]", "must begin with https://"),
+        (
+            "login.providers = [{ id = 'a', name = 'A', issuer = 'https://a', client_id = 'w' }]",
+            "`client.public_url`",
+        ),
         ("server_name = 'a'\nlog = 'verbose'", "`verbose` is not one of"),
         ("server_name = 'a'\nlog = 'info,wade_http='", "`log`"),
         ("server_name = 'a'\nlog_format = 'xml'", "`text` or `json`"),

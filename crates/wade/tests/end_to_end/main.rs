@@ -27,5 +27,6 @@ mod retention;
 mod rooms;
 mod security;
 mod serving;
+mod single_sign_on;
 mod syncing;
 mod waiting;

@@ -55,7 +55,7 @@ async function serveClient() {
   return `http://127.0.0.1:${server.address().port}/index.html`;
 }
 
-let page;
+let page, popupMessage;
 const refusals = [];
 
 async function openBrowser() {
@@ -85,11 +85,15 @@ async function openBrowser() {
 const COMPOSER = ".MessageComposer textarea";
 
 const commands = {
-  async log_in({ url, user, password }) {
+  async choose_server({ url }) {
     await openBrowser();
     await page.goto(await serveClient());
     await page.locator("#homeserver").fill(url);
     await page.keyboard.press("Tab");
+  },
+
+  async log_in({ url, user, password }) {
+    await commands.choose_server({ url });
     await page.locator("#username").fill(user);
     await page.locator("#password").fill(password);
     await page.locator(".PasswordLoginView button[type=submit]").click();
@@ -123,6 +127,27 @@ const commands = {
         messages: [...bodies].map((body) => text(body).join("")),
       };
     }, COMPOSER),
+
+  // For pages that are not Hydrogen's.
+  wait_for: async ({ selector }) => void (await page.locator(selector).waitHandle()),
+  visit: async ({ url }) => void (await page.goto(url)),
+  click: ({ selector }) => page.locator(selector).click(),
+  fill: ({ selector, text }) => page.locator(selector).fill(text),
+
+  // Later commands go to the popup.
+  async open_popup({ url }) {
+    const opened = new Promise((resolve) => page.once("popup", resolve));
+    popupMessage = page.evaluate(async (url) => {
+      window.open(url);
+      return new Promise((resolve) => addEventListener("message", (event) => resolve(event.data)));
+    }, url);
+    page = await opened;
+    page.setDefaultTimeout(0);
+  },
+  message_from_popup: () => popupMessage,
+
+  // The device ID and the access token that Hydrogen has stored.
+  session: () => page.evaluate(() => JSON.parse(localStorage.hydrogen_sessions_v1)[0]),
 
   // The requests that the server has answered with an error.
   refusals: () => refusals,

@@ -207,22 +207,34 @@ function start() {
   follow("/_wade/admin/v1/disk", showDisk, DISK_EVERY_MS);
 }
 
-$("#login").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  const { user, password } = Object.fromEntries(new FormData(event.target));
-  event.target.reset();
+async function logIn(credentials) {
   try {
-    const session = await ask("/_matrix/client/v3/login", {
-      type: "m.login.password",
-      identifier: { type: "m.id.user", user },
-      password,
-      initial_device_display_name: "Status page",
-    });
-    sessionStorage.token = session.access_token;
+    const body = { ...credentials, initial_device_display_name: "Status page" };
+    sessionStorage.token = (await ask("/_matrix/client/v3/login", body)).access_token;
     start();
   } catch (error) {
     $("#refusal").textContent = error.message;
   }
+}
+
+$("#login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { user, password } = Object.fromEntries(new FormData(event.target));
+  event.target.reset();
+  logIn({ type: "m.login.password", identifier: { type: "m.id.user", user }, password });
+});
+$("#sso").addEventListener("click", () => {
+  const here = location.origin + location.pathname;
+  location = `/_matrix/client/v3/login/sso/redirect?redirectUrl=${encodeURIComponent(here)}`;
 });
 $("#log-out").addEventListener("click", () => logOut(""));
 start();
+
+const loginToken = new URLSearchParams(location.search).get("loginToken");
+if (loginToken) {
+  history.replaceState(null, "", location.pathname);
+  logIn({ type: "m.login.token", token: loginToken });
+}
+ask("/_matrix/client/v3/login").then(({ flows }) => {
+  $("#sso").hidden = !flows.some((flow) => flow.type === "m.login.sso");
+});

@@ -14,6 +14,7 @@ mod pebble;
 mod person;
 mod policy_servers;
 mod repair;
+mod single_sign_on;
 mod sliding_sync;
 mod status_page;
 mod stories;

@@ -74,24 +74,30 @@ impl Person {
         device: &str,
         library: Library,
     ) -> Self {
-        let (url, folder) = (format!("http://{}", account.address()), world.folder(device));
-        let log = File::create(folder.join("client.log")).unwrap();
-        let mut command = library.command();
-        command.current_dir(folder);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).kill_on_drop(true);
-        let mut process = command.spawn().unwrap();
-        let mut person = Self {
-            account,
-            commands: process.stdin.take().unwrap(),
-            answers: BufReader::new(process.stdout.take().unwrap()).lines(),
-            _process: process,
-        };
+        let mut person = Self::open_app(world, account, device, library);
+        let url = format!("http://{}", person.account.address());
         let mut login = json!({ "url": url, "user": person.id(), "password": PASSWORD });
         if matches!(library, Library::JsSdkWithEncryption) {
             login["encrypts"] = true.into();
         }
         person.does("log_in", login).await;
         person
+    }
+
+    /// Starts the library, and does not log in yet.
+    pub(super) fn open_app(world: &World, account: User, device: &str, library: Library) -> Self {
+        let folder = world.folder(device);
+        let log = File::create(folder.join("client.log")).unwrap();
+        let mut command = library.command();
+        command.current_dir(folder);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).kill_on_drop(true);
+        let mut process = command.spawn().unwrap();
+        Self {
+            account,
+            commands: process.stdin.take().unwrap(),
+            answers: BufReader::new(process.stdout.take().unwrap()).lines(),
+            _process: process,
+        }
     }
 
     pub(super) fn id(&self) -> &str {

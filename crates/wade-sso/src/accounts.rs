@@ -1,0 +1,123 @@
+//! Which account a person at a provider has.
+
+use ruma::{OwnedUserId, UserId};
+use tokio::sync::Mutex;
+use wade_accounts::Accounts;
+use wade_http::{MatrixError, Result};
+use wade_store::{Batch, Store};
+
+use crate::{ProviderSettings, claims::Person};
+
+/// How many people may share a username, as `ada`, `ada2`, `ada3` and so on.
+const NAMESAKES: usize = 1000;
+const MAX_NAME_CHARS: usize = 64;
+
+pub(crate) struct LinkedAccounts {
+    store: Store,
+    accounts: Accounts,
+    /// Held during a first login, so that two at once cannot take one account or make two.
+    linking: Mutex<()>,
+}
+
+impl LinkedAccounts {
+    pub(crate) fn new(store: Store, accounts: Accounts) -> Self {
+        Self { store, accounts, linking: Mutex::default() }
+    }
+
+    pub(crate) async fn find(
+        &self,
+        provider: &ProviderSettings,
+        person: &Person,
+    ) -> Result<Option<OwnedUserId>> {
+        let (provider, subject) = (provider.id.clone(), person.subject.clone());
+        Ok(self.store.read(move |store| store.user_with_external_id(&provider, &subject)).await?)
+    }
+
+    /// The IDs of the providers at which `user` is known.
+    pub(crate) async fn providers_of(&self, user: &UserId) -> Result<Vec<String>> {
+        let user = user.to_owned();
+        Ok(self.store.read(move |store| store.providers_of(&user)).await?)
+    }
+
+    /// The person's account, which a first login links or creates.
+    pub(crate) async fn log_in(
+        &self,
+        provider: &ProviderSettings,
+        person: &Person,
+    ) -> Result<OwnedUserId> {
+        let linking = self.linking.lock().await;
+        let user = if let Some(user) = self.find(provider, person).await? {
+            user
+        } else if let Some(user) = self.link_existing(provider, person).await? {
+            user
+        } else {
+            self.create(provider, person).await?
+        };
+        drop(linking);
+        self.accounts.require_active(&user).await?;
+        Ok(user)
+    }
+
+    /// The username must match as it is. Tidied, `ada@elsewhere.example` would pass for `ada`.
+    async fn link_existing(
+        &self,
+        provider: &ProviderSettings,
+        person: &Person,
+    ) -> Result<Option<OwnedUserId>> {
+        let name = person.claims.text(&provider.username_claim);
+        let name = name.filter(|_| provider.link_existing_accounts);
+        let named = |name: &str| {
+            self.accounts.identify(name).filter(|user| user.localpart().eq_ignore_ascii_case(name))
+        };
+        let Some(user) = name.and_then(named) else { return Ok(None) };
+        self.accounts.require_active(&user).await?;
+        // An account into which nobody can log in is a bridge's, and one that is linked to this
+        // provider is another person's.
+        let providers = self.providers_of(&user).await?;
+        let is_a_persons = self.accounts.has_password(&user).await? || !providers.is_empty();
+        if !is_a_persons || providers.contains(&provider.id) {
+            return Ok(None);
+        }
+        let mut batch = Batch::default();
+        batch.link_external_id(&user, &provider.id, &person.subject);
+        self.store.commit(batch).await?;
+        tracing::info!(%user, provider = provider.id, "linked an account to single sign-on");
+        Ok(Some(user))
+    }
+
+    async fn create(&self, provider: &ProviderSettings, person: &Person) -> Result<OwnedUserId> {
+        if !provider.create_accounts {
+            return Err(MatrixError::forbidden("You have no account on this server"));
+        }
+        let name = person.claims.text(&provider.username_claim).unwrap_or_default();
+        let user = self.free_user_id(&localpart_for(name)).await?;
+        let (mut link, display_name) =
+            (Batch::default(), person.claims.text(&provider.display_name_claim));
+        link.link_external_id(&user, &provider.id, &person.subject);
+        let display_name = display_name
+            .map(|name| name.chars().filter(|it| !it.is_control()).take(MAX_NAME_CHARS).collect());
+        self.accounts.create_linked(link, &user, display_name).await?;
+        Ok(user)
+    }
+
+    async fn free_user_id(&self, name: &str) -> Result<OwnedUserId> {
+        let numbered = (2..=NAMESAKES).map(|number| format!("{name}{number}"));
+        for name in [name.to_owned()].into_iter().chain(numbered) {
+            match self.accounts.available(&name).await {
+                Err(refusal) if refusal.status().is_client_error() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(MatrixError::forbidden("Your username cannot be used on this server"))
+    }
+}
+
+/// Makes a localpart of a username or an email address. Bridges' users begin with `_`.
+fn localpart_for(name: &str) -> String {
+    let name = name.split('@').next().unwrap_or_default().to_ascii_lowercase();
+    let allowed = |it: char| if it.is_ascii_alphanumeric() || "-.".contains(it) { it } else { '_' };
+    match String::from_iter(name.chars().take(MAX_NAME_CHARS).map(allowed)).trim_matches('_') {
+        "" => "user".into(),
+        name => name.into(),
+    }
+}

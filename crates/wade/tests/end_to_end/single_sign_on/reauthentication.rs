@@ -1,0 +1,66 @@
+//! User-interactive authentication for those who have no password.
+
+use serde_json::{Value, json};
+
+use super::{Browser, Page, Setup, parameter};
+use crate::harness::{Answer, User};
+
+/// Opens the fallback page of `session`, checks what it warns of, and logs in as `subject`.
+async fn confirm(setup: &Setup, session: &Value, warning: &str, subject: &str) -> Page {
+    let path = format!("/auth/m.login.sso/fallback/web?session={}", session.as_str().unwrap());
+    let mut browser = Browser::default();
+    let page = browser.follow(&setup.url(&path)).await;
+    assert!(page.text().contains(warning), "{page:?}");
+    let request = &page.links()[0];
+    assert_eq!(parameter(request, "prompt"), "login");
+    browser.get(&setup.provider.answer(request, json!({ "sub": subject }))).await
+}
+
+#[track_caller]
+fn challenged(answer: Answer) -> Value {
+    assert_eq!(answer.status, 401, "{}", answer.body);
+    assert_eq!(answer.body["flows"], json!([{ "stages": ["m.login.sso"] }]));
+    answer.body["session"].clone()
+}
+
+#[tokio::test]
+async fn a_confirmation_counts_once_for_one_user_one_session_and_one_action() {
+    let setup = Setup::start(json!({})).await;
+    let (ada, thief) = (setup.log_in("1", "ada").await, setup.log_in("1", "ada").await);
+    let eve = setup.log_in("2", "eve").await;
+    let delete = async |by: &User, session: &Value| {
+        let body = json!({ "devices": [thief.device_id], "auth": { "session": session } });
+        by.post("/delete_devices", body).await
+    };
+    let session = challenged(delete(&ada, &json!("invented")).await);
+    let thiefs_session = challenged(delete(&thief, &json!("invented")).await);
+    assert_eq!(challenged(delete(&ada, &session).await), session);
+
+    confirm(&setup, &session, "log out some", "2").await.refused(403, "somebody else");
+    confirm(&setup, &session, "log out some", "3").await.refused(403, "somebody else");
+    challenged(delete(&ada, &session).await);
+
+    assert!(confirm(&setup, &session, "log out some", "1").await.text().contains("authDone"));
+    challenged(delete(&eve, &session).await);
+    challenged(delete(&thief, &thiefs_session).await);
+    challenged(ada.post("/account/deactivate", json!({ "auth": { "session": session } })).await);
+    delete(&ada, &session).await.ok();
+    thief.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    challenged(delete(&ada, &session).await);
+}
+
+#[tokio::test]
+async fn a_user_without_a_password_resets_their_cross_signing_keys() {
+    let setup = Setup::start(json!({})).await;
+    let ada = setup.log_in("1", "ada").await;
+    let upload = async |key: &str, auth: Value| {
+        let key = key.repeat(42) + "A";
+        let keys = json!({ format!("ed25519:{key}"): key });
+        let master = json!({ "user_id": ada.id, "usage": ["master"], "keys": keys });
+        ada.post("/keys/device_signing/upload", json!({ "master_key": master, "auth": auth })).await
+    };
+    upload("a", Value::Null).await.ok();
+    let session = challenged(upload("b", Value::Null).await);
+    confirm(&setup, &session, "identity for encryption", "1").await;
+    upload("b", json!({ "session": session })).await.ok();
+}
