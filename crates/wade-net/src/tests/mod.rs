@@ -2,4 +2,5 @@
 
 mod answers;
 mod discovery;
+mod web;
 mod world;

@@ -52,6 +52,12 @@ impl World {
         self.record(name, RData::A(ip.into()));
     }
 
+    /// Makes this the only record, and one that is never cached.
+    pub(super) fn rebind(&self, name: &str, ip: Ipv4Addr) {
+        let name = format!("{name}.").parse().unwrap();
+        *self.records.lock() = vec![Record::from_rdata(name, 0, RData::A(ip.into()))];
+    }
+
     pub(super) fn service_record(&self, name: &str, priority: u16, port: u16) {
         self.address_record("machine.example", Ipv4Addr::LOCALHOST);
         let target = "machine.example.".parse().unwrap();

@@ -71,6 +71,8 @@ const commands = {
     await client.sendMessage(room, { msgtype: "m.file", body: name, file });
   },
 
+  preview: ({ url }) => client.getUrlPreview(url, Date.now()),
+
   async open_encrypted_file({ room, name }) {
     const events = client.getRoom(room).getLiveTimeline().getEvents();
     const { file } = events.find((event) => event.getContent().body === name).getContent();

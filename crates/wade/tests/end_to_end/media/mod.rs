@@ -1,6 +1,6 @@
 //! The content repository.
 
-mod previews;
+pub(crate) mod previews;
 mod remote;
 mod thumbnails;
 mod uploads;

@@ -28,16 +28,16 @@ use super::{download, picture, thumbnail};
 use crate::harness::{Answer, Server, User, World, escape};
 
 /// The operator has listed the first of these, which stands for the internet.
-const LISTED: &str = "127.0.0.2";
+pub(crate) const LISTED: &str = "127.0.0.2";
 const PRIVATE: &str = "127.0.0.1";
 
-struct Site {
+pub(crate) struct Site {
     address: SocketAddr,
     visits: Arc<AtomicUsize>,
 }
 
 impl Site {
-    async fn start(ip: &str) -> Self {
+    pub(crate) async fn start(ip: &str) -> Self {
         let page = async |RawQuery(image): RawQuery| {
             let image = image.unwrap_or("image.png".into());
             Html(format!("<title>Weirs</title><meta property=og:image content='{image}'>"))
@@ -78,7 +78,7 @@ impl Site {
         Self { address, visits }
     }
 
-    fn url(&self, path: &str) -> String {
+    pub(crate) fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
     }
 
@@ -87,7 +87,7 @@ impl Site {
     }
 }
 
-fn previewing_server(world: &World) -> Server {
+pub(crate) fn previewing_server(world: &World) -> Server {
     let mut server = Server::new(world);
     server.set("previews.enabled", true).set("previews.allow_ips", [LISTED]);
     server
