@@ -75,6 +75,7 @@ pub use self::{
     rooms::Rooms,
     send_gate::SendBlock,
     status::{CatchingUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
+    tuning::SMALL_STATE,
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed,

@@ -1,5 +1,9 @@
 //! How the engine divides its work. None of these values changes a final verdict or state.
 
+/// A plain peer's list of a state with no more entries than this is ten kilobytes, so every such
+/// state is cross-checked.
+pub const SMALL_STATE: u32 = 200;
+
 pub(crate) struct Tuning {
     /// How many events and nodes a state resolution may read on the writer's thread. A costlier one
     /// runs in the background.

@@ -10,7 +10,7 @@ use http::StatusCode;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventIndex, Prefix, Trust};
-use wade_rooms::{CommonDescendant, Comparison, Room, StateIds, View};
+use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View};
 
 use crate::{
     failure::{Failure, Result},
@@ -91,7 +91,7 @@ impl Hearing {
     async fn by_common_descendants(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
         let state = self.room.status().state.known();
         let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
-        self.is_small = size <= View::SMALL_STATE;
+        self.is_small = size <= SMALL_STATE;
         while self.fruitless < MAX_FRUITLESS {
             let these = rest.clone();
             let Some(common_descendant) =

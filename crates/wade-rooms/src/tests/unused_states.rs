@@ -10,13 +10,13 @@ use super::{
     model::{FOUNDER, Model, draft, message, topic},
     server::Server,
 };
-use crate::View;
+use crate::SMALL_STATE;
 
 /// Ada's server has joined a large room beside `count` old branches, which it has yet to hear of.
 /// Gives their heads.
 fn a_join_beside_branches(count: usize) -> (Server, Model, Vec<OwnedEventId>) {
     let mut model = room();
-    for number in 0..View::SMALL_STATE {
+    for number in 0..SMALL_STATE {
         model.add(draft(FOUNDER, "org.example.tool", Some(&number.to_string()), json!({})));
     }
     let (fork, start) = (model.heads(), model.order.len());

@@ -25,9 +25,6 @@ pub struct CommonDescendant {
 }
 
 impl View {
-    /// A plain peer's list of a state with no more entries than this is ten kilobytes.
-    pub const SMALL_STATE: u32 = 200;
-
     /// The events before which a peer supplied the state. Every other state is
     /// derived from theirs. The oldest come first and should be compared first: a lie about one can
     /// make us reject events that the true state at a later one has.

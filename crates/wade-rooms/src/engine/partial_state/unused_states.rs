@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 
-use crate::{Result, View, engine::Engine};
+use crate::{Result, engine::Engine, tuning::SMALL_STATE};
 
 /// How many events from before our join are traced to find the supplied states behind them.
 const MAX_TRACED: usize = 256;
@@ -23,7 +23,7 @@ impl Engine {
         state: State,
         source: &ServerName,
     ) -> Result<()> {
-        let is_small = state.tally(&self.buffer, Prefix::ALL)?.entries <= View::SMALL_STATE;
+        let is_small = state.tally(&self.buffer, Prefix::ALL)?.entries <= SMALL_STATE;
         if is_small || self.unconfirmed_auth.cited_by(event).is_some() {
             self.supplied.check(event, source);
         } else {
