@@ -68,6 +68,7 @@ is the machine's load average.
 
 ## Clients
 
+- [An application service has a cursor, and sees what a sync timeline sees](appservices.md)
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)

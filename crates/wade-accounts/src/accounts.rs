@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use http::StatusCode;
 use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
+use wade_appservices::Appservices;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
 
@@ -25,14 +26,15 @@ pub struct Accounts {
     server_name: OwnedServerName,
     store: Store,
     passwords: Arc<Passwords>,
+    appservices: Appservices,
 }
 
 impl Accounts {
-    pub fn new(server_name: OwnedServerName, store: Store) -> Self {
-        Self { server_name, store, passwords: Passwords::new().into() }
+    pub fn new(server_name: OwnedServerName, store: Store, appservices: Appservices) -> Self {
+        Self { server_name, store, appservices, passwords: Passwords::new().into() }
     }
 
-    /// The user ID that `username` would get, if it is valid and free.
+    /// The user ID that `username` would get, if it is valid, free and not reserved.
     pub async fn available(&self, username: &str) -> Result<OwnedUserId> {
         let user_id =
             UserId::parse(format!("@{}:{}", username.to_ascii_lowercase(), self.server_name))
@@ -43,6 +45,7 @@ impl Accounts {
                     let message = "A username is short, and has only a-z, 0-9 and = _ - . / +";
                     MatrixError::bad_request(ErrorCode::InvalidUsername, message)
                 })?;
+        self.appservices.check_may_register(None, &user_id)?;
         let id = user_id.clone();
         match self.store.read(move |store| store.profile(&id)).await? {
             Some(_) => Err(user_in_use()),
@@ -183,6 +186,13 @@ impl Accounts {
             return Err(MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::UserDeactivated, why));
         }
         Ok(account)
+    }
+
+    /// Fails if there is no such account, or it is deactivated.
+    pub async fn is_suspended(&self, user_id: &UserId) -> Result<bool> {
+        let user_id = user_id.to_owned();
+        let is_suspended = self.store.read(move |store| store.is_suspended(&user_id)).await?;
+        is_suspended.ok_or_else(|| MatrixError::forbidden("That user is not registered"))
     }
 
     async fn find(&self, user_id: &UserId) -> Result<Option<Account>> {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use http::StatusCode;
 use ruma::{
     MilliSecondsSinceUnixEpoch, UInt,
     api::client::{
@@ -13,8 +14,8 @@ use ruma::{
     },
 };
 use serde_json::{Value, json};
-use wade_accounts::{Accounts, Role, Sessions};
-use wade_http::{Json, Result};
+use wade_accounts::{Accounts, NewSession, Role, Sessions};
+use wade_http::{Json, Result, WithStatus};
 use wade_sso::Action;
 use wade_store::devices::Device;
 
@@ -40,41 +41,54 @@ pub(crate) async fn get_one(
     Ok(get_one::Response::new(shown(sessions.device(&session.user_id, &request.device_id).await?)))
 }
 
+/// An application service creates a device this way.
 pub(crate) async fn update(
     sessions: Sessions,
     session: Session,
     request: update::Request,
-) -> Result<update::Response> {
-    let device = sessions.device(&session.user_id, &request.device_id).await?;
-    if let Some(name) = request.display_name {
-        sessions.rename(&device, name).await?;
-    }
-    Ok(update::Response::new())
+) -> Result<WithStatus<update::Response>> {
+    let update::Request { device_id, display_name, .. } = request;
+    let status = match sessions.device(&session.user_id, &device_id).await {
+        Err(error) if error.status() == StatusCode::NOT_FOUND && session.appservice().is_some() => {
+            // Nobody is given its access token.
+            let new = NewSession { device_id: Some(device_id), display_name, ..<_>::default() };
+            sessions.start(&session.user_id, new).await?;
+            StatusCode::CREATED
+        }
+        device => {
+            let device = device?;
+            if let Some(name) = display_name {
+                sessions.rename(&device, name).await?;
+            }
+            StatusCode::OK
+        }
+    };
+    Ok(WithStatus(status, update::Response::new()))
 }
 
 pub(crate) async fn delete_one(
     (stage, sessions): (Reauthentication, Sessions),
-    Session { user_id, .. }: Session,
+    session: Session,
     delete_one::Request { device_id, auth, .. }: delete_one::Request,
 ) -> Result<Interactive<delete_one::Response>> {
     let delete = async {
-        sessions.end(&user_id, |device| device == device_id).await?;
+        sessions.end(&session.user_id, |device| device == device_id).await?;
         Ok(delete_one::Response::new())
     };
-    stage.guard(&user_id, Action::DeleteDevices, auth, delete).await
+    stage.guard(&session, Action::DeleteDevices, auth, delete).await
 }
 
 pub(crate) async fn delete_many(
     (stage, sessions): (Reauthentication, Sessions),
-    Session { user_id, .. }: Session,
+    session: Session,
     delete_many::Request { devices, auth, .. }: delete_many::Request,
 ) -> Result<Interactive<delete_many::Response>> {
     let devices = HashSet::<_>::from_iter(devices);
     let delete = async {
-        sessions.end(&user_id, |device| devices.contains(device)).await?;
+        sessions.end(&session.user_id, |device| devices.contains(device)).await?;
         Ok(delete_many::Response::new())
     };
-    stage.guard(&user_id, Action::DeleteDevices, auth, delete).await
+    stage.guard(&session, Action::DeleteDevices, auth, delete).await
 }
 
 /// When each of a user's devices was last used, for that user or an administrator.

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// v1.16 would promise custom profile fields. Of the optional modules, Wade has no
-/// guests, application services or third-party identifiers, and says so where clients ask.
+/// guests or third-party identifiers, and says so where clients ask.
 const VERSIONS: [&str; 16] = [
     "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
     "v1.11", "v1.12", "v1.13", "v1.14", "v1.15",
@@ -22,6 +22,8 @@ const VERSIONS: [&str; 16] = [
 
 /// What works beyond those versions, and what clients look for under its earlier name.
 const FEATURES: &[&str] = &[
+    // Pinging an application service.
+    "fi.mau.msc2659.stable",
     // Room summaries.
     "im.nheko.summary",
     // Element sets up cross-signing for a new user only if it finds this.

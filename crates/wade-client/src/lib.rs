@@ -5,6 +5,7 @@
 
 mod account;
 mod account_data;
+mod appservices;
 mod devices;
 mod directory;
 mod discovery;

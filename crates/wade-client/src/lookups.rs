@@ -26,6 +26,10 @@ impl Enquirer {
         Self(Payer::User(user_id.into()))
     }
 
+    pub(crate) fn into_payer(self) -> Payer {
+        self.0
+    }
+
     pub(crate) fn user_id(&self) -> Option<&OwnedUserId> {
         match &self.0 {
             Payer::User(user_id) => Some(user_id),

@@ -7,8 +7,9 @@ use http::Method;
 use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
-    account, account_data, devices, directory, discovery, encryption, filters, media, presence,
-    profile, push, receipts, reports, rooms, services::Services, sync, third_party, typing, voip,
+    account, account_data, appservices, devices, directory, discovery, encryption, filters, media,
+    presence, profile, push, receipts, reports, rooms, services::Services, sync, third_party,
+    typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -17,6 +18,7 @@ pub(crate) fn all(services: Services) -> Api {
     let modules = [
         account,
         account_data,
+        appservices,
         devices,
         directory,
         discovery,
@@ -49,7 +51,7 @@ fn account(routes: Api) -> Api {
         .serve(account::manage::change_password)
         .serve(account::manage::deactivate)
         .serve(account::manage::openid)
-        .serve(account::register::register)
+        .serve_with_raw(account::register::register)
         .serve(account::register::availability)
         .serve(account::register::check_token)
         .serve_raw(Method::GET, account::shared_secret::PATH, account::shared_secret::nonce)
@@ -71,6 +73,10 @@ fn account_data(routes: Api) -> Api {
         .serve(account_data::tags::get)
         .serve_with_raw(account_data::tags::create)
         .serve(account_data::tags::delete)
+}
+
+fn appservices(routes: Api) -> Api {
+    routes.serve(appservices::ping).serve(appservices::set_visibility)
 }
 
 fn devices(routes: Api) -> Api {
@@ -245,7 +251,14 @@ fn third_party(routes: Api) -> Api {
     let refuse =
         |routes: Api, path| routes.serve_raw(Method::POST, path, third_party::request_token);
     let routes = third_party::REQUEST_TOKEN_PATHS.into_iter().fold(routes, refuse);
-    routes.serve(third_party::get_ids).serve(third_party::get_protocols)
+    routes
+        .serve(third_party::get_ids)
+        .serve(third_party::get_protocols)
+        .serve(third_party::get_protocol)
+        .serve_with_raw(third_party::users)
+        .serve_with_raw(third_party::locations)
+        .serve(third_party::users_by_id)
+        .serve(third_party::locations_by_alias)
 }
 
 fn typing(routes: Api) -> Api {

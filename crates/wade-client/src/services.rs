@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, RegistrationTokens, Sessions};
+use wade_appservices::Appservices;
 use wade_directory::{Directory, UserDirectory};
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
@@ -17,7 +18,8 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Nonces, Reauthentication},
+    account::{AppserviceUsers, Nonces, Reauthentication},
+    appservices,
     filters::Filters,
     lookups::Lookups,
     profile::Profiles,
@@ -32,6 +34,8 @@ wade_http::services! {
         account_data: AccountData,
         accounts: Accounts,
         aliases: Aliases,
+        appservices: Appservices,
+        appservice_users: AppserviceUsers,
         backups: Backups,
         device_lists: DeviceLists,
         directory: Directory,
@@ -82,6 +86,7 @@ impl Services {
         web: WebClients,
     ) -> Self {
         let Features {
+            appservices,
             indexer,
             directory,
             encryption,
@@ -92,7 +97,7 @@ impl Services {
             ..
         } = features;
         let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
-        let accounts = Accounts::new(us.clone(), store.clone());
+        let accounts = Accounts::new(us.clone(), store.clone(), appservices.clone());
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
         let single_sign_on = settings.single_sign_on.clone().map(|chosen| {
@@ -104,6 +109,13 @@ impl Services {
         let poller = Poller::start(&store, rooms.clone());
         let Push { notifications, pushers } =
             Push::start(store.clone(), poller.clone(), web.push_gateways);
+        appservices.start_feeds(&wade_appservices::Sources {
+            rooms: rooms.clone(),
+            typing: typing.clone(),
+            presence: presence.clone(),
+            one_time_keys: encryption.one_time_keys.clone(),
+            present: appservices::present,
+        });
         let account_data = AccountData::new(store.clone());
         Self {
             sources: Sources {
@@ -132,8 +144,20 @@ impl Services {
             ),
             single_sign_on,
             registration_tokens: RegistrationTokens::new(store.clone(), accounts.clone()),
+            appservice_users: AppserviceUsers {
+                appservices: appservices.clone(),
+                accounts: accounts.clone(),
+                limiters: limiters.clone(),
+            },
             accounts,
-            aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), lookups.clone()),
+            aliases: Aliases::new(
+                us.clone(),
+                store.clone(),
+                rooms.clone(),
+                lookups.clone(),
+                appservices.clone(),
+            ),
+            appservices,
             backups: encryption.backups,
             directory,
             identity_keys: encryption.identity_keys,

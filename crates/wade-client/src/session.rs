@@ -4,29 +4,97 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use ruma::{
-    OwnedDeviceId, OwnedUserId, UserId,
-    api::auth_scheme::{AccessToken, AccessTokenOptional},
+    DeviceId, OwnedDeviceId, OwnedUserId, UserId,
+    api::{
+        auth_scheme::{AccessToken, AccessTokenOptional},
+        error::ErrorCode,
+    },
 };
-use wade_accounts::{Authenticated, Sessions};
+use serde::Deserialize;
+use wade_accounts::{Accounts, Authenticated, Sessions};
+use wade_appservices::{Appservice, Appservices};
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
 
 use crate::{rate_limit::Limiters, suspension};
 
-/// A caller with a valid access token.
+/// A caller with a valid access token, or an application service that acts for one of its users.
 #[derive(Clone, Debug)]
 pub(crate) struct Session {
     pub user_id: OwnedUserId,
+    /// What transaction IDs and syncs belong to. An application service that names no device has
+    /// an ID of its own here, and [`Self::device`] tells the two apart.
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
-    proof: Arc<Authenticated>,
+    proof: Arc<Proof>,
 }
+
+#[derive(Debug)]
+enum Proof {
+    AccessToken(Authenticated),
+    Appservice { appservice: Appservice, has_device: bool },
+}
+
+/// Whom an application service asks to act as (Application Service API, "Identity assertion").
+#[derive(Deserialize)]
+struct Assertion {
+    user_id: Option<OwnedUserId>,
+    device_id: Option<OwnedDeviceId>,
+    #[serde(rename = "org.matrix.msc3202.device_id")]
+    unstable_device_id: Option<OwnedDeviceId>,
+}
+
+type Parts = (Sessions, Accounts, Appservices, Arc<Limiters>);
 
 impl Session {
     /// For paths that name a user, who must be the caller.
     pub(crate) fn require_own(&self, user_id: &UserId) -> Result<()> {
         let own = self.user_id == user_id;
         own.then_some(()).ok_or_else(|| MatrixError::forbidden("That belongs to another user"))
+    }
+
+    pub(crate) fn appservice(&self) -> Option<&Appservice> {
+        match &*self.proof {
+            Proof::AccessToken(_) => None,
+            Proof::Appservice { appservice, .. } => Some(appservice),
+        }
+    }
+
+    /// Fails for an application service that has named no device.
+    pub(crate) fn device(&self) -> Result<&DeviceId> {
+        match &*self.proof {
+            Proof::Appservice { has_device: false, .. } => {
+                Err(MatrixError::missing_param("This needs a `device_id`"))
+            }
+            _ => Ok(&self.device_id),
+        }
+    }
+
+    fn of_token(proof: Authenticated) -> Self {
+        let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
+        Self { user_id, device_id, is_suspended, proof: Proof::AccessToken(proof).into() }
+    }
+
+    async fn asserted_by(
+        appservice: Appservice,
+        Assertion { user_id, device_id, unstable_device_id }: Assertion,
+        (sessions, accounts): (&Sessions, &Accounts),
+    ) -> Result<Self> {
+        let user_id = user_id.unwrap_or_else(|| appservice.sender().to_owned());
+        if !appservice.has_user(&user_id) {
+            return Err(MatrixError::forbidden("The application service cannot act as that user"));
+        }
+        let is_suspended = accounts.is_suspended(&user_id).await?;
+        let named = device_id.or(unstable_device_id);
+        if let Some(id) = &named
+            && sessions.devices(&user_id).await?.iter().all(|device| device.device_id != *id)
+        {
+            return Err(MatrixError::bad_request(ErrorCode::UnknownDevice, "No such device"));
+        }
+        let has_device = named.is_some();
+        let device_id = named.unwrap_or_else(|| format!("appservice:{}", appservice.id()).into());
+        let proof = Proof::Appservice { appservice, has_device }.into();
+        Ok(Self { user_id, device_id, is_suspended, proof })
     }
 }
 
@@ -35,23 +103,27 @@ impl Satisfies<AccessTokenOptional> for Session {}
 
 impl<S: Sync> Caller<S> for Session
 where
-    (Sessions, Arc<Limiters>): FromRef<S>,
+    Parts: FromRef<S>,
 {
     const NEEDS_BODY: bool = false;
     const BODY_LIMIT: usize = sizes::USER_REQUEST;
 
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         let token = request.access_token()?;
-        let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
-        let proof = sessions.authenticate(&token, request.address()).await?;
-        let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
-        if is_suspended && needs_good_standing(request) {
+        let (sessions, accounts, appservices, limiters) = Parts::from_ref(services);
+        let session = match appservices.authenticate(&token, request.ip()).cloned() {
+            Some(it) => Self::asserted_by(it, request.query()?, (&sessions, &accounts)).await?,
+            None => Self::of_token(sessions.authenticate(&token, request.address()).await?),
+        };
+        if session.is_suspended && needs_good_standing(request) {
             return Err(suspension::refusal());
         }
-        if !is_read_only(request.http().method(), request.http().uri().path()) {
-            limiters.changes.admit(&user_id)?;
+        if !is_read_only(request.http().method(), request.http().uri().path())
+            && session.appservice().is_none_or(|it| it.is_rate_limited_as(&session.user_id))
+        {
+            limiters.changes.admit(&session.user_id)?;
         }
-        Ok(Self { user_id, device_id, is_suspended, proof: proof.into() })
+        Ok(session)
     }
 
     fn recheck(
@@ -59,12 +131,14 @@ where
         request: &Incoming,
         services: &S,
     ) -> impl Future<Output = Result<()>> + Send + 'static {
-        let (sessions, _) = <(Sessions, Arc<Limiters>)>::from_ref(services);
-        let (proof, needs_good_standing) =
-            (Authenticated::clone(&self.proof), needs_good_standing(request));
+        let (sessions, accounts, ..) = Parts::from_ref(services);
+        let (session, needs_good_standing) = (self.clone(), needs_good_standing(request));
         async move {
-            let is_refused = sessions.confirm(proof).await?.is_suspended && needs_good_standing;
-            if is_refused { Err(suspension::refusal()) } else { Ok(()) }
+            let is_suspended = match &*session.proof {
+                Proof::AccessToken(proof) => sessions.confirm(proof.clone()).await?.is_suspended,
+                Proof::Appservice { .. } => accounts.is_suspended(&session.user_id).await?,
+            };
+            if is_suspended && needs_good_standing { Err(suspension::refusal()) } else { Ok(()) }
         }
     }
 

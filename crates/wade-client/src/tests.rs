@@ -8,6 +8,7 @@ use ruma::{owned_server_name, user_id};
 use tempfile::TempDir;
 use tower::ServiceExt;
 use wade_accounts::{NewSession, Sessions};
+use wade_appservices::Appservices;
 use wade_federation::{Features, Federation};
 use wade_graph::{Identity, RoomVersion};
 use wade_http::Route;
@@ -31,8 +32,12 @@ impl Api {
         let rooms = Rooms::open(store.clone(), identity.clone()).await.unwrap();
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
         let media = wade_media::Settings { folder: folder.path().into(), ..Default::default() };
+        let web = WebClient::new(&Default::default()).unwrap();
+        let appservices = Appservices::new(Vec::new(), &server_name, store.clone(), &web).unwrap();
         let features =
-            Features::start(&server_name, &store, &rooms, &transport, media).await.unwrap();
+            Features::start(&server_name, &store, &rooms, &transport, media, appservices)
+                .await
+                .unwrap();
         let (spool, conduct) = (folder.path(), Default::default());
         let federation = Federation::start(
             identity,
@@ -59,7 +64,6 @@ impl Api {
             presence: PresenceMode::On,
             rate_limits: RateLimits::Off,
         };
-        let web = WebClient::new(&Default::default()).unwrap();
         let services = Services::new(
             settings,
             store,

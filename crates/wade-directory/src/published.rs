@@ -1,6 +1,6 @@
 //! The public directory: the rooms that this server, or another, has chosen to list.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use http::StatusCode;
 use ruma::{
@@ -77,6 +77,13 @@ impl Directory {
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
+    /// Lists a room in the directory of a third-party network, or takes it out.
+    pub async fn set_in_network(&self, instance: &str, room: &RoomId, listed: bool) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_in_network(instance, room, listed);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
     /// A page of the directory of `server`, or of our own, with the largest rooms first.
     pub async fn published(&self, server: Option<&ServerName>, query: Query) -> Result<Page> {
         match server.filter(|server| *server != self.server_name) {
@@ -105,12 +112,15 @@ impl Directory {
         let limit = query.limit.and_then(|limit| usize::try_from(limit).ok());
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(MAX_PAGE).min(MAX_PAGE);
 
+        let listed = match &query.network {
+            RoomNetwork::ThirdParty(instance_id) => store.network_rooms(Some(instance_id))?,
+            RoomNetwork::All => [store.published_rooms()?, store.network_rooms(None)?].concat(),
+            _ => store.published_rooms()?,
+        };
         let mut found = Vec::new();
-        if !matches!(query.network, RoomNetwork::ThirdParty(_)) {
-            for room in store.published_rooms()?.iter().filter_map(|id| self.live_room(id)) {
-                let summary = Summary::of(&room.view())?;
-                found.extend(passes(&query.filter, &summary.room).then_some(summary));
-            }
+        for room in BTreeSet::from_iter(listed).iter().filter_map(|id| self.live_room(id)) {
+            let summary = Summary::of(&room.view())?;
+            found.extend(passes(&query.filter, &summary.room).then_some(summary));
         }
         found.sort_by_cached_key(|Summary { room, .. }| {
             (Reverse(room.num_joined_members), room.room_id.clone())

@@ -33,6 +33,7 @@ mod state;
 mod welcome;
 
 use wade_accounts::OpenIdTokens;
+use wade_appservices::Appservices;
 use wade_delivery::{
     gossip::Gossip,
     inbound::Inbox,
@@ -70,6 +71,7 @@ const SEND_LEAVE_V1: &str = "/_matrix/federation/v1/send_leave/{room_id}/{event_
 wade_http::services! {
     #[derive(Clone)]
     pub(crate) struct Api {
+        pub(crate) appservices: Appservices,
         pub(crate) directory: Directory,
         pub(crate) edu_handlers: EduHandlers,
         pub(crate) identity_keys: IdentityKeys,

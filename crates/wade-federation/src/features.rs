@@ -2,6 +2,7 @@
 
 use ruma::ServerName;
 use wade_accounts::OpenIdTokens;
+use wade_appservices::Appservices;
 use wade_directory::Directory;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_encryption::Encryption;
@@ -14,6 +15,7 @@ use wade_store::{Result, Store};
 /// The features that both clients and other servers use.
 #[derive(Clone)]
 pub struct Features {
+    pub appservices: Appservices,
     pub edu_queue: EduQueue,
     pub edu_handlers: EduHandlers,
     pub directory: Directory,
@@ -30,6 +32,7 @@ impl Features {
         rooms: &Rooms,
         transport: &Transport,
         media: wade_media::Settings,
+        appservices: Appservices,
     ) -> Result<Self> {
         let (edu_queue, edu_handlers) =
             (EduQueue::open(store.clone()).await?, EduHandlers::default());
@@ -51,6 +54,7 @@ impl Features {
             indexer: Indexer::start(store.clone(), rooms.clone()),
             media: Media::new(us.to_owned(), store.clone(), transport.clone(), media),
             openid_tokens: OpenIdTokens::default(),
+            appservices,
             edu_queue,
             edu_handlers,
         })

@@ -208,6 +208,7 @@ impl Federation {
         Ok(Self {
             reports: Reports { delivery: delivery.clone(), resyncs },
             api: Api {
+                appservices: features.appservices,
                 directory: features.directory,
                 indexer: features.indexer,
                 media: features.media,

@@ -41,7 +41,7 @@ pub use self::{
     events::EventStream,
     incoming::{Incoming, SLIDING_SYNC_PATH, is_read_only},
     property_path::split_property_path,
-    reply::{Coding, Json, Reply},
+    reply::{Coding, Json, Reply, WithStatus},
     routes::{Route, Routes},
     served::Served,
     stream::{JsonStream, Progress},

@@ -1,7 +1,7 @@
 //! What a handler may answer with.
 
 use axum::{body::Body, response::Response};
-use http::{HeaderValue, header};
+use http::{HeaderValue, StatusCode, header};
 use ruma::api::{OutgoingResponse, OutgoingResponseExt};
 use serde::Serialize;
 use wade_graph::escaping::Rewriter;
@@ -52,6 +52,18 @@ impl<T: Serialize> Reply for Json<T> {
     fn render(self) -> Result<Response> {
         let json = serde_json::to_vec(&self.0).map_err(MatrixError::internal)?;
         Ok(json_response(unescaped(json).into()))
+    }
+}
+
+/// A successful answer whose status need not be 200.
+#[derive(Debug)]
+pub struct WithStatus<T>(pub StatusCode, pub T);
+
+impl<T: Reply> Reply for WithStatus<T> {
+    fn render(self) -> Result<Response> {
+        let mut response = self.1.render()?;
+        *response.status_mut() = self.0;
+        Ok(response)
     }
 }
 

@@ -52,6 +52,10 @@ pub const WAITING_TRANSACTION_BYTES: usize = 16 * KIB;
 /// Profiles and aliases that we are looking up on other servers for anonymous clients.
 pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16);
 
+/// Questions that we are putting to application services on somebody's behalf: about an alias or a
+/// user that does not exist, or about another network. Users and peers share it with strangers.
+pub const APPSERVICE_QUERIES: Budget = Budget::shared("appservice_queries", 64);
+
 /// Registrations, and anything else at which a stranger could guess a secret.
 pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_secs(150));
 

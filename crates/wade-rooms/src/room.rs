@@ -50,6 +50,8 @@ pub struct Room {
     policy_client: SharedPolicyClient,
     senders: SendersTurns,
     lag: Lag,
+    /// See [`Self::dated`].
+    date: Option<MilliSecondsSinceUnixEpoch>,
 }
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
@@ -103,6 +105,7 @@ impl Room {
             policy_client,
             senders: SendersTurns::default(),
             lag,
+            date: None,
         }
     }
 
@@ -188,6 +191,18 @@ impl Room {
         &self.cache
     }
 
+    /// The same room, where the events that are sent or built through this handle bear `date`
+    /// instead of the present time. A bridge gives a message the time that it had on its own network.
+    pub fn dated(self, date: Option<MilliSecondsSinceUnixEpoch>) -> Self {
+        Self { date, ..self }
+    }
+
+    /// It is read in the writer, so that a room's events are dated in the order in which they are made.
+    fn clock(&self) -> impl Fn() -> MilliSecondsSinceUnixEpoch + Copy + use<> {
+        let date = self.date;
+        move || date.unwrap_or_else(MilliSecondsSinceUnixEpoch::now)
+    }
+
     /// Makes, saves and queues for delivery an event of one of our own users. A transaction that
     /// has been seen before gives the event that it made then.
     pub async fn send(
@@ -200,7 +215,7 @@ impl Room {
         if self.has_policy() {
             return self.send_under_policy(draft, transaction).await;
         }
-        let now = MilliSecondsSinceUnixEpoch::now;
+        let now = self.clock();
         let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
             return self.writer.call(move |engine| engine.send(&draft, transaction, now())).await;
         };
@@ -231,9 +246,8 @@ impl Room {
     pub async fn build(&self, draft: Draft) -> Result<Verified> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
-        self.writer
-            .call(move |engine| engine.build(&draft, MilliSecondsSinceUnixEpoch::now()))
-            .await
+        let now = self.clock();
+        self.writer.call(move |engine| engine.build(&draft, now())).await
     }
 
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and

@@ -62,6 +62,12 @@ impl Store {
         Ok(self.row(sql, params![user])?.map(account))
     }
 
+    /// Whether an account is suspended. `None` if there is none, or it is deactivated.
+    pub fn is_suspended(&self, user: &UserId) -> Result<Option<bool>> {
+        let sql = "SELECT is_suspended FROM accounts WHERE user_id = ?1 AND is_deactivated = 0";
+        self.value(sql, params![user])
+    }
+
     /// Every account in the order of their IDs, or only that of `user`.
     pub fn account_summaries(&self, user: Option<&UserId>) -> Result<Vec<AccountSummary>> {
         let sql = "SELECT user_id, displayname, avatar_url, is_admin, is_deactivated, is_suspended,

@@ -12,6 +12,7 @@
 pub mod account_data;
 pub mod accounts;
 pub mod aliases;
+pub mod appservices;
 mod batch;
 mod blocked_rooms;
 pub mod change_index;

@@ -9,6 +9,16 @@ impl Store {
         self.values("SELECT room_id FROM published_rooms", params![])
     }
 
+    /// The rooms in the directory of one third-party network, or in those of all.
+    pub fn network_rooms(&self, instance_id: Option<&str>) -> Result<Vec<OwnedRoomId>> {
+        match instance_id {
+            Some(id) => {
+                self.values("SELECT room_id FROM network_rooms WHERE instance_id = ?1", params![id])
+            }
+            None => self.values("SELECT room_id FROM network_rooms", params![]),
+        }
+    }
+
     pub fn is_published(&self, room: &RoomId) -> Result<bool> {
         let sql = "SELECT room_id FROM published_rooms WHERE room_id = ?1";
         Ok(self.value::<OwnedRoomId>(sql, params![room])?.is_some())
@@ -24,6 +34,14 @@ impl Batch {
     pub fn publish_room(&mut self, room: &RoomId, publisher: &UserId) {
         let sql = "INSERT INTO published_rooms VALUES (?1, ?2) ON CONFLICT DO NOTHING";
         self.push(sql, params![room, publisher]);
+    }
+
+    pub fn set_in_network(&mut self, instance_id: &str, room: &RoomId, is_listed: bool) {
+        let sql = match is_listed {
+            true => "INSERT INTO network_rooms VALUES (?1, ?2) ON CONFLICT DO NOTHING",
+            false => "DELETE FROM network_rooms WHERE instance_id = ?1 AND room_id = ?2",
+        };
+        self.push(sql, params![instance_id, room]);
     }
 
     /// Does nothing unless `old` is published.

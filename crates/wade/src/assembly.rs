@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Instant};
 use anyhow::{Context, Result};
 use axum::Router;
 use wade_admin::{Activity, Monitor, Operator, Redactions};
+use wade_appservices::Appservices;
 use wade_client::{ClientApi, Registration, WebClients};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, WebClient};
@@ -37,12 +38,24 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         previews: settings.previews.map(|previews| web_client(previews.allow_ips)).transpose()?,
         identity_providers: WebClient::new(&outgoing.clone().allowing_any_address())?,
     };
+    let bridges = WebClient::new(&outgoing.clone().allowing_any_address())?;
+    let appservices =
+        Appservices::new(settings.appservices, &identity.server_name, store.clone(), &bridges)?;
+    let enrolling = appservices.clone();
+    store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
     spawn(erase_purged_rooms(store.clone()));
-    let features =
-        Features::start(&identity.server_name, store, &rooms, &transport, settings.media).await;
+    let features = Features::start(
+        &identity.server_name,
+        store,
+        &rooms,
+        &transport,
+        settings.media,
+        appservices,
+    )
+    .await;
     let features = features.with_context(|| storage.cannot_use())?;
     let federation = Federation::start(
         identity.clone(),

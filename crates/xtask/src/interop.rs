@@ -1,4 +1,4 @@
-//! Installs Synapse, `synadm`, three client libraries and a client under `target/`, an ACME authority
+//! Installs Synapse, `synadm`, a bridge, three client libraries and a client under `target/`, an ACME authority
 //! and an OpenID provider. Then it runs the tests that use them.
 
 use std::{
@@ -13,6 +13,7 @@ use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_insta
 
 /// What pins the versions, in the tests' own folder.
 const MANIFESTS: &str = "crates/wade/tests/interop";
+const BRIDGE: &str = "bridge-requirements.txt";
 const SYNADM: &str = "synadm-requirements.txt";
 
 pub(crate) fn test(filters: &[String]) -> Result<()> {
@@ -29,6 +30,7 @@ pub(crate) fn install() -> Result<()> {
     install_once("rust", &sources, rust_sdk_client)?;
     install_once("python", &["requirements.txt"], |it| python_packages(it, "requirements.txt"))?;
     install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
+    install_once("bridge", &[BRIDGE], |it| python_packages(it, BRIDGE))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
     let provider = ["provider/package.json", "provider/package-lock.json"];
     install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;

@@ -18,7 +18,7 @@ use wade_accounts::Accounts;
 use wade_http::{MatrixError, Reply, Result};
 use wade_sso::{Action, SingleSignOn};
 
-use crate::{rate_limit::Limiters, settings::PasswordLogin};
+use crate::{rate_limit::Limiters, session::Session, settings::PasswordLogin};
 
 /// The answer of an endpoint that may first ask the user to authenticate.
 pub(crate) enum Interactive<T> {
@@ -74,12 +74,12 @@ impl Reauthentication {
     /// Does `work` if `attempt` proves who the user is, and otherwise asks for that.
     pub(crate) async fn guard<T>(
         &self,
-        user: &UserId,
+        session: &Session,
         action: Action,
         attempt: Option<AuthData>,
         work: impl Future<Output = Result<T>>,
     ) -> Result<Interactive<T>> {
-        Ok(match self.challenge(user, action, attempt).await? {
+        Ok(match self.challenge(session, action, attempt).await? {
             Some(challenge) => Interactive::Challenged(challenge),
             None => Interactive::Done(work.await?),
         })
@@ -88,10 +88,15 @@ impl Reauthentication {
     /// `None` if `attempt` proves who the user is.
     pub(crate) async fn challenge(
         &self,
-        user: &UserId,
+        caller: &Session,
         action: Action,
         attempt: Option<AuthData>,
     ) -> Result<Option<UiaaInfo>> {
+        // The users of an application service have no passwords, and it may give them none.
+        if caller.appservice().is_some() && action != Action::ChangePassword {
+            return Ok(None);
+        }
+        let user = &*caller.user_id;
         if let Some(AuthData::Password(given)) = &attempt
             && self.is_password_of(user, given).await?
         {

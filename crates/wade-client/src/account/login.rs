@@ -9,8 +9,8 @@ use ruma::{
             account::whoami::v3 as whoami,
             session::{
                 get_login_types::v3::{
-                    self as get_login_types, IdentityProvider, LoginType, PasswordLoginType,
-                    SsoLoginType, TokenLoginType,
+                    self as get_login_types, ApplicationServiceLoginType, IdentityProvider,
+                    LoginType, PasswordLoginType, SsoLoginType, TokenLoginType,
                 },
                 login::v3 as login,
                 logout::v3 as logout,
@@ -29,6 +29,7 @@ use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::SingleSignOn;
 
+use super::{AppserviceUsers, appservice};
 use crate::{
     rate_limit::Limiters,
     session::Session,
@@ -51,6 +52,7 @@ pub(crate) async fn login_types(
         );
         types.extend([LoginType::Sso(offer), LoginType::Token(TokenLoginType::new())]);
     }
+    types.push(LoginType::ApplicationService(ApplicationServiceLoginType::new()));
     Ok(get_login_types::Response::new(types))
 }
 
@@ -83,12 +85,13 @@ impl Login {
 }
 
 pub(crate) async fn login(
-    (settings, accounts, sessions, limiters, sso): (
+    (settings, accounts, sessions, limiters, sso, appservice_users): (
         Arc<Settings>,
         Accounts,
         Sessions,
         Arc<Limiters>,
         Option<SingleSignOn>,
+        AppserviceUsers,
     ),
     address: Address,
     request: Incoming,
@@ -105,6 +108,9 @@ pub(crate) async fn login(
                 login.token.ok_or_else(|| MatrixError::missing_param("`token` is missing"))?;
             let why = "The login token is wrong, used or expired";
             (sso.redeem(&token).ok_or_else(|| MatrixError::forbidden(why))?, None)
+        }
+        (appservice::LOGIN_TYPE, _) => {
+            (appservice_users.identify(&request, &login.username()?).await?, None)
         }
         _ => return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type")),
     };
@@ -188,7 +194,7 @@ pub(crate) async fn whoami(
     session: Session,
     _: whoami::Request,
 ) -> Result<whoami::Response> {
-    let mut response = whoami::Response::new(session.user_id, false);
-    response.device_id = Some(session.device_id);
+    let mut response = whoami::Response::new(session.user_id.clone(), false);
+    response.device_id = session.device().ok().map(ToOwned::to_owned);
     Ok(response)
 }

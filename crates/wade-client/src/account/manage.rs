@@ -18,23 +18,24 @@ use crate::{rooms::Memberships, session::Session, settings::Settings};
 
 pub(crate) async fn change_password(
     (stage, accounts, sessions, settings): (Reauthentication, Accounts, Sessions, Arc<Settings>),
-    Session { user_id, device_id, .. }: Session,
+    session: Session,
     change_password::Request { auth, new_password, logout_devices, .. }: change_password::Request,
 ) -> Result<Interactive<change_password::Response>> {
     settings.passwords.require()?;
+    let Session { user_id, device_id, .. } = &session;
     let change = async {
-        accounts.set_password(&user_id, new_password).await?;
+        accounts.set_password(user_id, new_password).await?;
         if logout_devices {
-            sessions.end(&user_id, |device| device != device_id).await?;
+            sessions.end(user_id, |device| device != device_id).await?;
         }
         Ok(change_password::Response::new())
     };
-    stage.guard(&user_id, Action::ChangePassword, auth, change).await
+    stage.guard(&session, Action::ChangePassword, auth, change).await
 }
 
 pub(crate) async fn deactivate(
     (stage, accounts, sessions, memberships): (Reauthentication, Accounts, Sessions, Memberships),
-    Session { user_id, .. }: Session,
+    session: Session,
     request: deactivate::Request,
 ) -> Result<Interactive<deactivate::Response>> {
     if request.erase {
@@ -42,15 +43,16 @@ pub(crate) async fn deactivate(
                    Remove them first, or deactivate the account without that option";
         return Err(MatrixError::invalid_param(why));
     }
+    let user_id = &session.user_id;
     // The rooms come first, so that the user can try again if the server stops halfway.
     let close = async {
-        memberships.leave_all(&user_id).await?;
-        accounts.deactivate(&user_id).await?;
-        sessions.end(&user_id, |_| true).await?;
+        memberships.leave_all(user_id).await?;
+        accounts.deactivate(user_id).await?;
+        sessions.end(user_id, |_| true).await?;
         // The account never had a third-party ID, so none is left bound.
         Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
     };
-    stage.guard(&user_id, Action::DeactivateAccount, request.auth, close).await
+    stage.guard(&session, Action::DeactivateAccount, request.auth, close).await
 }
 
 pub(crate) async fn openid(

@@ -1,5 +1,6 @@
 //! Accounts: creating one, logging in to it, and managing it.
 
+mod appservice;
 mod interactive;
 pub(crate) mod login;
 pub(crate) mod manage;
@@ -8,6 +9,7 @@ pub(crate) mod shared_secret;
 pub(crate) mod sso;
 
 pub(crate) use self::{
+    appservice::AppserviceUsers,
     interactive::{Interactive, Reauthentication},
     shared_secret::Nonces,
 };

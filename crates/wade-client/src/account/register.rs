@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
+use ruma::OwnedUserId;
 use ruma::api::client::{
     account::{
         check_registration_token_validity::v1 as check_token,
         get_username_availability::v3 as availability,
-        register::{RegistrationKind, v3 as register},
+        register::{LoginType, RegistrationKind, v3 as register},
     },
     uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
 use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions};
-use wade_http::{Anyone, MatrixError, Result};
+use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 
-use super::interactive::{Interactive, challenge, random_word};
+use super::{
+    AppserviceUsers,
+    interactive::{Interactive, challenge, random_word},
+};
 use crate::{Settings, rate_limit::Limiters, settings::Registration};
 
 impl Registration {
@@ -78,38 +82,52 @@ enum Admitted<'a> {
 }
 
 pub(crate) async fn register(
-    (settings, accounts, tokens, sessions, limiters): (
+    (settings, accounts, tokens, sessions, limiters, appservice_users): (
         Arc<Settings>,
         Accounts,
         RegistrationTokens,
         Sessions,
         Arc<Limiters>,
+        AppserviceUsers,
     ),
     address: Address,
-    request: register::Request,
+    mut request: register::Request,
+    raw: Incoming,
 ) -> Result<Interactive<register::Response>> {
+    if request.login_type == Some(LoginType::ApplicationService) {
+        let user_id = appservice_users.register(&raw).await?;
+        return welcome(&sessions, user_id, address, request).await.map(Interactive::Done);
+    }
     let stage = settings.registration.stage()?;
     if request.kind != RegistrationKind::User {
         return Err(MatrixError::forbidden("There are no guest accounts"));
     }
     limiters.registrations.admit(&address)?;
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
-    let user_id = accounts.available(&request.username.unwrap_or_else(random_word)).await?;
+    let user_id = accounts.available(&request.username.take().unwrap_or_else(random_word)).await?;
+    let password = request.password.take();
     let admitted = match &request.auth {
         Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
         None => None,
     };
     match admitted {
-        Some(Admitted::User) => accounts.create(&user_id, request.password, Role::User).await?,
-        Some(Admitted::Counted { token }) => {
-            tokens.redeem(token, &user_id, request.password).await?
-        }
+        Some(Admitted::User) => accounts.create(&user_id, password, Role::User).await?,
+        Some(Admitted::Counted { token }) => tokens.redeem(token, &user_id, password).await?,
         Some(Admitted::Admin { token }) => {
-            accounts.create_admin(&user_id, request.password, token).await?;
+            accounts.create_admin(&user_id, password, token).await?;
         }
         None => return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref()))),
     }
+    welcome(&sessions, user_id, address, request).await.map(Interactive::Done)
+}
 
+/// Logs a new user in, unless the request says not to.
+async fn welcome(
+    sessions: &Sessions,
+    user_id: OwnedUserId,
+    address: Address,
+    request: register::Request,
+) -> Result<register::Response> {
     let mut response = register::Response::new(user_id);
     if !request.inhibit_login {
         let new = NewSession {
@@ -123,7 +141,7 @@ pub(crate) async fn register(
         (response.refresh_token, response.expires_in) = started.tokens.refresh_token.unzip();
         response.device_id = Some(started.device_id);
     }
-    Ok(Interactive::Done(response))
+    Ok(response)
 }
 
 pub(crate) async fn availability(

@@ -15,7 +15,7 @@ use crate::{
 
 pub(crate) async fn upload_keys(
     (keys, stage): (IdentityKeys, Reauthentication),
-    Session { user_id, .. }: Session,
+    session: Session,
     request: upload_keys::Request,
 ) -> Result<Interactive<upload_keys::Response>> {
     let new = NewSigningKeys {
@@ -24,10 +24,10 @@ pub(crate) async fn upload_keys(
         user_signing: request.user_signing_key,
     };
     let challenge =
-        stage.challenge(&user_id, Action::ReplaceCrossSigningKeys, request.auth).await?;
+        stage.challenge(&session, Action::ReplaceCrossSigningKeys, request.auth).await?;
     let authority =
         if challenge.is_none() { Authority::Reauthenticated } else { Authority::AccessToken };
-    Ok(match (keys.upload_signing_keys(&user_id, &new, authority).await?, challenge) {
+    Ok(match (keys.upload_signing_keys(&session.user_id, &new, authority).await?, challenge) {
         (Err(NeedsReauthentication), Some(challenge)) => Interactive::Challenged(challenge),
         _ => Interactive::Done(upload_keys::Response::new()),
     })

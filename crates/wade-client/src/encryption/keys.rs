@@ -16,14 +16,15 @@ use crate::{reading::Token, session::Session};
 
 pub(crate) async fn upload(
     (identity_keys, one_time_keys): (IdentityKeys, OneTimeKeys),
-    Session { user_id, device_id, .. }: Session,
+    session: Session,
     request: upload::Request,
 ) -> Result<Json<Value>> {
+    let (user_id, device_id) = (&session.user_id, session.device()?);
     if let Some(keys) = &request.device_keys {
-        identity_keys.upload_device_keys(&user_id, &device_id, keys).await?;
+        identity_keys.upload_device_keys(user_id, device_id, keys).await?;
     }
     let (one_time, fallback) = (&request.one_time_keys, &request.fallback_keys);
-    let stock = one_time_keys.upload(&user_id, &device_id, one_time, fallback).await?;
+    let stock = one_time_keys.upload(user_id, device_id, one_time, fallback).await?;
     Ok(Json(json!({ "one_time_key_counts": stock.counts })))
 }
 

@@ -19,12 +19,14 @@ pub(crate) async fn list(
 
 pub(crate) async fn set(
     pushers: Pushers,
-    Session { user_id, device_id, .. }: Session,
+    session: Session,
     request: set::Request,
 ) -> Result<set::Response> {
     match request.action {
-        PusherAction::Post(it) => pushers.set(&user_id, &device_id, it.pusher, it.append).await?,
-        PusherAction::Delete(ids) => pushers.remove(&user_id, ids).await?,
+        PusherAction::Post(it) => {
+            pushers.set(&session.user_id, session.device()?, it.pusher, it.append).await?
+        }
+        PusherAction::Delete(ids) => pushers.remove(&session.user_id, ids).await?,
         _ => return Err(MatrixError::invalid_param("That is not a way to change a pusher")),
     }
     Ok(set::Response::new())

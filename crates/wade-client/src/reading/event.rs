@@ -8,8 +8,8 @@ use serde_json::{
     Map,
     value::{RawValue, to_raw_value},
 };
-use wade_graph::{Event, Membership, Pdu, RoomVersion};
-use wade_rooms::Shown;
+use wade_graph::{AuthEvents, Event, Membership, Pdu, RoomVersion, Slot};
+use wade_rooms::{Result, Shown, View};
 
 use super::Format;
 
@@ -76,6 +76,12 @@ impl ClientEvent {
         }
     }
 
+    /// With redactions applied, and with the state event that it replaced.
+    pub(crate) fn with_replaced(view: &View, event: Arc<Event>, context: Context) -> Result<Self> {
+        let replaced = replaced_by(view, &event)?;
+        Ok(Self { replaced, ..Self::new(view.shown(event)?, view.version(), context) })
+    }
+
     pub(crate) fn formatted(self, format: &Format) -> Self {
         Self { format: format.clone(), ..self }
     }
@@ -109,6 +115,23 @@ impl ClientEvent {
             unsigned: Unsigned { age, ..Unsigned::default() },
         }
     }
+}
+
+/// With redactions applied.
+pub(super) fn replaced_by(view: &View, event: &Event) -> Result<Option<Arc<Event>>> {
+    let Some(slot) = event.slot() else { return Ok(None) };
+    let before = view.meta(event.index)?.state_before();
+    let replaced = before.map(|state| state.known().event(view, slot)).transpose()?;
+    let replaced = match replaced.flatten() {
+        Some(replaced) if replaced.index != event.index => Some(replaced),
+        _ => cited(view, event, slot)?,
+    };
+    replaced.map(|replaced| Ok(view.shown(replaced)?.event)).transpose()
+}
+
+/// The auth event of `event` in `slot`.
+pub(super) fn cited(view: &View, event: &Event, slot: Slot) -> Result<Option<Arc<Event>>> {
+    Ok(AuthEvents::load(view, &event.auth)?.in_slot(slot).cloned())
 }
 
 /// Version 11 moved `redacts` into the content, and clients look for it in either place.

@@ -13,7 +13,7 @@ use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_http::JsonStream;
 use wade_rooms::{Shown, View};
 
-use super::{ClientEvent, Context, Format, Viewer, allows_event};
+use super::{ClientEvent, Context, Format, Viewer, allows_event, event::replaced_by};
 
 /// Answers with `body`, which is serialized on a thread that may block.
 pub(crate) fn stream(body: impl Serialize + Send + 'static) -> JsonStream {
@@ -56,7 +56,7 @@ impl Listing {
         let Some(own) = own.filter(|own| self.events.binary_search(&own.event).is_ok()) else {
             return Ok(self);
         };
-        let replaced = viewer.replaced_by(&*self.view.event(own.event)?)?;
+        let replaced = replaced_by(&self.view, &*self.view.event(own.event)?)?;
         Ok(Self { replacement: replaced.map(|replaced| (own.event, replaced)), ..self })
     }
 

@@ -7,12 +7,12 @@ use std::{
 
 use ruma::UserId;
 use wade_account_data::IgnoredUsers;
-use wade_graph::{AuthEvents, Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
+use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
 use wade_index::Reader;
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
 
-use super::{ClientEvent, Context};
+use super::{ClientEvent, Context, event::cited};
 use crate::session::Session;
 
 pub(crate) struct Viewer {
@@ -85,13 +85,10 @@ impl Viewer {
         let transactions: HashMap<_, _> =
             transactions.filter(|(_, made)| made.device == self.session.device_id).collect();
         let present = |event: Arc<Event>| {
-            let replaced = self.replaced_by(&event)?;
             let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
             let membership = self.membership_after(&event)?;
-            let mut presented =
-                ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
+            let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
             presented.membership = membership;
-            presented.replaced = replaced;
             presented.transaction_id = transaction_id;
             Ok(presented)
         };
@@ -100,7 +97,7 @@ impl Viewer {
 
     /// The sender's member event at the time, which even a partial state has: the event cites it.
     pub(crate) fn cited_member(&self, event: &Event) -> Result<Option<Arc<Event>>> {
-        self.cited(event, Slot::member(event.sender()))
+        cited(&self.view, event, Slot::member(event.sender()))
     }
 
     /// A member event for each sender, as it was when they spoke.
@@ -130,22 +127,6 @@ impl Viewer {
             Lookup::Absent => Some(Membership::Leave),
             Lookup::Unknown => None,
         })
-    }
-
-    /// With redactions applied.
-    pub(super) fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
-        let Some(slot) = event.slot() else { return Ok(None) };
-        let before = self.view.meta(event.index)?.state_before();
-        let replaced = before.map(|state| state.known().event(&self.view, slot)).transpose()?;
-        let replaced = match replaced.flatten() {
-            Some(replaced) if replaced.index != event.index => Some(replaced),
-            _ => self.cited(event, slot)?,
-        };
-        replaced.map(|replaced| Ok(self.view.shown(replaced)?.event)).transpose()
-    }
-
-    fn cited(&self, event: &Event, slot: Slot) -> Result<Option<Arc<Event>>> {
-        Ok(AuthEvents::load(&self.view, &event.auth)?.in_slot(slot).cloned())
     }
 }
 

@@ -17,6 +17,7 @@ use ruma::{
 };
 use serde::Serialize;
 use tokio::sync::{Mutex, MutexGuard};
+use wade_appservices::Appservices;
 use wade_graph::{Draft, HistoryVisibility};
 use wade_http::{Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
@@ -37,6 +38,7 @@ pub(crate) struct Aliases {
     store: Store,
     rooms: Rooms,
     lookups: Lookups,
+    appservices: Appservices,
     naming: Arc<Mutex<()>>,
 }
 
@@ -71,12 +73,17 @@ impl Aliases {
         store: Store,
         rooms: Rooms,
         lookups: Lookups,
+        appservices: Appservices,
     ) -> Self {
-        Self { server_name, store, rooms, lookups, naming: Arc::default() }
+        Self { server_name, store, rooms, lookups, appservices, naming: Arc::default() }
     }
 
     /// `None` if the alias is taken.
-    pub(super) async fn claim<'d>(&'d self, alias: &'d RoomAliasId) -> Result<Option<Claim<'d>>> {
+    pub(super) async fn claim<'d>(
+        &'d self,
+        session: &Session,
+        alias: &'d RoomAliasId,
+    ) -> Result<Option<Claim<'d>>> {
         if alias.server_name() != self.server_name {
             return Err(MatrixError::invalid_param("That alias is not on this server"));
         }
@@ -84,6 +91,7 @@ impl Aliases {
         if !is_sound(alias.alias()) || alias.as_str().len() > ruma::ID_MAX_BYTES {
             return Err(MatrixError::invalid_param("That is not a valid alias"));
         }
+        self.appservices.check_may_manage(session.appservice(), alias)?;
         let claim = Claim { store: &self.store, alias, _naming: self.naming.lock().await };
         Ok(self.own(alias).await?.is_none().then_some(claim))
     }
@@ -143,7 +151,8 @@ impl Aliases {
             let (room_id, servers) = (found.room_id, found.servers);
             return Ok(Location { room_id, servers, partial_state: None });
         }
-        let room_id = self.own(alias).await?.ok_or_else(no_such_alias)?.room_id;
+        let room_id = self.appservices.resolve(enquirer.into_payer(), alias).await?;
+        let room_id = room_id.ok_or_else(no_such_alias)?;
         let status = self.rooms.get(&room_id).map(|room| room.status());
         let others = status.iter().flat_map(|status| status.destinations.servers());
         let servers = [&self.server_name].into_iter().chain(others);
@@ -160,7 +169,10 @@ impl Aliases {
     }
 
     /// Its creator may remove an alias, and so may whoever may set the room's canonical alias.
-    async fn remove(&self, alias: &RoomAliasId, user: &UserId) -> Result<()> {
+    /// An application service may remove any in its namespace.
+    async fn remove(&self, alias: &RoomAliasId, session: &Session) -> Result<()> {
+        self.appservices.check_may_manage(session.appservice(), alias)?;
+        let user = &session.user_id;
         let Alias { room_id, creator } = self.own(alias).await?.ok_or_else(no_such_alias)?;
         let room = find(&self.rooms, &room_id).await?;
         let before = canonical(&room).await?;
@@ -171,7 +183,7 @@ impl Aliases {
             content: without(before.clone(), alias),
         };
         let has_power = room.build(draft.clone()).await.is_ok();
-        if !has_power && creator != user {
+        if !has_power && creator != *user && session.appservice().is_none() {
             return Err(MatrixError::forbidden("You may not remove that alias"));
         }
         if has_power && draft.content != before {
@@ -227,8 +239,11 @@ pub(crate) async fn create(
     request: create::Request,
 ) -> Result<create::Response> {
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
-    let claim = aliases.claim(&request.room_alias).await?.ok_or_else(taken)?;
-    state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
+    match session.appservice() {
+        Some(_) => find(&rooms, &request.room_id).await?,
+        None => state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?,
+    };
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }
@@ -238,7 +253,7 @@ pub(crate) async fn delete(
     session: Session,
     request: delete::Request,
 ) -> Result<delete::Response> {
-    aliases.remove(&request.room_alias, &session.user_id).await?;
+    aliases.remove(&request.room_alias, &session).await?;
     Ok(delete::Response::new())
 }
 

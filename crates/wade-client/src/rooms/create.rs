@@ -37,9 +37,10 @@ pub(crate) async fn create(
         Memberships,
         Successors,
     ),
-    Session { user_id: creator, .. }: Session,
+    session: Session,
     request: Request,
 ) -> Result<Response> {
+    let creator = session.user_id.clone();
     let blueprint = Blueprint::new(&settings, &creator, &request)?;
     let is_published = request.visibility == Visibility::Public;
     if is_published {
@@ -59,7 +60,7 @@ pub(crate) async fn create(
 
     let in_use = || MatrixError::bad_request(ErrorCode::RoomInUse, "The alias is taken");
     let claim = match &blueprint.alias {
-        Some(alias) => Some(aliases.claim(alias).await?.ok_or_else(in_use)?),
+        Some(alias) => Some(aliases.claim(&session, alias).await?.ok_or_else(in_use)?),
         None => None,
     };
     let content = blueprint.creation_content()?;

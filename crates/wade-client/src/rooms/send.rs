@@ -1,7 +1,7 @@
 //! Sending messages, redactions and state.
 
 use ruma::{
-    EventId, OwnedEventId, OwnedTransactionId, OwnedUserId,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedTransactionId, OwnedUserId,
     api::client::{
         message::send_message_event::v3 as send_message, redact::redact_event::v3 as redact,
         state::send_state_event::v3 as send_state,
@@ -17,6 +17,10 @@ use wade_rooms::{ClientTransaction, Room, Rooms, View};
 use super::{Aliases, Memberships, StateWait, content_from, find, relations, texts};
 use crate::{session::Session, suspension};
 
+/// Other servers refuse an event that is dated past the validity of our key, and everything after it
+/// would then wait for it.
+const MAX_MS_AHEAD: u64 = 3_600_000;
+
 pub(crate) async fn send_message(
     (rooms, state_wait, remote, indexer): (Rooms, StateWait, Remote, Indexer),
     session: Session,
@@ -30,6 +34,7 @@ pub(crate) async fn send_message(
     remote.arrival_in(&request.room_id).await;
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
+    let room = room.dated(date(&session, request.timestamp)?);
     relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
     Ok(send_message::Response::new(send(state_wait, &room, draft, transaction).await?))
 }
@@ -66,6 +71,7 @@ pub(crate) async fn send_state(
     session: Session,
     request: send_state::Request,
 ) -> Result<send_state::Response> {
+    let date = date(&session, request.timestamp)?;
     let draft = Draft {
         sender: session.user_id,
         kind: request.event_type.into(),
@@ -74,6 +80,7 @@ pub(crate) async fn send_state(
     };
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
+    let room = room.dated(date);
     check_state_kind(&draft.kind)?;
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
         aliases.check_canonical(&room, &draft).await?;
@@ -87,6 +94,19 @@ pub(crate) async fn send_state(
         }
         _ => state_wait.set_state(&room, draft).await?,
     }))
+}
+
+/// The time that an application service gives an event. As in Synapse, a user's is ignored.
+fn date(
+    session: &Session,
+    asked: Option<MilliSecondsSinceUnixEpoch>,
+) -> Result<Option<MilliSecondsSinceUnixEpoch>> {
+    let asked = asked.filter(|_| session.appservice().is_some());
+    let now = MilliSecondsSinceUnixEpoch::now().get();
+    if asked.is_some_and(|asked| u64::from(asked.get().saturating_sub(now)) > MAX_MS_AHEAD) {
+        return Err(MatrixError::invalid_param("`ts` is in the future"));
+    }
+    Ok(asked)
 }
 
 /// A redaction with a state key would pass by [`check_redaction`], and still redact.

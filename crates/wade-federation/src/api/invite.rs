@@ -7,10 +7,11 @@ use ruma::{
     serde::Raw,
 };
 use serde_json::value::RawValue;
+use wade_appservices::Appservices;
 use wade_graph::{Membership, RoomVersion};
 use wade_http::MatrixError;
 use wade_keys::{Route, WayIn};
-use wade_limits::{Address, strangers};
+use wade_limits::{Address, Payer, strangers};
 use wade_rooms::Outside;
 use wade_store::Store;
 
@@ -25,7 +26,12 @@ use crate::handshake_event;
 use crate::preview::stripped_state;
 
 pub(crate) async fn invite(
-    (Resident { identity, verifier, rooms, .. }, store, rates): (Resident, Store, EntryRates),
+    (Resident { identity, verifier, rooms, .. }, store, rates, appservices): (
+        Resident,
+        Store,
+        EntryRates,
+        Appservices,
+    ),
     (Peer(origin), address): (Peer, Address),
     request: invite::Request,
 ) -> wade_http::Result<invite::Response> {
@@ -44,6 +50,7 @@ pub(crate) async fn invite(
     if event.target.server_name() != identity.server_name {
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
+    appservices.provision(Payer::Stranger(address), &event.target).await?;
     let way = WayIn::among(Route::Handshake, &rooms, room, &origin);
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());

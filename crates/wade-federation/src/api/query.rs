@@ -6,8 +6,10 @@ use ruma::api::federation::query::{
     get_profile_information::v1 as profile, get_room_information::v1 as directory,
 };
 use serde_json::{Value, json};
+use wade_appservices::Appservices;
 use wade_graph::Identity;
 use wade_http::{Json, MatrixError, Result};
+use wade_limits::{Address, Payer};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -17,13 +19,12 @@ use super::peer::Peer;
 const MAX_SERVERS: usize = 50;
 
 pub(crate) async fn directory(
-    (store, rooms, us): (Store, Rooms, Arc<Identity>),
-    _: Peer,
+    (appservices, rooms, us): (Appservices, Rooms, Arc<Identity>),
+    (_, address): (Peer, Address),
     request: directory::Request,
 ) -> Result<directory::Response> {
-    let alias = store.read(move |store| store.alias(&request.room_alias));
-    let alias = alias.await.map_err(MatrixError::internal)?;
-    let room_id = alias.ok_or_else(|| MatrixError::not_found("No such alias"))?.room_id;
+    let room_id = appservices.resolve(Payer::Stranger(address), &request.room_alias).await?;
+    let room_id = room_id.ok_or_else(|| MatrixError::not_found("No such alias"))?;
 
     let destinations =
         rooms.get(&room_id).map(|room| room.status().destinations).unwrap_or_default();

@@ -73,8 +73,8 @@ impl Room {
         if let Some(made) = self.writer.call(move |engine| engine.made_by(copy.as_ref())).await? {
             return Ok(made);
         }
-        let build =
-            self.writer.call(move |engine| engine.build(&draft, MilliSecondsSinceUnixEpoch::now()));
+        let now = self.clock();
+        let build = self.writer.call(move |engine| engine.build(&draft, now()));
         let event = self.with_policy_signature(build.await?).await?;
         self.writer.call(|engine| engine.send_built(event, transaction)).await
     }

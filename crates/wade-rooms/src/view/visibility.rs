@@ -47,6 +47,11 @@ impl View {
         })
     }
 
+    /// False for what no client is shown, whoever its user is.
+    pub fn is_for_clients(&self, event: &Event) -> Result<bool> {
+        Ok(!is_dummy(event) && !self.is_void_redaction(event)?)
+    }
+
     /// `joined_until` is what [`Self::joined_until`] gives for `user`.
     pub fn user_may_see(
         &self,
@@ -55,7 +60,7 @@ impl View {
         entry: &LogEntry,
     ) -> Result<bool> {
         let event = &entry.event;
-        if is_dummy(event) || self.is_void_redaction(event)? {
+        if !self.is_for_clients(event)? {
             return Ok(false);
         }
         let state = self.state_when_sent(entry)?;

@@ -1,6 +1,6 @@
 //! The messages that wait for our users' devices.
 
-use ruma::{DeviceId, UserId};
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{Batch, Result, Store, StreamPosition, change_index::Kind, value::params};
 
@@ -23,6 +23,15 @@ impl Store {
         let sql = "SELECT position FROM to_device WHERE user_id = ?1 AND device_id = ?2
                    ORDER BY number LIMIT 1";
         self.value(sql, params![user, device])
+    }
+
+    /// The devices with a message whose position is after `since`. No index serves this.
+    pub fn devices_with_messages(
+        &self,
+        since: StreamPosition,
+    ) -> Result<Vec<(OwnedUserId, OwnedDeviceId)>> {
+        let sql = "SELECT DISTINCT user_id, device_id FROM to_device WHERE position > ?1";
+        self.rows(sql, params![since])
     }
 
     /// The oldest messages whose positions are after `since`.

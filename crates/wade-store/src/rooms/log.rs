@@ -137,6 +137,16 @@ impl Store {
         Ok(Some((StreamPosition(position), unpack(&mark)?)))
     }
 
+    /// Whether the room's log had any row at `position`.
+    pub fn has_log(&self, room: &RoomId, position: StreamPosition) -> Result<bool> {
+        for number in self.values("SELECT room FROM rooms WHERE room_id = ?1", params![room])? {
+            if self.mark(number, position)?.is_some_and(|(_, mark)| mark.log_end != LogIndex::MIN) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The events withdrawn after `since` and up to `until`.
     pub fn withdrawals(
         &self,

@@ -86,6 +86,33 @@ impl Store {
         Ok(self.row(sql, params![user, room])?.map(|row| self.membership_record(row)))
     }
 
+    /// The memberships that came from outside a room's graph after `since` and up to `until`, and
+    /// that still stand. The oldest comes first.
+    pub fn outside_memberships(
+        &self,
+        since: StreamPosition,
+        until: StreamPosition,
+    ) -> Result<Vec<(OwnedUserId, MembershipRecord)>> {
+        let sql = "SELECT user_id, room_id, membership, event_id, outside, position FROM memberships
+                   WHERE outside IS NOT NULL AND position > ?1 AND position <= ?2 ORDER BY position";
+        let record = |(user, room, membership, event, outside, position)| {
+            (user, self.membership_record((room, membership, event, outside, None, position, None)))
+        };
+        Ok(self.rows(sql, params![since, until])?.into_iter().map(record).collect())
+    }
+
+    /// `until`, or the position of the `limit`th of [`Self::outside_memberships`] if that is earlier.
+    pub fn end_of_outside_memberships(
+        &self,
+        since: StreamPosition,
+        until: StreamPosition,
+        limit: u32,
+    ) -> Result<StreamPosition> {
+        let sql = "SELECT position FROM memberships WHERE outside IS NOT NULL AND position > ?1
+                   ORDER BY position LIMIT 1 OFFSET ?2";
+        Ok(self.value(sql, params![since, limit - 1])?.map_or(until, |last| until.min(last)))
+    }
+
     /// Those of our users who have had to do with a room. No index serves this.
     pub fn users_in(&self, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
         let sql = "SELECT user_id, membership FROM memberships WHERE room_id = ?1";

@@ -33,6 +33,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("moderation.sql"),
     include_str!("retention.sql"),
     include_str!("external_ids.sql"),
+    include_str!("appservices.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

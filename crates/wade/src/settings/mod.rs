@@ -8,7 +8,7 @@ mod tests;
 
 use std::{
     collections::BTreeSet,
-    env,
+    env, fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
@@ -54,6 +54,7 @@ pub(crate) struct Settings {
     pub federation: Federation,
     pub login: Login,
     pub registration: Registration,
+    pub appservices: Vec<wade_appservices::Registration>,
     pub media: wade_media::Settings,
     pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
@@ -154,6 +155,8 @@ impl Settings {
             // Whoever registered could never log in again.
             registration.mode = RegistrationMode::Closed;
         }
+        let appservices: Vec<PathBuf> =
+            source.take("appservices.registrations")?.unwrap_or_default();
         let retention = retention::read(&mut source)?;
         let mut media = read_media(&mut source, &data_dir, rate_limits)?;
         if let Some(budget) = retention.budget {
@@ -200,6 +203,10 @@ impl Settings {
             federation,
             login,
             registration,
+            appservices: appservices
+                .into_iter()
+                .map(|path| read_appservice(&source.resolve(path)))
+                .collect::<Result<_>>()?,
             media,
             retention,
             default_room_version: room_version
@@ -307,6 +314,11 @@ fn read_url(source: &mut Source, name: &'static str) -> Result<Option<String>> {
         "wrong value for `{name}`: it must begin with https:// or http://"
     );
     Ok(url)
+}
+
+fn read_appservice(path: &Path) -> Result<wade_appservices::Registration> {
+    let read = || anyhow::Ok(wade_appservices::Registration::parse(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use the registration {}", path.display()))
 }
 
 fn read_media(

@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test, in helpers too")]
 
 mod accounts;
+mod appservices;
 mod delegates;
 mod devices;
 mod directory;

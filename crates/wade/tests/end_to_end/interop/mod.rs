@@ -7,6 +7,7 @@ mod acme;
 mod delegates;
 mod encryption;
 mod ephemeral;
+mod heisenbridge;
 mod hydrogen;
 mod media;
 mod odd_events;

@@ -1,0 +1,148 @@
+//! All of a server's application services.
+
+use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
+
+use ruma::{OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode};
+use wade_http::{MatrixError, Result};
+use wade_limits::{Leases, Payer, strangers};
+use wade_net::WebClient;
+use wade_store::{Batch, Store, accounts::Account};
+
+use crate::{
+    Appservice, Registration, RegistrationError,
+    feed::{Feed, Sources},
+    registration::TokenDigest,
+};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Appservices {
+    pub(crate) all: Arc<[Appservice]>,
+    store: Store,
+    /// Anybody can make us ask an application service something.
+    pub(crate) queries: Leases<Payer>,
+}
+
+impl Appservices {
+    /// `web` must be allowed to reach private addresses, which is where bridges usually are.
+    pub fn new(
+        registrations: Vec<Registration>,
+        us: &ServerName,
+        store: Store,
+        web: &WebClient,
+    ) -> Result<Self, RegistrationError> {
+        let mut all = Vec::<Appservice>::new();
+        for registration in registrations {
+            if all.iter().any(|other| other.id() == registration.id) {
+                return Err(RegistrationError::SameId(registration.id));
+            }
+            if let Some(other) = with_token(&all, &registration.as_token) {
+                return Err(RegistrationError::SameToken(other.id().into(), registration.id));
+            }
+            all.push(Appservice::new(registration, us, web.clone())?);
+        }
+        Ok(Self { all: all.into(), store, queries: Leases::new(strangers::APPSERVICE_QUERIES) })
+    }
+
+    /// Gives each sender an account, and each new application service its cursor: it is owed what
+    /// happens from now on. One that is no longer registered is owed nothing. This blocks.
+    pub fn enrol(&self) -> wade_store::Result<()> {
+        let (mut batch, known) = (Batch::default(), self.store.appservices()?);
+        for id in known.iter().filter(|id| self.with_url().all(|it| it.id() != **id)) {
+            batch.remove_appservice(id);
+        }
+        for new in self.with_url().filter(|it| known.iter().all(|id| id != it.id())) {
+            batch.add_appservice(new.id());
+        }
+        let senders = self.all.iter().map(Appservice::sender);
+        for sender in BTreeSet::from_iter(senders) {
+            if self.store.account(sender)?.is_none() {
+                let account =
+                    Account { password_hash: None, is_admin: false, is_deactivated: false };
+                batch.add_account(sender, account, sender.localpart());
+            }
+        }
+        if !batch.is_empty() {
+            self.store.commit_blocking(batch)?;
+        }
+        Ok(())
+    }
+
+    /// Starts sending transactions, from where each application service had come to.
+    pub fn start_feeds(&self, sources: &Sources) {
+        for appservice in self.with_url() {
+            let feed = Feed::new(appservice.clone(), self.store.clone(), sources.clone());
+            wade_tasks::spawn_service("appservice transactions", feed.run());
+        }
+    }
+
+    fn with_url(&self) -> impl Iterator<Item = &Appservice> {
+        self.all.iter().filter(|it| it.registration.url.is_some())
+    }
+
+    /// The one whose `as_token` this is, if it may be used from `ip`.
+    pub fn authenticate(&self, token: &str, ip: IpAddr) -> Option<&Appservice> {
+        if self.all.is_empty() {
+            return None;
+        }
+        with_token(&self.all, &TokenDigest::of(token)).filter(|it| it.may_connect_from(ip))
+    }
+
+    /// Refuses a user ID that an application service other than `by` has reserved, or that lies
+    /// outside the namespace of `by`.
+    pub fn check_may_register(&self, by: Option<&Appservice>, user: &UserId) -> Result<()> {
+        self.check_name(by, |it| it.has_user(user), |it| it.reserves_user(user))
+    }
+
+    /// The same for creating or deleting an alias.
+    pub fn check_may_manage(&self, by: Option<&Appservice>, alias: &RoomAliasId) -> Result<()> {
+        let reserves =
+            |it: &Appservice| it.registration.namespaces.aliases.reserves(alias.as_str());
+        self.check_name(by, |it| it.has_alias(alias), reserves)
+    }
+
+    fn check_name(
+        &self,
+        by: Option<&Appservice>,
+        has: impl Fn(&Appservice) -> bool,
+        reserves: impl Fn(&Appservice) -> bool,
+    ) -> Result<()> {
+        let refusal = |why| Err(MatrixError::bad_request(ErrorCode::Exclusive, why));
+        if by.is_some_and(|by| !has(by)) {
+            return refusal("That name is outside the application service's namespace");
+        }
+        if self.all.iter().any(|it| by.is_none_or(|by| by.id() != it.id()) && reserves(it)) {
+            return refusal("That name is reserved for an application service");
+        }
+        Ok(())
+    }
+
+    /// The room that one of our aliases leads to. If there is none, each application service whose
+    /// namespace has the alias gets the chance to create it.
+    pub async fn resolve(&self, payer: Payer, alias: &RoomAliasId) -> Result<Option<OwnedRoomId>> {
+        let mut owners = self.all.iter().filter(|it| it.has_alias(alias));
+        loop {
+            let name = alias.to_owned();
+            if let Some(found) = self.store.read(move |store| store.alias(&name)).await? {
+                return Ok(Some(found.room_id));
+            }
+            let Some(owner) = owners.next() else { return Ok(None) };
+            self.queries
+                .run(payer.clone(), 1, owner.query(&["rooms", alias.as_str()], &[]))
+                .await?;
+        }
+    }
+
+    /// Gives each application service whose namespace has `user` the chance to create the account,
+    /// if there is none.
+    pub async fn provision(&self, payer: Payer, user: &UserId) -> Result<()> {
+        for owner in self.all.iter().filter(|it| it.has_user(user)) {
+            self.queries.run(payer.clone(), 1, owner.provision(&self.store, user)).await??;
+        }
+        Ok(())
+    }
+}
+
+fn with_token<'a>(all: &'a [Appservice], token: &TokenDigest) -> Option<&'a Appservice> {
+    all.iter().find(|it| it.registration.as_token == *token)
+}

@@ -1,0 +1,177 @@
+//! The room events that an application service is sent. Everything here blocks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use ruma::{api::Direction, serde::Raw};
+use serde::Serialize;
+use serde_json::value::RawValue;
+use wade_graph::{Event, EventIndex, Graph, Membership, RoomState, State};
+use wade_rooms::{Display, LogEntry, LogIndex, Mark, MembershipRecord, Result, View};
+use wade_store::StreamPosition;
+
+use super::{
+    Present,
+    interest::Interest,
+    transaction::{Section, Step, raw},
+};
+use crate::Appservice;
+
+/// The rows of a log that are read at once.
+const PAGE: usize = 100;
+const CLIENT_FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
+
+/// An object's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
+type Fields = BTreeMap<String, Box<RawValue>>;
+
+/// What happened in one room after one stream position and up to another.
+pub(super) struct Window<'a> {
+    appservice: &'a Appservice,
+    present: Present,
+    view: View,
+    positions: Range<StreamPosition>,
+    /// `None` if the room was not here yet, or has since let that time expire.
+    start: Option<Mark>,
+    end: Mark,
+}
+
+impl<'a> Window<'a> {
+    /// `None` if nothing happened.
+    pub(super) fn of(
+        appservice: &'a Appservice,
+        present: Present,
+        view: View,
+        positions: Range<StreamPosition>,
+    ) -> Result<Option<Self>> {
+        let (start, end) = (view.mark(positions.start)?, view.mark(positions.end)?);
+        let is_kept = |mark: &Mark| mark.log_end >= view.status().horizon.shown_from;
+        let (start, end) = (start.filter(is_kept), end.filter(is_kept));
+        let end = end.filter(|&end| start != Some(end));
+        Ok(end.map(|end| Self { appservice, present, view, positions, start, end }))
+    }
+
+    /// Adds the events from the row `from` on. Returns where to go on from, if the step is full first.
+    pub(super) fn read(
+        &self,
+        interest: &mut Interest,
+        from: LogIndex,
+        step: &mut Step,
+    ) -> Result<Option<LogIndex>> {
+        let (view, by_name) = (&self.view, interest.by_name(&self.view)?);
+        let before = self.start.map_or(State::EMPTY, |mark| mark.state.known());
+        let member_changes = interest.member_changes(view, before, self.end.state.known())?;
+        // The usual case for a room that is none of its business. No event is read.
+        if !by_name
+            && member_changes.is_empty()
+            && !interest.by_members(view, self.end.state, self.end.log_end)?
+        {
+            return Ok(None);
+        }
+
+        let mut rows = self.rows().start.max(from)..self.rows().end;
+        while !rows.is_empty() {
+            if step.is_full() {
+                return Ok(Some(rows.start));
+            }
+            let page = view.log(rows.clone(), Direction::Forward, Display::Live, PAGE)?;
+            rows.start = page.get(PAGE - 1).map_or(rows.end, |last| last.log_index.next());
+            step.count_rows(page.len());
+            for LogEntry { log_index, event, state } in page {
+                if (by_name
+                    || interest.by_event(&event)
+                    || interest.by_members(view, state, log_index)?)
+                    && view.is_for_clients(&event)?
+                {
+                    self.add(event, state, step)?;
+                }
+            }
+        }
+
+        let entries = member_changes.into_iter().filter_map(|change| change.new);
+        let invites = entries.filter(|entry| entry.membership == Some(Membership::Invite));
+        let mut standing = BTreeSet::from_iter(invites.map(|entry| entry.event));
+        standing.extend(self.add_withdrawals(step)?);
+        standing.into_iter().try_for_each(|event| self.add_unless_in_rows(event, step))?;
+        Ok(None)
+    }
+
+    fn rows(&self) -> Range<LogIndex> {
+        self.start.map_or(LogIndex::MIN, |mark| mark.log_end)..self.end.log_end
+    }
+
+    /// Names the events that were withdrawn, and returns the state events that stand in their place.
+    /// A bridge that ignores the notice still takes those into its copy of the state.
+    fn add_withdrawals(&self, step: &mut Step) -> Result<Vec<EventIndex>> {
+        let (view, mut standing) = (&self.view, Vec::new());
+        if self.start.map_or(0, |mark| mark.withdrawals) == self.end.withdrawals {
+            return Ok(standing);
+        }
+        for id in view.withdrawn(self.positions.start, self.positions.end)? {
+            if let Some(slot) = view.find(&id)?.and_then(|event| event.slot()) {
+                standing.extend(self.end.state.known().get(view, slot)?.map(|entry| entry.event));
+            }
+            let notice = serde_json::json!({ "room_id": view.id(), "event_id": id });
+            step.push(Section::Withdrawn, raw(&notice));
+        }
+        Ok(standing)
+    }
+
+    /// For a state event that counts now, and may have come without a row in the timeline.
+    fn add_unless_in_rows(&self, event: EventIndex, step: &mut Step) -> Result<()> {
+        match self.view.live_entry(event)? {
+            Some(entry) if self.rows().contains(&entry.log_index) => Ok(()),
+            _ => self.add(self.view.event(event)?, self.end.state, step),
+        }
+    }
+
+    fn add(&self, event: Arc<Event>, state: RoomState, step: &mut Step) -> Result<()> {
+        let mut json = (self.present)(&self.view, event.clone())?;
+        if state.is_partial() {
+            json = with_unsigned(&json, "org.riverbendcommons.partial_state", &true);
+        }
+        let invitee = event.target().filter(|_| event.membership() == Some(Membership::Invite));
+        if let Some(invitee) = invitee.filter(|it| self.appservice.has_user(it)) {
+            let preview = self.view.preview(state)?.into_iter().map(|it| self.view.shown(it));
+            let preview = preview.map(|shown| Ok(some_fields(shown?.event.json(), &CLIENT_FIELDS)));
+            let preview = preview.collect::<Result<Vec<_>>>()?;
+            json = with_unsigned(&json, "invite_room_state", &preview);
+            step.invited.insert(invitee.to_owned());
+        }
+        step.push(Section::Events, json);
+        Ok(())
+    }
+}
+
+/// Adds a member event that reached us outside its room's graph: an invite, a knock, or their end.
+pub(super) fn add_outside(record: MembershipRecord, step: &mut Step) {
+    let Some(outside) = record.outside else { return };
+    let mut event = some_fields(&outside.pdu, &CLIENT_FIELDS);
+    event.insert("event_id".into(), raw(&record.event_id));
+    event.insert("room_id".into(), raw(&record.room_id));
+    let preview = Vec::from_iter(outside.stripped_state.iter().map(Raw::json));
+    let json = match record.membership {
+        Membership::Invite => with_unsigned(&raw(&event), "invite_room_state", &preview),
+        Membership::Knock => with_unsigned(&raw(&event), "knock_room_state", &preview),
+        _ => raw(&event),
+    };
+    step.push(Section::Events, json);
+}
+
+fn fields(object: &RawValue) -> Fields {
+    serde_json::from_str(object.get()).unwrap_or_default()
+}
+
+fn some_fields(object: &RawValue, names: &[&str]) -> Fields {
+    fields(object).into_iter().filter(|(name, _)| names.contains(&name.as_str())).collect()
+}
+
+fn with_unsigned(event: &RawValue, name: &str, value: &impl Serialize) -> Box<RawValue> {
+    let mut event = fields(event);
+    let mut unsigned = event.get("unsigned").map(|it| fields(it)).unwrap_or_default();
+    unsigned.insert(name.to_owned(), raw(value));
+    event.insert("unsigned".to_owned(), raw(&unsigned));
+    raw(&event)
+}

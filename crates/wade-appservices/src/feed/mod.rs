@@ -1,0 +1,152 @@
+//! Sending one application service its transactions (journal/appservices.md).
+//!
+//! Nothing is queued for it when an event is stored. It has a cursor, and the [`Reader`] finds
+//! what has happened since, a step at a time. Each step's transactions are saved in one commit with
+//! the cursor that follows them, and then sent until they are acknowledged. So after a crash the
+//! same transaction is sent under the same ID, and the next begins where that one ended.
+
+mod changes;
+mod encryption;
+mod ephemeral;
+mod events;
+mod interest;
+mod reader;
+mod transaction;
+
+use std::{sync::Arc, time::Duration};
+
+use ruma::MilliSecondsSinceUnixEpoch;
+use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep, timeout};
+use wade_encryption::OneTimeKeys;
+use wade_ephemeral::{Presence, Typing};
+use wade_graph::Event;
+use wade_rooms::{Result, Rooms, View};
+use wade_store::{Batch, Store, appservices::SavedTransaction};
+use wade_tasks::Backoff;
+
+use self::{reader::Reader, transaction::Step};
+use crate::Appservice;
+
+/// The pause after each look, so that a busy server has many commits looked at together.
+const PAUSE: Duration = Duration::from_millis(20);
+/// A bridge that is back after a long outage is tried within a minute, or as soon as it pings.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(1));
+/// How often the cursor is saved while nothing is sent, so that a restart has little to read again.
+const SAVE_EVERY: Duration = Duration::from_mins(10);
+
+/// Gives an event the form that clients know.
+pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
+
+/// What transactions are made from.
+#[derive(Clone)]
+pub struct Sources {
+    pub rooms: Rooms,
+    pub typing: Typing,
+    pub presence: Presence,
+    pub one_time_keys: OneTimeKeys,
+    pub present: Present,
+}
+
+pub(crate) struct Feed {
+    appservice: Appservice,
+    store: Store,
+    sources: Sources,
+    /// The pause after the last failure, or zero after a success.
+    backoff: Duration,
+}
+
+impl Feed {
+    pub(crate) fn new(appservice: Appservice, store: Store, sources: Sources) -> Self {
+        // A bridge with a backlog must not keep others from reading.
+        Self { appservice, store: store.with_own_reads(1), sources, backoff: Duration::ZERO }
+    }
+
+    /// After a failure of our own it starts again from what is on disk, as after a crash.
+    pub(crate) async fn run(mut self) {
+        loop {
+            let Err(error) = self.follow().await;
+            tracing::warn!(appservice = self.appservice.id(), "cannot make a transaction: {error}");
+            self.backoff = BACKOFF.after(self.backoff);
+            sleep(self.backoff).await;
+        }
+    }
+
+    async fn follow(&mut self) -> Result<std::convert::Infallible> {
+        let id = self.appservice.id().to_owned();
+        let saved = self.store.read(move |store| store.appservice_progress(&id)).await?;
+        let (mut last_id, mut saved_at) = (saved.last_transaction, Instant::now());
+        self.send_all(saved.unacknowledged).await?;
+
+        let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
+        loop {
+            if let Some(head) = reader.caught_up_to() {
+                self.store.changes().head_after(head).await;
+            }
+            let read = move |store: &Store| reader.step(store).map(|step| (reader, step));
+            let step: Step;
+            (reader, step) = self.store.read(read).await?;
+
+            for user in &step.invited {
+                self.appservice.provision(&self.store, user).await?;
+            }
+            let must_be_saved = step.is_durable() || saved_at.elapsed() > SAVE_EVERY;
+            let (is_full, bodies) = (step.is_full(), step.bodies(&self.appservice.registration));
+            let transactions = Vec::from_iter(bodies.into_iter().map(|body| {
+                last_id = next_id(last_id);
+                SavedTransaction { id: last_id, body }
+            }));
+            if must_be_saved {
+                let (mut batch, id) = (Batch::default(), self.appservice.id());
+                batch.advance_appservice(id, &reader.cursor(), last_id, &transactions);
+                for (user, device, until) in &step.handed_over {
+                    batch.remove_to_device(user, device, *until);
+                }
+                self.store.commit(batch).await?;
+                saved_at = Instant::now();
+                self.send_all(transactions).await?;
+            } else {
+                for transaction in &transactions {
+                    self.send(transaction).await;
+                }
+            }
+            if !is_full {
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// Sends saved transactions in order, and removes each once it is acknowledged.
+    async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
+        for transaction in transactions {
+            self.send(&transaction).await;
+            let mut batch = Batch::default();
+            batch.remove_appservice_transaction(self.appservice.id(), transaction.id);
+            self.store.commit(batch).await?;
+            self.backoff = Duration::ZERO;
+        }
+        Ok(())
+    }
+
+    /// Returns once the transaction is acknowledged, however long that takes.
+    async fn send(&self, SavedTransaction { id, body }: &SavedTransaction) {
+        let (appservice, mut pause) = (self.appservice.id(), Duration::ZERO);
+        let count = |outcome| {
+            let labels = [("appservice", appservice.to_owned()), ("outcome", outcome)];
+            metrics::counter!("wade_appservice_transactions_total", &labels).increment(1);
+        };
+        while let Err(failure) = self.appservice.send_transaction(*id, body).await {
+            count("failed".to_owned());
+            pause = BACKOFF.after(pause);
+            tracing::warn!(appservice, ?pause, "a transaction will be sent again: {failure}");
+            timeout(pause, self.appservice.is_back.notified()).await.ok();
+        }
+        count("acknowledged".to_owned());
+    }
+}
+
+/// A bridge ignores a transaction whose ID it has seen, and may have seen those of Synapse, or of
+/// this server before it was restored from a backup. So IDs follow the clock, and never go back.
+fn next_id(last: u64) -> u64 {
+    u64::from(MilliSecondsSinceUnixEpoch::now().get()).max(last + 1)
+}

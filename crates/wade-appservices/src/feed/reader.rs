@@ -1,0 +1,181 @@
+//! Finding what an application service has yet to be sent. Everything here blocks.
+//!
+//! The reader works in rounds. A round covers the commits between two stream positions: first what
+//! belongs to no room's log, then each changed room in the order of their IDs, and last what is
+//! ephemeral, since a receipt may name one of those events. A long round takes many steps.
+
+use std::ops::Bound;
+
+use ruma::RoomId;
+use wade_rooms::{LogIndex, Result};
+use wade_store::{
+    Store,
+    appservices::{AppserviceCursor, Place},
+    change_index::{Cursor, Kind, Kinds},
+};
+
+use super::{
+    Sources,
+    changes::Changes,
+    encryption,
+    ephemeral::Ephemeral,
+    events::{self, Window},
+    interest::Interest,
+    transaction::Step,
+};
+use crate::Appservice;
+
+/// The invites and knocks from outside a room's graph that one step takes.
+const OUTSIDE_PER_STEP: u32 = 100;
+
+pub(super) struct Reader {
+    appservice: Appservice,
+    sources: Sources,
+    interest: Interest,
+    ephemeral: Ephemeral,
+    /// Where the last whole round ended.
+    since: Cursor,
+    /// Where a round goes on from, if one has begun and has not ended.
+    place: Option<Place>,
+    /// The changes of that round. They are looked for again after a restart.
+    changes: Option<Changes>,
+}
+
+impl Reader {
+    pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor) -> Self {
+        Self {
+            interest: Interest::new(appservice.clone()),
+            ephemeral: Ephemeral::new(sources.typing.clone(), sources.presence.clone()),
+            appservice,
+            sources,
+            since: Cursor { position: cursor.position, ..Cursor::default() },
+            place: cursor.place,
+            changes: None,
+        }
+    }
+
+    /// What a restart needs in order to go on after the last step.
+    pub(super) fn cursor(&self) -> AppserviceCursor {
+        AppserviceCursor { position: self.since.position, place: self.place.clone() }
+    }
+
+    /// `None` in the middle of a round.
+    pub(super) fn caught_up_to(&self) -> Option<Cursor> {
+        self.place.is_none().then_some(self.since)
+    }
+
+    /// After an error the reader must not be used again.
+    pub(super) fn step(&mut self, store: &Store) -> Result<Step> {
+        let mut step = Step::default();
+        let changes = match (self.changes.take(), &self.place) {
+            (Some(changes), _) => changes,
+            (None, Some(place)) => {
+                let until = Cursor { position: place.until, ..self.since };
+                Changes::find(store, &self.appservice, self.since, until)?
+            }
+            (None, None) => self.begin_round(store, &mut step)?,
+        };
+        self.place = self.add_events(store, &changes, &mut step)?;
+        match self.place {
+            Some(_) => self.changes = Some(changes),
+            None => self.end_round(store, &changes, &mut step)?,
+        }
+        Ok(step)
+    }
+
+    fn begin_round(&self, store: &Store, step: &mut Step) -> Result<Changes> {
+        let (appservice, since, head) = (&self.appservice, self.since, store.changes().head());
+        let mut changes = Changes::find(store, appservice, since, head)?;
+
+        let mut outside = Vec::new();
+        if !changes.is_exact || changes.users.values().any(|kinds| kinds.has(Kind::Memberships)) {
+            let until = &mut changes.until.position;
+            *until = store.end_of_outside_memberships(since.position, *until, OUTSIDE_PER_STEP)?;
+            outside = store.outside_memberships(since.position, *until)?;
+        }
+        if appservice.registration.wants_ephemeral() {
+            encryption::add_messages((store, appservice), &mut changes, step)?;
+        }
+        for (user, record) in outside {
+            // In a room that we follow, the same event comes through the graph.
+            let room = self.sources.rooms.get(&record.room_id);
+            if appservice.has_user(&user)
+                && record.position <= changes.until.position
+                && room.is_none_or(|room| !room.status().is_live())
+            {
+                events::add_outside(record, step);
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Returns where the next step goes on from, unless all the round's events have been added.
+    fn add_events(
+        &mut self,
+        store: &Store,
+        changes: &Changes,
+        step: &mut Step,
+    ) -> Result<Option<Place>> {
+        let (since, until) = (changes.since.position, changes.until.position);
+        let first = self.place.as_ref().map_or(Bound::Unbounded, |it| Bound::Included(&*it.room));
+        let rooms = changes.rooms.range::<RoomId, _>((first, Bound::Unbounded));
+        for (id, _) in rooms.filter(|(_, kinds)| kinds.has(Kind::Events)) {
+            let place = |row| Some(Place { until, room: id.clone(), row });
+            let from = self.place.as_ref().filter(|it| it.room == *id);
+            let from = from.map_or(LogIndex::MIN, |it| it.row);
+            let Some(room) = self.sources.rooms.get(id) else {
+                // A new room is on disk a moment before it can be found.
+                match store.has_log(id, until)? {
+                    true => return Ok(place(from)),
+                    false => continue,
+                }
+            };
+            let window =
+                Window::of(&self.appservice, self.sources.present, room.view(), since..until);
+            if let Some(window) = window?
+                && let Some(row) = window.read(&mut self.interest, from, step)?
+            {
+                return Ok(place(row));
+            }
+        }
+        Ok(None)
+    }
+
+    fn end_round(&mut self, store: &Store, changes: &Changes, step: &mut Step) -> Result<()> {
+        self.since = changes.until;
+        let registration = self.appservice.registration.clone();
+        if !registration.wants_ephemeral() && !registration.receive_key_updates {
+            return Ok(());
+        }
+        let rooms = self.interesting_rooms(changes)?;
+        if registration.wants_ephemeral() {
+            self.ephemeral.add((store, &self.appservice), changes, &rooms, step)?;
+        }
+        if registration.receive_key_updates {
+            encryption::add_key_updates(
+                (store, &self.sources.one_time_keys),
+                changes,
+                &rooms,
+                step,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The rooms that the service is interested in, of those with news other than events.
+    fn interesting_rooms<'c>(&mut self, changes: &'c Changes) -> Result<Vec<(&'c RoomId, Kinds)>> {
+        const NEWS: [Kind; 4] = [Kind::Typing, Kind::Receipts, Kind::Presence, Kind::DeviceLists];
+        let mut rooms = Vec::new();
+        for (id, &kinds) in &changes.rooms {
+            if NEWS.into_iter().any(|kind| kinds.has(kind))
+                && let Some(view) = self.sources.rooms.get(id).map(|room| room.view())
+                && let status = view.status()
+                && (self.interest.by_members(&view, status.state, status.log_end)?
+                    || self.interest.by_name(&view)?)
+            {
+                rooms.push((&**id, kinds));
+            }
+        }
+        Ok(rooms)
+    }
+}

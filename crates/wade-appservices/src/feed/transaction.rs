@@ -1,0 +1,139 @@
+//! What one step has found, and its division into transactions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::{OwnedDeviceId, OwnedUserId};
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
+use wade_encryption::KeyStock;
+use wade_store::StreamPosition;
+
+use crate::Registration;
+
+/// As in Synapse.
+const MAX_ITEMS: usize = 100;
+/// Half of what Python's usual web server takes. A bridge that refuses a body would never get the next.
+const MAX_BYTES: usize = 512 << 10;
+/// How many rows of logs a step may read, which bounds what it holds in memory and saves.
+const ROWS_PER_STEP: usize = 100;
+
+/// A list in a transaction's body.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Section {
+    Events,
+    Withdrawn,
+    Receipts,
+    /// Typing and presence, which are worth nothing after a restart.
+    Transient,
+    ToDevice,
+    ChangedDeviceLists,
+}
+
+#[derive(Default)]
+pub(super) struct Step {
+    items: Vec<(Section, Box<RawValue>)>,
+    rows_read: usize,
+    pub key_stocks: Vec<(OwnedUserId, OwnedDeviceId, KeyStock)>,
+    /// Those of the service's users who are invited in these events. They may have no account yet.
+    pub invited: BTreeSet<OwnedUserId>,
+    /// Devices that never sync, each with the position up to which this step has its messages.
+    pub handed_over: Vec<(OwnedUserId, OwnedDeviceId, StreamPosition)>,
+}
+
+pub(super) fn raw(value: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(value).expect("it is made of JSON")
+}
+
+impl Step {
+    pub(super) fn push(&mut self, section: Section, item: Box<RawValue>) {
+        self.items.push((section, item));
+    }
+
+    pub(super) fn count_rows(&mut self, rows: usize) {
+        self.rows_read += rows;
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.rows_read >= ROWS_PER_STEP
+    }
+
+    /// Whether it has anything that would be found again after a restart, and so sent twice.
+    pub(super) fn is_durable(&self) -> bool {
+        self.items.iter().any(|(section, _)| *section != Section::Transient)
+    }
+
+    /// The bodies of its transactions, in order.
+    pub(super) fn bodies(&self, registration: &Registration) -> Vec<String> {
+        let (mut bodies, mut bytes) = (Vec::<Body<'_>>::new(), 0);
+        for (count, (section, item)) in self.items.iter().enumerate() {
+            bytes += item.get().len();
+            if count % MAX_ITEMS == 0 || bytes > MAX_BYTES {
+                bodies.push(Body::default());
+                bytes = item.get().len();
+            }
+            bodies.last_mut().expect("the first item starts one").add(*section, item, registration);
+        }
+        if bodies.is_empty() && !self.key_stocks.is_empty() {
+            bodies.push(Body::default());
+        }
+        if let Some(last) = bodies.last_mut() {
+            self.key_stocks.iter().for_each(|(user, device, it)| last.add_stock(user, device, it));
+        }
+        bodies.iter().map(|body| raw(body).to_string()).collect()
+    }
+}
+
+type List<'a> = Vec<&'a RawValue>;
+type ByDevice<'a, T> = BTreeMap<&'a OwnedUserId, BTreeMap<&'a OwnedDeviceId, &'a T>>;
+
+/// The unstable names are those that Synapse sends, and so those that bridges read.
+#[derive(Default, Serialize)]
+struct Body<'a> {
+    events: List<'a>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ephemeral: List<'a>,
+    #[serde(rename = "de.sorunome.msc2409.ephemeral", skip_serializing_if = "Vec::is_empty")]
+    unstable_ephemeral: List<'a>,
+    #[serde(rename = "de.sorunome.msc2409.to_device", skip_serializing_if = "Vec::is_empty")]
+    to_device: List<'a>,
+    #[serde(rename = "org.matrix.msc3202.device_lists", skip_serializing_if = "Option::is_none")]
+    device_lists: Option<DeviceLists<'a>>,
+    #[serde(rename = "org.matrix.msc3202.device_one_time_keys_count")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    one_time_keys: ByDevice<'a, BTreeMap<String, u32>>,
+    #[serde(rename = "org.matrix.msc3202.device_unused_fallback_key_types")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    unused_fallback_keys: ByDevice<'a, Vec<String>>,
+    #[serde(rename = "org.riverbendcommons.withdrawn", skip_serializing_if = "Vec::is_empty")]
+    withdrawn: List<'a>,
+}
+
+/// As in Synapse, `left` is always empty.
+#[derive(Default, Serialize)]
+struct DeviceLists<'a> {
+    changed: List<'a>,
+    left: List<'a>,
+}
+
+impl<'a> Body<'a> {
+    fn add(&mut self, section: Section, item: &'a RawValue, registration: &Registration) {
+        match section {
+            Section::Events => self.events.push(item),
+            Section::Withdrawn => self.withdrawn.push(item),
+            Section::Receipts | Section::Transient => {
+                self.ephemeral.extend(registration.receive_ephemeral.then_some(item));
+                self.unstable_ephemeral
+                    .extend(registration.receive_unstable_ephemeral.then_some(item));
+            }
+            Section::ToDevice => self.to_device.push(item),
+            Section::ChangedDeviceLists => {
+                self.device_lists.get_or_insert_default().changed.push(item);
+            }
+        }
+    }
+
+    fn add_stock(&mut self, user: &'a OwnedUserId, device: &'a OwnedDeviceId, stock: &'a KeyStock) {
+        self.one_time_keys.entry(user).or_default().insert(device, &stock.counts);
+        self.unused_fallback_keys.entry(user).or_default().insert(device, &stock.unused_fallback);
+    }
+}

@@ -1,0 +1,159 @@
+//! An application service that records what it is sent, and answers queries as a bridge to IRC would.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use axum::{
+    Json, Router,
+    extract::{Path, Query, Request},
+    middleware::{self, Next},
+    response::IntoResponse,
+    routing::{get, post, put},
+};
+use http::{StatusCode, header::AUTHORIZATION};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::harness::{Client, World, eventually, texts};
+
+pub(super) const AS_TOKEN: &str = "the_bridges_secret";
+pub(super) const HS_TOKEN: &str = "the_servers_secret";
+pub(super) const LOGIN_TYPE: &str = "m.login.application_service";
+
+pub(super) struct Bridge {
+    url: String,
+    record: Arc<Mutex<Record>>,
+    _serving: AbortOnDropHandle<std::io::Result<()>>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// From the transaction with this place on, it takes each in and fails to acknowledge it.
+    fails_from: Option<usize>,
+    failures: usize,
+    /// By their IDs, in the order in which they first came.
+    transactions: Vec<(String, Value)>,
+    /// Transactions that came again with the same ID and another body.
+    altered: Vec<String>,
+}
+
+impl Record {
+    fn take(&mut self, id: String, body: Value) -> StatusCode {
+        let place = self.transactions.iter().take_while(|(known, _)| *known != id).count();
+        match self.transactions.get(place) {
+            Some((_, first)) => self.altered.extend((*first != body).then_some(id)),
+            None => self.transactions.push((id, body)),
+        }
+        let fails = self.fails_from.is_some_and(|from| place >= from);
+        self.failures += usize::from(fails);
+        if fails { StatusCode::BAD_GATEWAY } else { StatusCode::OK }
+    }
+}
+
+impl Bridge {
+    pub(super) async fn start(homeserver: Client) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let record = Arc::<Mutex<Record>>::default();
+        let routes = routes(record.clone(), homeserver.with_token(AS_TOKEN));
+        let serving = axum::serve(listener, Router::new().nest("/_matrix/app/v1", routes));
+        Self { url, record, _serving: AbortOnDropHandle::new(tokio::spawn(serving.into_future())) }
+    }
+
+    /// Writes its registration file. A key in `options` replaces the usual one.
+    pub(super) fn register(&self, world: &World, options: &str) -> PathBuf {
+        let file = world.folder(&format!("bridge-{}", rand::random::<u32>())).join("irc.yaml");
+        let yaml = format!(
+            "id: irc\nurl: {}\nas_token: {AS_TOKEN}\nhs_token: {HS_TOKEN}\n\
+             sender_localpart: ircbot\nprotocols: [irc]\n\
+             namespaces:\n  users: [{{ regex: '@irc_.*', exclusive: true }}]\n  \
+             aliases: [{{ regex: '#irc_.*', exclusive: true }}]\n{options}",
+            self.url
+        );
+        fs::write(&file, yaml).unwrap();
+        file
+    }
+
+    pub(super) fn set_failing(&self, is_failing: bool) {
+        self.record.lock().unwrap().fails_from = is_failing.then_some(0);
+    }
+
+    /// It acknowledges only the first so many transactions.
+    pub(super) fn fail_from(&self, transactions: usize) {
+        self.record.lock().unwrap().fails_from = Some(transactions);
+    }
+
+    pub(super) async fn fails_once_more(&self) {
+        let failures = || self.record.lock().unwrap().failures;
+        let before = failures();
+        eventually("a transaction fails", async || (failures() > before).then_some(())).await;
+    }
+
+    pub(super) fn transactions(&self) -> Vec<Value> {
+        let record = self.record.lock().unwrap();
+        assert_eq!(record.altered, [""; 0], "a transaction must never change");
+        record.transactions.iter().map(|(_, body)| body.clone()).collect()
+    }
+
+    /// All that it has been sent in one list of the transactions.
+    pub(super) fn all(&self, list: &str) -> Vec<Value> {
+        let transactions = self.transactions();
+        transactions.iter().filter_map(|body| body[list].as_array()).flatten().cloned().collect()
+    }
+
+    pub(super) async fn receives(&self, list: &str, is_it: impl Fn(&Value) -> bool) -> Value {
+        let find = async || self.all(list).into_iter().find(&is_it);
+        eventually(&format!("the bridge gets what is expected in `{list}`"), find).await
+    }
+
+    pub(super) async fn receives_event(&self, id: &str) -> Value {
+        self.receives("events", |event| event["event_id"] == id).await
+    }
+
+    /// The texts of the messages that it has been sent.
+    pub(super) fn messages(&self) -> Vec<String> {
+        texts(&self.all("events").into(), "/content/body")
+    }
+}
+
+fn routes(record: Arc<Mutex<Record>>, homeserver: Client) -> Router {
+    let transaction = async move |Path(id): Path<String>, Json(body): Json<Value>| {
+        (record.lock().unwrap().take(id, body), Json(json!({})))
+    };
+    let creating = |path: &'static str, body: fn(&str) -> Value| {
+        let homeserver = homeserver.clone();
+        get(async move |Path(id): Path<String>| {
+            let localpart = id[1..].split(':').next().unwrap();
+            if localpart.ends_with("_unknown") {
+                return Err(StatusCode::NOT_FOUND);
+            }
+            homeserver.post(path, body(localpart)).await.ok();
+            Ok(Json(json!({})))
+        })
+    };
+    let location = async |Query(fields): Query<BTreeMap<String, String>>| {
+        Json(json!([{ "alias": "#irc_weir:a.test", "protocol": "irc", "fields": fields }, 7]))
+    };
+    let protocol = json!({ "icon": "", "instances": [{ "desc": "Lab", "network_id": "lab" }] });
+    Router::new()
+        .route("/transactions/{id}", put(transaction))
+        .route("/ping", post(async || Json(json!({}))))
+        .route("/users/{id}", creating("/register", |it| json!({ "type": LOGIN_TYPE, "user": it })))
+        .route(
+            "/rooms/{id}",
+            creating("/createRoom", |it| json!({ "room_alias_name": it, "preset": "public_chat" })),
+        )
+        .route("/thirdparty/protocol/irc", get(async || Json(protocol)))
+        .route("/thirdparty/location/irc", get(location))
+        .layer(middleware::from_fn(async |request: Request, next: Next| {
+            match request.headers()[AUTHORIZATION] == format!("Bearer {HS_TOKEN}") {
+                true => next.run(request).await,
+                false => StatusCode::FORBIDDEN.into_response(),
+            }
+        }))
+}

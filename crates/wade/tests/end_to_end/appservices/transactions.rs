@@ -1,0 +1,217 @@
+//! What an application service is sent.
+
+use serde_json::{Value, json};
+
+use super::{Scene, acting_as};
+use crate::{
+    harness::{Puppet, escape, eventually, texts},
+    joining::{Pen, pdu, promote, public_room, push},
+};
+
+const PARTIAL: &str = "org.riverbendcommons.partial_state";
+
+#[tokio::test]
+async fn it_is_sent_a_room_only_while_one_of_its_users_is_there_even_if_it_reads_that_late() {
+    for is_late in [false, true] {
+        let scene = Scene::new("").await;
+        let Scene { bridge, bot, ada, .. } = &scene;
+        let ((room, ghost), other) = (scene.bridged_room().await, ada.create_public_room().await);
+        let enter = async |action| {
+            bot.post(&acting_as(&ghost, &format!("/rooms/{other}/{action}")), json!({})).await.ok()
+        };
+        if is_late {
+            bridge.set_failing(true);
+            ada.set_topic(&room, "Held up").await;
+            bridge.fails_once_more().await;
+        }
+        ada.say(&other, "Before").await;
+        enter("join").await;
+        let during = ada.say(&other, "During").await;
+        enter("leave").await;
+        ada.say(&other, "After").await;
+        ada.say(&ada.create_public_room().await, "Elsewhere").await;
+        bridge.set_failing(false);
+
+        let during = bridge.receives_event(&during).await;
+        assert_eq!([&during["room_id"], &during["sender"]], [&*other, &*ada.id]);
+        bridge.receives_event(&ada.say(&room, "Last").await).await;
+        bridge.receives_event(&ada.set_topic(&room, "Done").await).await;
+        let mut messages = bridge.messages();
+        messages.sort();
+        assert_eq!(messages, ["During", "Last"]);
+        let leave = bridge.receives("events", |it| it["content"]["membership"] == "leave").await;
+        assert_eq!(leave["unsigned"]["prev_content"]["membership"], "join");
+    }
+}
+
+#[tokio::test]
+async fn it_is_sent_the_rooms_whose_ids_or_aliases_are_in_its_namespaces() {
+    let mut scene = Scene::new("").await;
+    let (by_alias, by_id) =
+        tokio::join!(scene.ada.create_public_room(), scene.ada.create_public_room());
+    let alias = format!("/directory/room/{}", escape(&scene.id("#irc_weir")));
+    scene.bot.put(&alias, json!({ "room_id": by_alias })).await.ok();
+    scene.bridge.receives_event(&scene.ada.say(&by_alias, "By alias").await).await;
+
+    let rooms = format!("namespaces: {{ rooms: [{{ regex: '{by_id}', exclusive: false }}] }}");
+    let file = scene.bridge.register(&scene.world, &rooms);
+    scene.server.set("appservices.registrations", [file]).crash_and_restart().await;
+    scene.bridge.receives_event(&scene.ada.say(&by_id, "By ID").await).await;
+}
+
+#[tokio::test]
+async fn a_new_one_is_not_sent_the_past() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_failing(true);
+    scene.ada.set_topic(&room, "Held up").await;
+    scene.bridge.fails_once_more().await;
+    scene.ada.say(&room, "Old").await;
+
+    let file = scene.bridge.register(&scene.world, "id: new");
+    scene.server.set("appservices.registrations", [file]).crash_and_restart().await;
+    scene.bridge.set_failing(false);
+    scene.bridge.receives_event(&scene.ada.say(&room, "New").await).await;
+    assert_eq!(scene.bridge.messages(), ["New"]);
+}
+
+/// The bridge takes in each transaction that it fails to acknowledge, so it would see a message twice
+/// if that came again under another ID.
+#[tokio::test]
+async fn a_backlog_arrives_whole_once_and_in_order_whenever_the_server_crashes() {
+    let mut scene = Scene::new("").await;
+    let ((first, ghost), second) =
+        (scene.bridged_room().await, scene.ada.create_public_room().await);
+    scene.bot.post(&acting_as(&ghost, &format!("/rooms/{second}/join")), json!({})).await.ok();
+    scene.bridge.set_failing(true);
+    let mut said = [Vec::new(), Vec::new()];
+    for number in 0..260 {
+        // Together the long ones are too much for one transaction.
+        let text = format!("{number} {}", "~".repeat(if number < 40 { 60_000 } else { 0 }));
+        said[number % 2].push(scene.ada.say([&first, &second][number % 2], &text).await);
+    }
+
+    let received = |scene: &Scene, room: &str| {
+        let mut events = scene.bridge.all("events");
+        events.retain(|it| it["room_id"] == room && it["type"] == "m.room.message");
+        texts(&events.into(), "/event_id")
+    };
+    while scene.bridge.messages().len() < 260 {
+        scene.server.kill();
+        let transactions = scene.bridge.transactions().len();
+        scene.bridge.fail_from(transactions);
+        scene.server.start().await;
+        let has_more = async || (scene.bridge.transactions().len() > transactions).then_some(());
+        eventually("the next transaction comes", has_more).await;
+    }
+    scene.bridge.set_failing(false);
+    scene.bridge.receives_event(&scene.ada.set_topic(&first, "Done").await).await;
+    assert_eq!([received(&scene, &first), received(&scene, &second)], said);
+    assert!(scene.bridge.transactions().iter().all(|body| body.to_string().len() < 600_000));
+}
+
+#[tokio::test]
+async fn under_partial_state_it_is_sent_events_at_once_and_is_later_told_what_is_withdrawn() {
+    let scene = Scene::new("").await;
+    let Scene { world, server, bridge, bot, .. } = &scene;
+    let ((hub, gate), rogue) = (world.gated_wade().await, Puppet::new(world).await);
+    let (olive, room) = public_room(&hub).await;
+    let true_name = olive.state(&room).await[&("m.room.name".into(), String::new())].clone();
+    rogue.join(&room, hub.name()).await;
+    let levels = promote(&olive, &room, rogue.user().as_str()).await;
+    let pen = Pen::forging(&rogue.identity, rogue.user().as_str(), &olive, &room).await;
+    // This puts the rogue's old join among the auth events that a newcomer is given.
+    let avatar = pen.event("m.room.avatar", Some(""), json!({}), &levels);
+    push(&rogue, &hub, &[pdu(&avatar)]).await.ok();
+    olive.sees(&room, avatar.id().as_str()).await;
+    olive.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
+    olive.say(&room, "Good riddance").await;
+
+    gate.hold("/state");
+    bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
+    let parent = bot.put(&format!("/rooms/{room}/send/m.room.message/1"), json!({})).await;
+    let spam = json!({ "name": "Spam" });
+    let forged = pen.at_depth(2000).event("m.room.name", Some(""), spam, &parent.text("event_id"));
+    push(&rogue, server, &[pdu(&forged)]).await.ok();
+    assert_eq!(bridge.receives_event(forged.id().as_str()).await["unsigned"][PARTIAL], true);
+
+    gate.release();
+    let notice = bridge.receives("org.riverbendcommons.withdrawn", |_| true).await;
+    assert_eq!(notice, json!({ "room_id": room, "event_id": forged.id() }));
+    bridge.receives_event(&true_name).await;
+    assert_eq!(texts(&bridge.all("events").into(), "/content/name"), ["Spam", "Workshop"]);
+    let later = bridge.receives_event(&olive.say(&room, "Welcome").await).await;
+    assert_eq!(later["unsigned"][PARTIAL], Value::Null);
+    assert_eq!(bridge.messages(), ["Welcome"], "what came before the join is history");
+}
+
+#[tokio::test]
+async fn it_is_sent_typing_receipts_and_presence_only_if_it_asks() {
+    let mut scene = Scene::new("").await;
+    let ((room, ghost), other) = (scene.bridged_room().await, scene.ada.create_public_room().await);
+    scene.ada.types(&room, 30_000).await.ok();
+    let message = scene.ada.say(&room, "Hello").await;
+    scene.bridge.receives_event(&message).await;
+    assert_eq!(scene.bridge.all("ephemeral"), [Value::Null; 0]);
+
+    let file = scene.bridge.register(&scene.world, "receive_ephemeral: true");
+    scene.server.set("appservices.registrations", [file]).set("presence.enabled", true);
+    scene.server.crash_and_restart().await;
+    let Scene { bridge, bot, ada, .. } = &scene;
+    let next = async |kind: &str| bridge.receives("ephemeral", |it| it["type"] == kind).await;
+    ada.types(&other, 30_000).await.ok();
+    ada.types(&room, 30_000).await.ok();
+    let typing =
+        json!({ "type": "m.typing", "room_id": room, "content": { "user_ids": [ada.id] } });
+    assert_eq!(next("m.typing").await, typing);
+
+    ada.reads(&room, "m.read.private", &message, json!({})).await.ok();
+    ada.reads(&room, "m.read", &message, json!({})).await.ok();
+    assert!(next("m.receipt").await["content"][&message]["m.read"][&ada.id]["ts"].is_u64());
+    let private = format!("/rooms/{room}/receipt/m.read.private/{message}");
+    bot.post(&acting_as(&ghost, &private), json!({})).await.ok();
+    let is_private = |it: &Value| it["content"][&message]["m.read.private"].is_object();
+    let receipt = bridge.receives("ephemeral", is_private).await;
+    assert!(receipt["content"][&message]["m.read.private"][&ghost].is_object());
+
+    ada.put(&format!("/presence/{}/status", ada.id), json!({ "presence": "online" })).await.ok();
+    assert_eq!(next("m.presence").await["sender"], *ada.id);
+}
+
+#[tokio::test]
+async fn an_encrypted_bridge_is_sent_its_devices_messages_and_news_of_keys() {
+    let mut scene = Scene::new("receive_ephemeral: true\norg.matrix.msc3202: true").await;
+    let (room, ghost) = scene.bridged_room().await;
+    scene
+        .ada
+        .set_state(&room, "m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" }))
+        .await;
+    assert_eq!(scene.bot.put(&acting_as(&ghost, "/devices/BRIDGE"), json!({})).await.status, 201);
+    let on_device = |path| format!("{}&device_id=BRIDGE", acting_as(&ghost, path));
+    let keys = json!({ "one_time_keys": { "signed_curve25519:1": { "key": "1" } } });
+    scene.bot.post(&on_device("/keys/upload"), keys).await.ok();
+    let has = async |scene: &Scene, pointer: String, value: Value| {
+        let has_it = |body: &Value| body.pointer(&pointer) == Some(&value);
+        let find = async || scene.bridge.transactions().iter().any(has_it).then_some(());
+        eventually(&format!("a transaction has {value} at {pointer}"), find).await;
+    };
+    let count = format!("/org.matrix.msc3202.device_one_time_keys_count/{ghost}/BRIDGE");
+    has(&scene, count + "/signed_curve25519", json!(1)).await;
+    scene.ada.on_another_device().await;
+    has(&scene, "/org.matrix.msc3202.device_lists/changed".into(), json!([scene.ada.id])).await;
+
+    scene.bridge.set_failing(true);
+    for number in ["1", "2", "3"] {
+        let body = json!({ "messages": { &ghost: { "BRIDGE": { "number": number } } } });
+        scene.ada.put(&format!("/sendToDevice/m.test/{number}"), body).await.ok();
+        scene.bridge.fails_once_more().await;
+    }
+    scene.server.crash_and_restart().await;
+    scene.bridge.set_failing(false);
+    let list = "de.sorunome.msc2409.to_device";
+    let last = scene.bridge.receives(list, |it| it["content"]["number"] == "3").await;
+    assert_eq!([&last["to_user_id"], &last["to_device_id"]], [&*ghost, "BRIDGE"]);
+    assert_eq!(texts(&scene.bridge.all(list).into(), "/content/number"), ["1", "2", "3"]);
+    let sync = scene.bot.get(&on_device("/sync")).await.ok();
+    assert!(!sync.to_string().contains("m.test"), "they are not kept for a sync that never comes");
+}

@@ -1,0 +1,40 @@
+# An application service has a cursor, and sees what a sync timeline sees
+
+## The problem
+
+A bridge must be sent each event of its rooms once and in order, however long it is down and whenever we crash. The specification adds that a transaction
+which is sent again must have the same ID and the same events. Whether an event concerns a bridge depends on whether any of its users is in the room, and
+that is known only by matching patterns against our own members, of whom the Riverbend room has up to 20,000. And Wade shows events before it
+has full state, and may withdraw them, of which no bridge knows anything.
+
+## Options
+
+Only the chosen ones were built.
+
+**What is kept.**
+1. *A queue,* as in Synapse: each event is matched as it is stored, and a down bridge's transactions pile up in a table. That is work on every event's path, and disk without a bound.
+2. *A cursor alone.* A repeat would be made anew from the log, and a redaction or a withdrawal in between would change its body.
+3. **A cursor, and the few transactions that are under way.** They are saved in one commit with the cursor behind them, and no more are made until they are acknowledged.
+
+**Under partial state.**
+1. *Hold events back until the state is full.* No forgery would ever reach another network. But the bridge would be deaf for up to ten minutes in a room
+   where its users can already speak, and each room would need a cursor of its own.
+2. *Send at once, and make up a redaction for what is withdrawn.* Today's bridges would act on it. But it would be an event that nobody sent, in the name of a real user, and
+   a bridge that fetched it would find nothing.
+3. **Send at once, flagged. Name what is withdrawn, and send the state event that stands instead.** A bridge then knows no less than behind Synapse, which says nothing,
+   and its copy of the power levels comes right without a change to it.
+
+## The choice
+
+The reader follows the [index of changes](the-index-of-changes.md), and reads each changed room's log between two marks. For each room it keeps how many of the
+bridge's users are joined in one state. Each row of the log names its state, and [a diff costs what differs](state-as-a-trie.md), so the count is moved from row to row.
+That is exact for a backlog too: a bridge that reads a day late is sent just the stretch in which its user was there. A room that is none of its business costs
+two marks and a diff for each look, and no event is read. The one cost in proportion to our own members is the first count, once for each room and run.
+
+Transaction IDs follow the clock. Bridges remember the IDs that they have seen, and a counter would repeat Synapse's after an import, or our own after a restore.
+
+A backlog goes room by room. Merging the rooms' logs by time would need a look-up for each commit, and no bridge that we know of depends on it.
+
+## Whether it still stands
+
+Yes. A transaction costs two commits, one to save it and one to remove it.
