@@ -49,27 +49,25 @@ impl Contests {
         {
             self.contest(key);
         }
-        self.contest_joins_across_a_rule(graph, index, &before.ancestry);
         if !before.versions.is_empty() {
             self.before.insert(index, before.versions);
         }
     }
 
-    /// A join that crosses a change of the join rule may be undone where the two meet.
-    fn contest_joins_across_a_rule(&mut self, graph: &Graph, index: Index, seen: &Ancestry) {
-        let rule = (StateEventType::RoomJoinRules, String::new());
-        let is_join = |index: &Index| graph[*index].membership == Some(Membership::Joined);
-        let is_unseen = |index: &Index| !seen.contains(graph[*index].node.position);
-        let crossed = match graph.newest(&rule) {
-            Some(newest) if newest == index => {
-                graph.since(Index::CREATE).filter(is_unseen).collect()
+    /// Where branches with different join rules meet, any join that one of them lacks may be undone,
+    /// even if the newer rule descends from it.
+    fn contest_joins_across_a_rule(&mut self, graph: &Graph, parents: &[Past]) {
+        if !self.is_conflicted(graph, parents, &(StateEventType::RoomJoinRules, String::new())) {
+            return;
+        }
+        for event in graph.since(Index::CREATE).map(|index| &graph[index]) {
+            let has_it = |parent: &Past| parent.ancestry.contains(event.node.position);
+            if let (Some(key), Some(Membership::Joined)) = (&event.key, event.membership)
+                && parents.iter().any(has_it)
+                && !parents.iter().all(has_it)
+            {
+                self.contest(key);
             }
-            Some(newest) if is_unseen(&newest) => vec![index],
-            _ => Vec::new(),
-        };
-        for key in crossed.iter().filter(|it| is_join(it)).filter_map(|&it| graph[it].key.as_ref())
-        {
-            self.contest(key);
         }
     }
 
@@ -115,6 +113,7 @@ impl Contests {
         let mut merged = Past::default();
         parents.iter().for_each(|parent| merged.ancestry.merge(&parent.ancestry));
         let Some(first) = parents.first() else { return merged };
+        self.contest_joins_across_a_rule(graph, parents);
 
         let mut versions = Vec::new();
         for key in &self.keys {

@@ -120,7 +120,11 @@ impl Newcomer {
     }
 
     pub(crate) fn sign(&self, pdu: Value) -> Signed {
-        let (Caller { name, key }, rules) = (&self.caller, self.version.rules().unwrap());
+        self.sign_as(&self.caller, pdu)
+    }
+
+    pub(crate) fn sign_as(&self, Caller { name, key }: &Caller, pdu: Value) -> Signed {
+        let rules = self.version.rules().unwrap();
         let mut pdu = object(pdu);
         signatures::hash_and_sign_event(name.as_str(), key, &mut pdu, &rules.redaction).unwrap();
         let id = format!("${}", signatures::reference_hash(&pdu, &rules).unwrap());

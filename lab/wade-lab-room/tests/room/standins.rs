@@ -7,7 +7,7 @@ use wade_lab_check::history::{Id, Record};
 use wade_lab_room::{Call, CallError, Caller, Fate, Key, Layout, StandIns, Tally};
 
 use crate::{
-    newcomer::{Newcomer, object, ok},
+    newcomer::{Newcomer, Signed, object, ok},
     oracle::Oracle,
     world::{BUSY, World, chat, until},
 };
@@ -169,6 +169,54 @@ async fn the_state_that_is_served_is_resolved_where_changes_race_or_a_clock_is_s
         world.replay(&mut oracle);
         let since = oracle.events.keys().filter(|id| descends(&oracle, id, &join.id));
         for id in Vec::from_iter(since.cloned()) {
+            let mut listed = newcomer.get(resident, "state_ids", &format!("?event_id={id}")).await;
+            let listed: BTreeSet<_> = serde_json::from_value(listed["pdu_ids"].take()).unwrap();
+            assert_eq!(listed, oracle.state_before(&id));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_join_from_before_the_room_was_closed_is_undone_by_a_branch_that_has_neither() {
+    for version in [RoomVersionId::V10, RoomVersionId::V12] {
+        let world = World::new(version);
+        let (_stand_ins, newcomer) =
+            (world.start(&world.layout(1), 0), Newcomer::start(&world).await);
+        let mut living = world.room.servers().iter().filter(|server| server.fate == Fate::Alive);
+        let home = living.find(|server| !server.admins.is_empty()).unwrap();
+        let (resident, admin) = (&home.name, &home.admins[0]);
+        let (join, _) = newcomer.join(resident, "omit_members=true").await;
+
+        let rest = format!("/@ada:{}?ver={}", newcomer.caller.name, world.room.spec().version);
+        let template = newcomer.get(resident, "make_join", &rest).await["event"].take();
+        let mut auth = world.room.state();
+        auth.retain(|entry| match entry.event_type {
+            StateEventType::RoomCreate => world.room.spec().version == RoomVersionId::V10,
+            StateEventType::RoomPowerLevels => true,
+            _ => entry.state_key == admin.as_str(),
+        });
+        let admins_key = Caller { name: resident.clone(), key: home.key.clone() };
+        let set = async |kind: &str, content: Value, parents: Value| {
+            let mut pdu = template.clone();
+            pdu["auth_events"] = auth.iter().map(|entry| json!(entry.event_id)).collect();
+            (pdu["type"], pdu["state_key"], pdu["sender"]) = (json!(kind), json!(""), json!(admin));
+            (pdu["content"], pdu["prev_events"]) = (content, parents);
+            let event = newcomer.sign_as(&admins_key, pdu);
+            assert_eq!(newcomer.send(resident, &event).await, json!({}));
+            event
+        };
+        let closed =
+            set("m.room.join_rules", json!({ "join_rule": "invite" }), json!([join.id])).await;
+        let beside = set("m.room.topic", json!({}), join.pdu["prev_events"].clone()).await;
+        let merge = set("m.room.name", json!({}), json!([closed.id, beside.id])).await;
+
+        let mut oracle = world.oracle();
+        newcomer.introduce_to(&mut oracle);
+        for event in [&join, &closed, &beside, &merge] {
+            oracle.take(&event.pdu.to_string());
+        }
+        assert!(!oracle.state_before(&merge.id).contains(&join.id));
+        for Signed { id, .. } in [closed, beside, merge] {
             let mut listed = newcomer.get(resident, "state_ids", &format!("?event_id={id}")).await;
             let listed: BTreeSet<_> = serde_json::from_value(listed["pdu_ids"].take()).unwrap();
             assert_eq!(listed, oracle.state_before(&id));
