@@ -144,7 +144,7 @@ first three seconds, and events out of order after a lost disk.
 ## When a check was disputed
 
 A check that seemed wrong was not changed along with the server. The case was written down and decided from the design and
-the specification alone. Each change has a test in which the violation next to the excuse is still caught, except the last, which only makes the client stricter.
+the specification alone. Each change has a test in which the violation next to the excuse is still caught, except those that only make a client or a stand-in more exact.
 
 | The claim | Decision |
 |---|---|
@@ -159,6 +159,8 @@ the specification alone. Each change has a test in which the violation next to t
 | A message beside its sender's second leave need not be shown. | Right: the specification soft-fails it. It must still be accepted, and one that comes before every leave must be shown. |
 | A passive server may obey a kick that only it holds. | Right (limit 4), if the kick is valid, cannot spread, and is not from before the user's last join. A Wade server must pass it on instead. |
 | The simulator's client stays joined when a sync moves the room to `invite` or `knock`. | Right. It now forgets the state, which the server must then send again. |
+| In `raid`, honest stand-ins tell a state with joins that resolution has dropped. | Right. A join from before the room was closed still loses where that branch meets one that has neither, and the stand-ins resolved only the joins that the closing had not seen. A test now compares them with ruma there. The run did show what one lying moderator can do: add such joins to a newcomer's state (limit 8). |
+| A message need not be shown if its sender's join lost to a join rule, even if they then left (seed 10001702). | Right: the specification soft-fails it, and the room had removed its sender (limit 3). The proposal excused all that such a user ever said. A message is excused only if its sender is out both in the room without that message and in the room without their leaves. |
 
 Reading the checks again found one that could not fail. The wait for the next message was judged only if a next message was
 ever shown, so a timeline that stopped for good passed. It now counts as a wait until the end.

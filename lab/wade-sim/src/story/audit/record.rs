@@ -165,6 +165,31 @@ impl Record {
         held.map(|leave| self.ancestry([leave.id()])).reduce(|these, those| &these & &those)
     }
 
+    /// Whether the room had put the sender of `message` out before they sent their own `leaves`,
+    /// because their join lost in resolution. A server that has every other event when the message
+    /// arrives must then soft-fail it, and nothing short of the leaves lets the sender back in.
+    pub(super) fn was_out_before_leaving(&self, message: &Pdu, leaves: &[&Pdu]) -> Result<bool> {
+        let is_out_without = |events: &[&Pdu]| {
+            anyhow::Ok(self.membership(&self.state_without(events)?, &message.sender) != "join")
+        };
+        Ok(!leaves.is_empty() && is_out_without(leaves)? && is_out_without(&[message])?)
+    }
+
+    /// The current state of a server that has all sound events but these and their descendants.
+    fn state_without(&self, events: &[&Pdu]) -> Result<NamedState> {
+        let mut absent = BTreeSet::from_iter(events.iter().map(|pdu| pdu.id()));
+        let mut heads = BTreeSet::new();
+        for Entry { pdu, verdict, fate, .. } in self.entries() {
+            if absent.contains(&pdu.id()) || pdu.cited().any(|id| absent.contains(&id)) {
+                absent.insert(pdu.id());
+            } else if (*verdict, *fate) == (Verdict::Accepted, Fate::Sound) {
+                heads.insert(pdu.id());
+            }
+        }
+        let behind = self.ancestry(heads.iter().flat_map(|&id| self[id].pdu.prev_events.clone()));
+        Ok(self.oracle.state_after(heads.difference(&behind).copied())?)
+    }
+
     pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {
         Ok(self.oracle.state_after(pdu.prev_events.iter().copied())?)
     }

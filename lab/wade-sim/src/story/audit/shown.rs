@@ -180,7 +180,12 @@ pub(super) fn honest_messages(
             if record.membership(&record.state_before(pdu)?, user) == "join" {
                 ensure!(*verdict == Verdict::Accepted, "saved: the honest {pdu} is {verdict:?}");
                 let is_before_all = before_all.as_ref().is_none_or(|it| it.contains(&pdu.id()));
-                honest.extend((*has_content && is_before_all).then(|| pdu.id()));
+                if *has_content
+                    && is_before_all
+                    && !record.was_out_before_leaving(pdu, &departures)?
+                {
+                    honest.insert(pdu.id());
+                }
             }
         }
     }

@@ -115,6 +115,27 @@ fn a_message_is_owed_before_every_leave_and_not_beside_one() {
 }
 
 #[test]
+fn a_leavers_message_is_owed_unless_their_join_had_lost_for_good() {
+    let (mut room, join) = Room::found();
+    let public = room.events[2].clone();
+    let message = room.message(&join, &join);
+    let leave = room.member(BOB, BOB, "leave", &[&message], &[&join]);
+    let is_excused = |room: &Room| {
+        room.record(&Hosts::default()).was_out_before_leaving(&message, &[&leave]).unwrap()
+    };
+    assert!(!is_excused(&room));
+
+    let closed = room.join_rule("invite", &join);
+    assert!(!is_excused(&room), "the room was closed with Bob inside");
+
+    room.join_rule("invite", &public);
+    assert!(is_excused(&room), "the join crossed the closing");
+
+    room.join_rule("public", &closed);
+    assert!(!is_excused(&room), "the room opened again, so the join counts");
+}
+
+#[test]
 fn a_dead_servers_events_are_lost_only_with_the_last_disk_that_had_its_key() {
     let (mut room, join) = Room::found();
     let message = room.message(&join, &join);
