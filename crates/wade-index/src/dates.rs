@@ -68,10 +68,11 @@ pub fn gap_around(view: &View, time: u64) -> Result<Option<u32>> {
             let entry = view.log(stretch.clone(), direction, Display::Hidden, 1)?.pop();
             Ok(entry.map(|entry| time_of(&entry.event)))
         };
-        if time_at_end(Direction::Backward)? < Some(time) {
-            break;
-        } else if time_at_end(Direction::Forward)? < Some(time) {
-            return Ok(None);
+        // The last row need not be the latest. Just after a join it is the join's parent, and a bridge
+        // may date a message as it likes. So it counts only for a time after the first row's.
+        if time_at_end(Direction::Forward)? < Some(time) {
+            let is_after_it = time_at_end(Direction::Backward)? < Some(time);
+            return Ok(gap.filter(|_| is_after_it));
         }
         let participation = stretch.start.participation();
         gap = view.gap(participation)?.map(|_| participation);

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{chatter, v1};
 use crate::{
-    harness::{Answer, Puppet, User, World, escape, eventually, texts},
+    harness::{Answer, Puppet, Speaks, User, World, escape, eventually, texts},
     joining::public_room,
 };
 
@@ -92,4 +92,17 @@ async fn a_date_or_a_link_leads_to_its_event_even_from_before_the_join() {
     let time = MilliSecondsSinceUnixEpoch(UInt::new_saturating(time));
     let request = Request::new(room.parse().unwrap(), time, Direction::Forward);
     assert_eq!(peer.ask(hub.name(), request).await.text("event_id"), id);
+}
+
+#[tokio::test]
+async fn a_date_between_the_last_message_and_a_fresh_join_leads_back_to_that_message() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = (&public_room(&hub).await, newcomer.user("bob").await);
+    let (id, time) = landmark(ada, room).await;
+    gate.hold("/state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs(&format!("added an event to the graph id={id}")).await;
+
+    assert_eq!(jump(&bob, room, time + 1, "b").await.text("event_id"), id);
 }
