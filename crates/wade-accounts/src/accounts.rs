@@ -10,6 +10,9 @@ use wade_store::{Batch, Store, accounts::Account};
 
 use crate::{passwords::Passwords, tokens::hash};
 
+/// The sender of server notices, whose name nobody may take.
+pub const NOTICES_LOCALPART: &str = "_server";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     User,
@@ -45,6 +48,9 @@ impl Accounts {
                     let message = "A username is short, and has only a-z, 0-9 and = _ - . / +";
                     MatrixError::bad_request(ErrorCode::InvalidUsername, message)
                 })?;
+        if user_id.localpart() == NOTICES_LOCALPART {
+            return Err(MatrixError::bad_request(ErrorCode::Exclusive, "That name is reserved"));
+        }
         self.appservices.check_may_register(None, &user_id)?;
         let id = user_id.clone();
         match self.store.read(move |store| store.profile(&id)).await? {

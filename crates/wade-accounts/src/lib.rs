@@ -10,7 +10,7 @@ mod sessions;
 mod tokens;
 
 pub use self::{
-    accounts::{Accounts, PasswordProof, Role},
+    accounts::{Accounts, NOTICES_LOCALPART, PasswordProof, Role},
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
     sessions::{Authenticated, NewSession, Sessions, Started},

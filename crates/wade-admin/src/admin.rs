@@ -19,7 +19,7 @@ pub(crate) struct Admin {
 #[derive(Clone)]
 pub struct Operator {
     token: String,
-    /// For the log and for limits. Nobody can register it, since it has a capital letter.
+    /// For the log and for limits. No user can register it, since it has a capital letter.
     user_id: OwnedUserId,
 }
 

@@ -6,6 +6,7 @@
 mod admin;
 mod history;
 mod media;
+mod notices;
 mod page;
 mod redaction;
 mod reports;

@@ -6,7 +6,9 @@
 use http::Method;
 use wade_http::Routes;
 
-use crate::{media, redaction, reports, rooms, server, services::Services, status, tokens, users};
+use crate::{
+    media, notices, redaction, reports, rooms, server, services::Services, status, tokens, users,
+};
 
 type Api = Routes<Services>;
 
@@ -87,4 +89,6 @@ fn users(routes: Api) -> Api {
         .serve_raw(Method::POST, "/_synapse/admin/v2/users/{user_id}/delete_devices", users::devices::delete)
         .serve_raw(Method::POST, "/_synapse/admin/v1/user/{user_id}/redact", redaction::start)
         .serve_raw(Method::GET, "/_synapse/admin/v1/user/redact_status/{id}", redaction::status)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/send_server_notice", notices::send)
+        .serve_raw(Method::PUT, "/_synapse/admin/v1/send_server_notice/{txn_id}", notices::send)
 }

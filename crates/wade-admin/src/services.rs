@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wade_accounts::{Accounts, RegistrationTokens, Sessions};
-use wade_client::{Memberships, Profiles};
+use wade_client::{Memberships, Notices, Profiles};
 use wade_media::Media;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -18,6 +18,7 @@ wade_http::services! {
         pub media: Media,
         pub memberships: Memberships,
         pub monitor: Arc<Monitor>,
+        pub notices: Notices,
         pub operator: Operator,
         pub profiles: Profiles,
         pub redactions: Redactions,

@@ -43,7 +43,7 @@ use wade_store::Store;
 use self::services::Services;
 pub use self::{
     profile::Profiles,
-    rooms::Memberships,
+    rooms::{Memberships, Notices},
     settings::{PasswordLogin, Registration, Settings, Turn, WebClients},
 };
 
@@ -52,6 +52,7 @@ pub struct ClientApi {
     pub router: Router,
     pub accounts: Accounts,
     pub memberships: Memberships,
+    pub notices: Notices,
     pub profiles: Profiles,
     pub registration_tokens: RegistrationTokens,
     pub sessions: Sessions,
@@ -70,6 +71,7 @@ impl ClientApi {
         Self {
             accounts: FromRef::from_ref(&services),
             memberships: FromRef::from_ref(&services),
+            notices: FromRef::from_ref(&services),
             profiles: FromRef::from_ref(&services),
             registration_tokens: FromRef::from_ref(&services),
             sessions: FromRef::from_ref(&services),

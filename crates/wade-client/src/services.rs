@@ -24,7 +24,7 @@ use crate::{
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Aliases, Memberships, StateWait, Successors, search::Searches},
+    rooms::{Aliases, Memberships, Notices, StateWait, Successors, search::Searches},
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
@@ -49,6 +49,7 @@ wade_http::services! {
         media: Media,
         memberships: Memberships,
         nonces: Arc<Nonces>,
+        notices: Notices,
         notifications: Notifications,
         reauthentication: Reauthentication,
         state_wait: StateWait,
@@ -96,6 +97,7 @@ impl Services {
             edu_handlers,
             ..
         } = features;
+        let settings = Arc::new(settings);
         let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
         let accounts = Accounts::new(us.clone(), store.clone(), appservices.clone());
         let lookups = Lookups::new(remote.clone());
@@ -134,6 +136,12 @@ impl Services {
             openid_tokens,
             successors: Successors::new(rooms.clone(), account_data.clone()),
             user_directory: UserDirectory::new(rooms.clone()),
+            notices: Notices::new(
+                settings.clone(),
+                store.clone(),
+                rooms.clone(),
+                account_data.clone(),
+            ),
             push_rules: PushRules::new(account_data.clone()),
             account_data,
             reauthentication: Reauthentication::new(
@@ -186,7 +194,7 @@ impl Services {
             rooms,
             searches: Searches::new(&store),
             sent_members: SentMembersCache::default(),
-            settings: Arc::new(settings),
+            settings,
             sliding_connections: sliding::Connections::default(),
             store,
             typing,

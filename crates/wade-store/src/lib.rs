@@ -30,6 +30,7 @@ pub mod joins;
 mod keys;
 pub mod log_index;
 pub mod media;
+mod notice_rooms;
 mod numbers;
 mod parallel;
 pub mod parked;

@@ -101,20 +101,28 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         rate_limits: settings.rate_limits,
     };
     let media = features.media.clone();
-    let ClientApi { router, accounts, memberships, profiles, registration_tokens, sessions } =
-        ClientApi::start(
-            client_settings,
-            store.clone(),
-            rooms.clone(),
-            federation.remote(),
-            features,
-            web,
-        );
+    let ClientApi {
+        router,
+        accounts,
+        memberships,
+        notices,
+        profiles,
+        registration_tokens,
+        sessions,
+    } = ClientApi::start(
+        client_settings,
+        store.clone(),
+        rooms.clone(),
+        federation.remote(),
+        features,
+        web,
+    );
     let admin_services = wade_admin::Services {
         accounts,
         media,
         memberships,
         monitor: monitor.clone(),
+        notices,
         operator: Operator::new(
             &identity.server_name,
             storage.folder.secret(OPERATOR_TOKEN_FILE, new_token)?,

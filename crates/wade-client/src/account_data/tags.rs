@@ -1,7 +1,7 @@
 //! Room tags, which are the content of a room's `m.tag` account data.
 
 use ruma::{
-    ID_MAX_BYTES, RoomId,
+    ID_MAX_BYTES, RoomId, UserId,
     api::client::tag::{create_tag::v3 as create, delete_tag::v3 as delete, get_tags::v3 as get},
     events::RoomAccountDataEventType,
 };
@@ -18,8 +18,8 @@ pub(crate) struct Tags {
     tags: Map<String, Value>,
 }
 
-fn key(session: &Session, room: &RoomId) -> Key {
-    Key::in_room(&session.user_id, room, RoomAccountDataEventType::Tag)
+fn key(user: &UserId, room: &RoomId) -> Key {
+    Key::in_room(user, room, RoomAccountDataEventType::Tag)
 }
 
 pub(crate) async fn get(
@@ -28,7 +28,7 @@ pub(crate) async fn get(
     request: get::Request,
 ) -> Result<Json<Tags>> {
     session.require_own(&request.user_id)?;
-    account_data.get_as(&key(&session, &request.room_id)).await.map(Json)
+    account_data.get_as(&key(&session.user_id, &request.room_id)).await.map(Json)
 }
 
 pub(crate) async fn create(
@@ -42,12 +42,21 @@ pub(crate) async fn create(
     if request.tag.len() > ID_MAX_BYTES {
         return Err(MatrixError::invalid_param("A tag's name may have at most 255 bytes"));
     }
+    set(&account_data, (&session.user_id, &request.room_id), request.tag, info).await?;
+    Ok(create::Response::new())
+}
+
+pub(crate) async fn set(
+    account_data: &AccountData,
+    (user, room): (&UserId, &RoomId),
+    tag: String,
+    info: Map<String, Value>,
+) -> Result<()> {
     let insert = |tags: &mut Tags| {
-        tags.tags.insert(request.tag, info.into());
+        tags.tags.insert(tag, info.into());
         Ok(())
     };
-    account_data.update(&key(&session, &request.room_id), insert).await?;
-    Ok(create::Response::new())
+    account_data.update(&key(user, room), insert).await
 }
 
 pub(crate) async fn delete(
@@ -60,6 +69,6 @@ pub(crate) async fn delete(
         tags.tags.remove(&request.tag);
         Ok(())
     };
-    account_data.update(&key(&session, &request.room_id), remove).await?;
+    account_data.update(&key(&session.user_id, &request.room_id), remove).await?;
     Ok(delete::Response::new())
 }

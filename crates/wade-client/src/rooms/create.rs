@@ -86,16 +86,20 @@ pub(crate) async fn create(
     Ok(Response::new(room.id().to_owned()))
 }
 
-struct Blueprint<'r> {
+pub(super) struct Blueprint<'r> {
     request: &'r Request,
     creator: &'r UserId,
-    version: RoomVersion,
+    pub version: RoomVersion,
     preset: RoomPreset,
     alias: Option<OwnedRoomAliasId>,
 }
 
 impl<'r> Blueprint<'r> {
-    fn new(settings: &Settings, creator: &'r UserId, request: &'r Request) -> Result<Self> {
+    pub(super) fn new(
+        settings: &Settings,
+        creator: &'r UserId,
+        request: &'r Request,
+    ) -> Result<Self> {
         if request.initial_state.len() + request.invite.len() > MAX_EVENTS {
             return Err(MatrixError::too_large("That is too much state for a new room"));
         }
@@ -131,7 +135,7 @@ impl<'r> Blueprint<'r> {
         self.request.invite.iter().filter(move |_| is_trusting).map(AsRef::as_ref)
     }
 
-    fn creation_content(&self) -> Result<CanonicalJsonObject> {
+    pub(super) fn creation_content(&self) -> Result<CanonicalJsonObject> {
         let mut content = given(self.request.creation_content.as_ref())?;
         for user in self.trusted().filter(|_| self.ranks_creators()) {
             let (user, none) = (user.as_str().into(), CanonicalJsonValue::Array(Vec::new()));
@@ -145,7 +149,7 @@ impl<'r> Blueprint<'r> {
         Ok(content)
     }
 
-    fn drafts(&self, introduction: CanonicalJsonObject) -> Result<Vec<Draft>> {
+    pub(super) fn drafts(&self, introduction: CanonicalJsonObject) -> Result<Vec<Draft>> {
         let initial = self.request.initial_state.iter().map(|event| self.initial(event.json()));
         let mut initial = initial.collect::<Result<Vec<_>>>()?;
         let is_public = self.preset == RoomPreset::PublicChat;

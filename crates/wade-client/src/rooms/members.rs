@@ -22,7 +22,7 @@ use wade_graph::{Draft, Membership};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
 
-use super::{Aliases, Memberships, Successors, content_from, find, texts};
+use super::{Aliases, Memberships, Notices, Successors, content_from, find, texts};
 use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
@@ -74,10 +74,11 @@ pub(crate) async fn knock(
 }
 
 pub(crate) async fn leave(
-    memberships: Memberships,
+    (memberships, notices): (Memberships, Notices),
     session: Session,
     request: leave::Request,
 ) -> Result<leave::Response> {
+    notices.check_may_leave(&session.user_id, &request.room_id).await?;
     memberships.leave(&request.room_id, &session.user_id, request.reason).await?;
     Ok(leave::Response::new())
 }

@@ -7,6 +7,7 @@ pub(crate) mod dates;
 pub(crate) mod history;
 pub(crate) mod members;
 mod memberships;
+mod notices;
 pub(crate) mod preview;
 pub(crate) mod relations;
 pub(crate) mod search;
@@ -24,8 +25,8 @@ use wade_http::{MatrixError, Result};
 use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
-pub use self::memberships::Memberships;
 pub(crate) use self::{aliases::Aliases, state_wait::StateWait, successors::Successors};
+pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.

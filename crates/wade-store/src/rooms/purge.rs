@@ -25,6 +25,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM device_list_changes WHERE scope = ?1",
     "DELETE FROM memberships WHERE room_id = ?1 AND outside IS NULL",
     "DELETE FROM network_rooms WHERE room_id = ?1",
+    "DELETE FROM notice_rooms WHERE room_id = ?1",
     "DELETE FROM parked WHERE room_id = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",

@@ -34,6 +34,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("retention.sql"),
     include_str!("external_ids.sql"),
     include_str!("appservices.sql"),
+    include_str!("notice_rooms.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -33,6 +33,8 @@ pub(crate) enum Command {
     Promote { user: String },
     /// Make an admin an ordinary user.
     Demote { user: String },
+    /// Send a user a message in the name of the server.
+    Notify { user: String, text: String },
     /// Let a user read and leave, but not send, join or invite.
     Suspend { user: String },
     /// End a suspension.
@@ -83,6 +85,13 @@ impl Command {
             Self::Demote { user } => {
                 set_admin(&user, false).await?;
                 println!("{user} is not an admin");
+            }
+            Self::Notify { user, text } => {
+                let account = call(Method::GET, "v2/users", &user, Value::Null).await?;
+                let content = json!({ "msgtype": "m.text", "body": text });
+                let notice = json!({ "user_id": account["name"], "content": content });
+                api.call(Method::POST, "v1/send_server_notice", notice).await?;
+                println!("{user} has been sent the notice");
             }
             Self::Suspend { user } => {
                 call(Method::PUT, "v1/suspend", &user, json!({ "suspend": true })).await?;

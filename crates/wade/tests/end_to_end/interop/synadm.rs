@@ -72,6 +72,9 @@ async fn synadm_manages_users_and_tokens() {
     assert_eq!(synadm.run("user details eve").await["displayname"], "Dr.eve");
     assert_eq!(synadm.run("user membership eve --ids").await["joined_rooms"], json!([room]));
 
+    synadm.run(&format!("notice send {} Behave", eve.id)).await;
+    assert_eq!(eve.sync(None).await["rooms"]["invite"].as_object().unwrap().len(), 1);
+
     synadm.run("user suspend eve").await;
     eve.try_say(&room, "Spam").await.refused(403, "M_USER_SUSPENDED");
     let job = synadm.run("user redact eve").await["redact_id"].as_str().unwrap().to_owned();

@@ -97,6 +97,7 @@ const UNRELATED: &[&str] = &[
     "/_synapse/admin/v1/register",
     "/_synapse/admin/v1/registration_tokens",
     "/_synapse/admin/v1/reset_password/",
+    "/_synapse/admin/v1/send_server_notice",
     "/_synapse/admin/v1/server_version",
     "/_synapse/admin/v1/suspend/",
     "/_synapse/admin/v1/user/redact_status/",

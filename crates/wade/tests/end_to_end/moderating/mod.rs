@@ -3,6 +3,7 @@
 
 mod keys;
 mod media;
+mod notices;
 mod policy_servers;
 mod reports;
 mod rooms;
