@@ -4,7 +4,9 @@ use std::{fmt, net::IpAddr, sync::Arc};
 
 use ruma::{OwnedUserId, RoomAliasId, ServerName, UserId};
 use tokio::sync::Notify;
+use wade_graph::{Graph, Membership, Prefix};
 use wade_net::WebClient;
+use wade_rooms::View;
 
 use crate::registration::{Registration, RegistrationError};
 
@@ -51,6 +53,20 @@ impl Appservice {
         user == self.sender
             || user.server_name() == self.sender.server_name()
                 && self.registration.namespaces.users.contains(user.as_str())
+    }
+
+    /// One of its users who is joined to the room. This blocks, and may read all our own members.
+    pub fn a_member_of(&self, view: &View) -> wade_rooms::Result<Option<OwnedUserId>> {
+        let ours = Prefix::server(self.sender.server_name());
+        for entry in view.status().state.known().entries(view, ours) {
+            let entry = entry?;
+            if entry.membership == Some(Membership::Join)
+                && let Some(user) = view.event(entry.event)?.target().filter(|it| self.has_user(it))
+            {
+                return Ok(Some(user.to_owned()));
+            }
+        }
+        Ok(None)
     }
 
     pub fn has_alias(&self, alias: &RoomAliasId) -> bool {

@@ -62,10 +62,12 @@ impl<'a> Window<'a> {
     ) -> Result<Option<LogIndex>> {
         let (view, by_name) = (&self.view, interest.by_name(&self.view)?);
         let before = self.start.map_or(State::EMPTY, |mark| mark.state.known());
-        let member_changes = interest.member_changes(view, before, self.end.state.known())?;
+        let member_changes =
+            |it: &Interest| it.member_changes(view, before, self.end.state.known());
         // The usual case for a room that is none of its business. No event is read.
-        if !by_name
-            && member_changes.is_empty()
+        if from == LogIndex::MIN
+            && !by_name
+            && member_changes(interest)?.is_empty()
             && !interest.by_members(view, self.end.state, self.end.log_end)?
         {
             return Ok(None);
@@ -90,7 +92,7 @@ impl<'a> Window<'a> {
             }
         }
 
-        let entries = member_changes.into_iter().filter_map(|change| change.new);
+        let entries = member_changes(interest)?.into_iter().filter_map(|change| change.new);
         let invites = entries.filter(|entry| entry.membership == Some(Membership::Invite));
         let mut standing = BTreeSet::from_iter(invites.map(|entry| entry.event));
         standing.extend(self.add_withdrawals(step)?);

@@ -17,7 +17,7 @@ use wade_http::{JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
 
-use super::{StateWait, not_in_room};
+use super::{StateWait, find, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     session::Session,
@@ -79,14 +79,21 @@ pub(crate) async fn members(
 
 pub(crate) async fn joined_members(
     (rooms, state_wait): (Rooms, StateWait),
-    session: Session,
+    mut session: Session,
     request: joined_members::Request,
 ) -> Result<JsonStream> {
     #[derive(Serialize)]
     struct Response {
         joined: JoinedMembers,
     }
-    let room = state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    let room = find(&rooms, &request.room_id).await?;
+    // An application service may ask about a room that any of its users is in.
+    if let Some(appservice) = session.appservice().cloned()
+        && let Some(member) = room.read(move |view| appservice.a_member_of(view)).await?
+    {
+        session.user_id = member;
+    }
+    state_wait.require_joined(&room, &session.user_id).await?;
     let state = full_state(state_wait, &room, &session, None).await?;
     let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
     let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);

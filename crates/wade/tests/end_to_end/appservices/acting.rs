@@ -83,6 +83,16 @@ async fn only_it_manages_the_aliases_in_its_namespace() {
 }
 
 #[tokio::test]
+async fn it_lists_the_members_of_a_room_that_any_of_its_users_is_in() {
+    let scene = Scene::new("").await;
+    let ((room, ghost), other) = (scene.bridged_room().await, scene.ada.create_public_room().await);
+    let members = async |room| scene.bot.get(&format!("/rooms/{room}/joined_members")).await;
+    let joined = &members(&room).await.ok()["joined"];
+    assert!(joined[&ghost].is_object() && joined[&scene.ada.id].is_object());
+    members(&other).await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
 async fn it_dates_its_events_and_a_user_cannot() {
     let scene = Scene::new("").await;
     let (Scene { bot, ada, .. }, (room, ghost)) = (&scene, scene.bridged_room().await);
