@@ -43,19 +43,19 @@ use self::{
         rejoin::LastSentByUser, removals::Removals,
     },
 };
-pub(crate) use self::{
-    backfill::history::gap_field,
-    buffer::{Demand, stored_counts},
-    loader::Loader,
-    partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
-    receive::resolve::MergeJob,
-    send::{local::create_event, merge::moderators_in, removals::has_left_by_itself},
-};
 pub use self::{
     backfill::history::{Backfilled, Gap, History, Stop},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch},
     send::{merge::is_dummy, removals::Removal},
+};
+pub(crate) use self::{
+    backfill::{history::gap_field, states::may_be_secret_below},
+    buffer::{Demand, stored_counts},
+    loader::Loader,
+    partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
+    receive::resolve::MergeJob,
+    send::{local::create_event, merge::moderators_in, removals::has_left_by_itself},
 };
 use crate::{CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache};
 
@@ -150,6 +150,7 @@ impl Engine {
         engine.refresh_policy()?;
         engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
+        engine.resume_asking_for_assumed_states()?;
         Ok(engine)
     }
 

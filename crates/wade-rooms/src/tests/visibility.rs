@@ -69,27 +69,50 @@ fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
     assert!(seen.contains(&open) && !seen.contains(&secret));
 }
 
-#[test]
-fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
-    let mut model = room();
-    let ([_, secret], _) = an_opening_beside_secrets(&mut model);
-    let mut server = ada_joins(&mut model);
+/// Ada sees a secret under partial state, leaves and joins again. Gives the secret, and a reply to it
+/// that she may read.
+fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, OwnedEventId) {
+    let ([_, secret], _) = an_opening_beside_secrets(model);
+    let mut server = ada_joins(model);
     let reply = model.add_after(
         message(FOUNDER, "as I said"),
         &[model.heads(), vec![secret.clone()]].concat(),
         &[],
     );
-    server.push(&model, &reply);
-    server.fetch_all(&model);
+    server.push(model, &reply);
+    server.fetch_all(model);
     assert!(seen_by_ada(&server).contains(&secret), "partial state takes it to be shared");
-    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
-    chatter(&mut model);
+    server.send(model, member(ADA, ADA, "leave")).unwrap();
+    chatter(model);
     let join = model.add(member(ADA, ADA, "join"));
+    server.join(model, &join);
+    (server, secret, reply)
+}
 
-    server.join(&model, &join);
+#[test]
+fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
+    let mut model = room();
+    let (mut server, secret, reply) = a_return_after_partial_state(&mut model);
+
     server.resync(&model);
 
     server.assert_agrees(&model);
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&reply) && !seen.contains(&secret));
+}
+
+#[test]
+fn until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again() {
+    let mut model = room();
+    let (mut server, secret, reply) = a_return_after_partial_state(&mut model);
+    server.fetch_all(&model);
+    let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+    server.supply_state(&model, &parent);
+    assert!(!server.engine.status().state.is_partial());
+
+    server.restart();
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&reply) && !seen.contains(&secret));
+    assert!(server.engine.status().boundary_events.contains_key(&secret));
 }

@@ -9,7 +9,10 @@ use ruma::{
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
 use wade_store::rooms::{LogIndex, MembershipRecord};
 
-use crate::{LogEntry, Result, View, engine::is_dummy};
+use crate::{
+    LogEntry, Result, View,
+    engine::{is_dummy, may_be_secret_below},
+};
 
 /// The state that tells someone outside a room what it is.
 const PREVIEW: [StateEventType; 7] = [
@@ -64,7 +67,7 @@ impl View {
             return Ok(false);
         }
         let state = self.state_when_sent(entry)?;
-        let visibility = self.visibility_at(event, state)?;
+        let visibility = self.visibility_of(entry, state)?;
         if visibility >= HistoryVisibility::Shared && entry.log_index < joined_until {
             return Ok(true);
         }
@@ -78,8 +81,26 @@ impl View {
 
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
     pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
-        let visibility = self.visibility_at(&entry.event, self.state_when_sent(entry)?)?;
-        Ok(visibility >= HistoryVisibility::Shared)
+        Ok(self.visibility_of(entry, self.state_when_sent(entry)?)? >= HistoryVisibility::Shared)
+    }
+
+    /// A participation that ended under partial state only guessed at the states before its events.
+    /// If the next one shows that the setting has varied, a guess opens no event to anybody who was
+    /// not joined. The true states are asked for, and may never come.
+    fn visibility_of(&self, entry: &LogEntry, before: RoomState) -> Result<HistoryVisibility> {
+        let next = entry.log_index.participation() + 1;
+        if before.is_partial()
+            && !entry.is_backfilled()
+            && next <= self.status.log_end.participation()
+            && let Some(join) =
+                self.cache.store.log_row(self.cache.number, LogIndex::start_of(next))?
+            && let Some(state) = self.meta(join.event)?.state_before()
+            && let Some(setting) = state.event(self, StateEventType::RoomHistoryVisibility)?
+            && entry.event.depth() < may_be_secret_below(&setting)
+        {
+            return Ok(HistoryVisibility::Joined);
+        }
+        self.visibility_at(&entry.event, before)
     }
 
     fn state_when_sent(&self, entry: &LogEntry) -> Result<RoomState> {

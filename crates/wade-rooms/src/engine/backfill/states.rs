@@ -169,11 +169,16 @@ impl Engine {
                 settings.push(event.clone());
             }
         }
-        let reach = |setting: &Arc<Event>| match HistoryVisibility::set_by(setting) {
-            HistoryVisibility::Joined | HistoryVisibility::Invited => u64::MAX,
-            _ if setting.depth() > CREATION_DEPTH => setting.depth() + LONGEST_FORK,
-            _ => 0,
-        };
-        Ok(settings.iter().map(reach).max().unwrap_or(0))
+        Ok(settings.iter().map(|setting| may_be_secret_below(setting)).max().unwrap_or(0))
+    }
+}
+
+/// The depth below which history may not be visible to every member, going by one `setting` of the
+/// history visibility.
+pub(crate) fn may_be_secret_below(setting: &Event) -> u64 {
+    match HistoryVisibility::set_by(setting) {
+        HistoryVisibility::Joined | HistoryVisibility::Invited => u64::MAX,
+        _ if setting.depth() > CREATION_DEPTH => setting.depth() + LONGEST_FORK,
+        _ => 0,
     }
 }

@@ -221,6 +221,7 @@ impl Engine {
         }
         let boundary = self.log.join_boundary();
         self.pending.start_over(|event| boundary.is_after(event));
+        self.resume_asking_for_assumed_states()?;
         *self.unconfirmed_auth = Default::default();
         self.unlist_unproven();
         if !first.prev_events().is_empty() {

@@ -39,6 +39,8 @@ pub(crate) struct SuppliedStates {
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     /// Whether one has been corrected since the last re-authorization ended.
     was_corrected: Saved<bool>,
+    /// Those that an earlier participation only assumed, and that no peer has supplied yet.
+    wanted: Saved<BTreeSet<EventIndex>>,
 }
 
 impl SuppliedStates {
@@ -49,6 +51,7 @@ impl SuppliedStates {
             unchecked: Saved::load(cache, "unchecked states")?,
             unused: Saved::load(cache, "unused supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
+            wanted: Saved::load(cache, "wanted states")?,
         })
     }
 
@@ -77,6 +80,13 @@ impl SuppliedStates {
         if self.at.contains(&event) || self.earlier.contains_key(&event) {
             self.remove(event);
             self.earlier.remove(&event);
+        }
+        self.stop_wanting(event);
+    }
+
+    fn stop_wanting(&mut self, event: EventIndex) {
+        if self.wanted.contains(&event) {
+            self.wanted.remove(&event);
         }
     }
 
@@ -127,6 +137,7 @@ impl Part for SuppliedStates {
         self.unchecked.save(cache, batch);
         self.unused.save(cache, batch);
         self.was_corrected.save(cache, batch);
+        self.wanted.save(cache, batch);
     }
 }
 
@@ -155,6 +166,7 @@ impl Engine {
                 self.reauthorize_from(LogIndex::start_of(row.participation()));
             }
         }
+        self.supplied.stop_wanting(index);
         self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
         self.pending.look_again(id);
         self.join.record_supplied(state);
@@ -172,10 +184,26 @@ impl Engine {
             && (event.index == join
                 || self.parents(AuthMode::Provisional { join }, event)?.is_none())
         {
-            let origin = event.sender().server_name().to_owned();
-            self.pending.boundary_events.insert(event.id().to_owned(), origin);
+            self.supplied.wanted.insert(event.index);
+            self.ask_for_state_before(event);
         }
         Ok(())
+    }
+
+    /// A restart and a new participation both forget what was being asked for.
+    pub(crate) fn resume_asking_for_assumed_states(&mut self) -> Result<()> {
+        for index in self.supplied.wanted.clone() {
+            match self.buffer.meta(index)?.under_full_state {
+                Some(_) => self.supplied.stop_wanting(index),
+                None => self.ask_for_state_before(&*self.buffer.event(index)?),
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_for_state_before(&mut self, event: &Event) {
+        let origin = event.sender().server_name().to_owned();
+        self.pending.boundary_events.insert(event.id().to_owned(), origin);
     }
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
