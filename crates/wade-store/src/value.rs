@@ -177,4 +177,4 @@ macro_rules! rows {
     };
 }
 
-rows!(A B C D E F G H);
+rows!(A B C D E F G H I);

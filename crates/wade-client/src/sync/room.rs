@@ -1,5 +1,6 @@
 //! One room's entry.
 
+use ruma::OwnedEventId;
 use wade_account_data::IgnoredUsers;
 use wade_graph::{Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
@@ -27,6 +28,13 @@ pub(super) struct Window<'a> {
     pub viewer: Viewer,
     pub start: Start,
     pub end: Mark,
+    /// A leave or ban that the client was shown before the room's graph had it.
+    pub shown_outside: Option<OwnedEventId>,
+}
+
+fn shown_outside(ask: &Ask, record: &MembershipRecord) -> Option<OwnedEventId> {
+    let (exit, position) = record.outside_exit.as_ref()?;
+    (ask.position() >= Some(*position)).then(|| exit.clone())
 }
 
 /// What the client has of the room already.
@@ -94,7 +102,8 @@ impl<'a> Joined<'a> {
         let at_since = mark_at_since(view, ask)?;
         let start = Start::of(view, ask, record, at_since)?;
         let viewer = Viewer::joined(view, ask.session.clone(), ignored);
-        Ok(Some(Self { window: Window { ask, viewer, start, end }, at_since, now }))
+        let window = Window { ask, viewer, start, end, shown_outside: shown_outside(ask, record) };
+        Ok(Some(Self { window, at_since, now }))
     }
 
     /// Whether the client does not follow the room yet, and so needs all that there is of it.
@@ -145,17 +154,18 @@ pub(super) fn left(
     let seen = at_since.map_or(LogIndex::MIN, |mark| mark.log_end);
     let start = Start::of(view, ask, record, at_since)?;
     let viewer = Viewer::new(view, ask.session.clone())?;
+    let shown_outside = shown_outside(ask, record);
     let is_untold = |left: &Mark| left.log_end > seen || start.followed().is_some();
 
     let (window, mut timeline, mut state);
     if let Some(end) = record.departure.filter(|left| is_untold(left) || ask.full_state) {
-        window = Window { ask, viewer, start, end };
+        window = Window { ask, viewer, start, end, shown_outside };
         timeline = Timeline::of(&window)?;
         state = StateUpdate::of(&window, &timeline, [], &mut SentInRoom::default())?;
     } else {
         // An invite or a knock has ended, or a ban has followed a leave.
         let end = Mark { log_end: seen, state: view.status().state, withdrawals: 0 };
-        window = Window { ask, viewer, start, end };
+        window = Window { ask, viewer, start, end, shown_outside };
         (timeline, state) = (Timeline::empty(seen), StateUpdate::default());
     }
 
@@ -167,8 +177,9 @@ pub(super) fn left(
         let entry =
             view.live_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
         // One from before our join has been shown, even if that was before we had the room's graph.
-        let is_history = view.status().join_boundary.is_after(&last);
-        let entry = entry.filter(|entry| entry.log_index >= seen && !is_history);
+        let is_shown = view.status().join_boundary.is_after(&last)
+            || window.shown_outside.as_deref() == Some(last.id());
+        let entry = entry.filter(|entry| entry.log_index >= seen && !is_shown);
         let entry = entry.filter(|entry| allows_event(&ask.filter.room.timeline, &entry.event));
         if entry.is_none() || ask.style != Style::StateBefore {
             state.events.push(last.index);

@@ -29,7 +29,7 @@ impl Timeline {
     }
 
     pub(super) fn of(window: &Window) -> Result<Self> {
-        let Window { ask, viewer, start, end } = window;
+        let Window { ask, viewer, start, end, shown_outside } = window;
         let wanted_from = start.followed().map_or(LogIndex::MIN, |mark| mark.log_end);
         let shown_until = match *start {
             Start::Returning { shown_until, .. } => shown_until,
@@ -63,6 +63,7 @@ impl Timeline {
             && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
         let mut timeline = Self { entries, limited: has_earlier || is_cut, start };
         timeline.cut_after(timeline.last_farewell(window));
+        timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;
         }

@@ -27,6 +27,9 @@ pub struct MembershipRecord {
     /// When the user's member event last changed.
     pub position: StreamPosition,
     pub is_forgotten: bool,
+    /// The last leave or ban that came from outside the room's graph, and when. The graph may bring
+    /// the same event later.
+    pub outside_exit: Option<(OwnedEventId, StreamPosition)>,
 }
 
 /// A member event that reached us outside the room's graph: an invite, a knock, or their end.
@@ -50,12 +53,23 @@ type Columns = (
     Option<Packed<Mark>>,
     StreamPosition,
     Option<StreamPosition>,
+    Option<OwnedEventId>,
+    Option<StreamPosition>,
 );
 
 impl Store {
     fn membership_record(&self, columns: Columns) -> MembershipRecord {
-        let (room_id, Packed(membership), event_id, outside, departure, position, forgotten) =
-            columns;
+        let (
+            room_id,
+            Packed(membership),
+            event_id,
+            outside,
+            departure,
+            position,
+            forgotten,
+            exit,
+            exited,
+        ) = columns;
         self.committer.catch_up_with(position);
         let is_forgotten = forgotten == Some(position);
         let departure = departure.map(|Packed(mark)| mark);
@@ -67,11 +81,13 @@ impl Store {
             departure,
             position,
             is_forgotten,
+            outside_exit: exit.zip(exited),
         }
     }
 
     pub fn memberships(&self, user: &UserId) -> Result<Vec<MembershipRecord>> {
-        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten,
+                          outside_exit, outside_exit_position
                    FROM memberships WHERE user_id = ?1";
         Ok(self
             .rows(sql, params![user])?
@@ -81,7 +97,8 @@ impl Store {
     }
 
     pub fn membership(&self, user: &UserId, room: &RoomId) -> Result<Option<MembershipRecord>> {
-        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten,
+                          outside_exit, outside_exit_position
                    FROM memberships WHERE user_id = ?1 AND room_id = ?2";
         Ok(self.row(sql, params![user, room])?.map(|row| self.membership_record(row)))
     }
@@ -96,7 +113,8 @@ impl Store {
         let sql = "SELECT user_id, room_id, membership, event_id, outside, position FROM memberships
                    WHERE outside IS NOT NULL AND position > ?1 AND position <= ?2 ORDER BY position";
         let record = |(user, room, membership, event, outside, position)| {
-            (user, self.membership_record((room, membership, event, outside, None, position, None)))
+            let columns = (room, membership, event, outside, None, position, None, None, None);
+            (user, self.membership_record(columns))
         };
         Ok(self.rows(sql, params![since, until])?.into_iter().map(record).collect())
     }
@@ -132,7 +150,7 @@ impl Batch {
         departure: Option<Mark>,
     ) {
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6, NULL)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
                 departure = COALESCE(excluded.departure, memberships.departure),
@@ -169,7 +187,7 @@ impl Batch {
         outside: Outside,
     ) {
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7, NULL)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id,
                 outside = excluded.outside, position = excluded.position
@@ -177,6 +195,13 @@ impl Batch {
                 AND memberships.event_id IS DISTINCT FROM excluded.event_id",
             params![user, room, Packed(membership), event, outside, Packed(Membership::Join)],
         );
+        if matches!(membership, Membership::Leave | Membership::Ban) {
+            self.push(
+                "UPDATE memberships SET outside_exit = event_id, outside_exit_position = position
+                 WHERE user_id = ?1 AND room_id = ?2 AND event_id = ?3",
+                params![user, room, event],
+            );
+        }
         self.touch(user, Kind::Memberships);
     }
 }

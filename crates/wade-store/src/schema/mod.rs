@@ -35,6 +35,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("external_ids.sql"),
     include_str!("appservices.sql"),
     include_str!("notice_rooms.sql"),
+    include_str!("outside_exits.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

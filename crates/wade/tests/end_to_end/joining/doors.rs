@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{has_membership, public_room};
+use super::{converge, has_membership, public_room, push};
 use crate::harness::{Port, Puppet, Speaks, User, World, escape, eventually};
 
 /// Waits until a sync lists the room under `section`, and returns its entry.
@@ -167,6 +167,28 @@ async fn an_invite_ends_when_it_is_rejected_or_taken_back_even_if_the_inviter_is
     hub.kill();
     reject().await;
     assert!(!is_invited(&bob, &room).await);
+}
+
+#[tokio::test]
+async fn a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come() {
+    let world = World::new();
+    let (hub, home, peer) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    peer.join(&room, hub.name()).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    ada.act(&room, "invite", &bob).await.ok();
+    let mut following = bob.following(bob.token_now().await);
+    let timeline = |sync: &Value| sync["rooms"]["leave"][&room]["timeline"]["events"].clone();
+    ada.act(&room, "ban", &bob).await.ok();
+    following.until(|sync| timeline(sync)[0]["content"]["membership"] == "ban").await;
+
+    let pushed = peer.is_pushed(|pdu| pdu["content"]["membership"] == "ban").await;
+    push(&peer, &home, &pushed).await.ok();
+
+    following.until(|sync| timeline(sync) == json!([])).await;
 }
 
 #[tokio::test]
