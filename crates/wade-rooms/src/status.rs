@@ -42,8 +42,8 @@ pub struct Status {
     pub via: Arc<[OwnedServerName]>,
     /// Our join, until others have [shown](crate::Room::confirm_join) that they count it.
     pub unconfirmed: Option<EventIndex>,
-    /// The end of the previous participation, if it ended because nobody counted our join.
-    pub abandoned: Option<Mark>,
+    /// Where the participations ended that this one has followed closely.
+    pub recent_ends: Vec<Mark>,
 
     /// `Some` while the room has lost events, and so signs none.
     pub catching_up: Option<CatchingUp>,

@@ -25,7 +25,7 @@ impl UnusedNodes {
         let (status, mut used) = (view.status(), RoaringTreemap::new());
         let mut mark = |state: State| used.extend(state.0.map(|root| root.0.get()));
         view.store().visit_states(view.number(), view.id(), &mut mark)?;
-        status.abandoned.into_iter().for_each(|it| mark(it.state.known()));
+        status.recent_ends.iter().for_each(|it| mark(it.state.known()));
 
         let shown = status.horizon.shown_from..LogIndex::MAX;
         let first = view.store().log(view.number(), shown, Forward, Display::Hidden, 1)?.pop();

@@ -26,6 +26,8 @@ const MAX_PRELOADED: usize = 256;
 pub(super) struct Window<'a> {
     pub ask: &'a Ask,
     pub viewer: Viewer,
+    /// Where the room stood at the client's token.
+    pub at_since: Option<Mark>,
     pub start: Start,
     pub end: Mark,
     /// A leave or ban that the client was shown before the room's graph had it.
@@ -83,7 +85,6 @@ fn mark_at_since(view: &View, ask: &Ask) -> Result<Option<Mark>> {
 /// A room that the user is in, between the token and now.
 pub(super) struct Joined<'a> {
     window: Window<'a>,
-    at_since: Option<Mark>,
     now: Moment,
 }
 
@@ -102,8 +103,9 @@ impl<'a> Joined<'a> {
         let at_since = mark_at_since(view, ask)?;
         let start = Start::of(view, ask, record, at_since)?;
         let viewer = Viewer::joined(view, ask.session.clone(), ignored);
-        let window = Window { ask, viewer, start, end, shown_outside: shown_outside(ask, record) };
-        Ok(Some(Self { window, at_since, now }))
+        let window =
+            Window { ask, viewer, at_since, start, end, shown_outside: shown_outside(ask, record) };
+        Ok(Some(Self { window, now }))
     }
 
     /// Whether the client does not follow the room yet, and so needs all that there is of it.
@@ -117,7 +119,7 @@ impl<'a> Joined<'a> {
 
     /// `None` if there is nothing to say.
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
-        let Self { window: ref window @ Window { ask, end, .. }, at_since, now } = self;
+        let Self { window: ref window @ Window { ask, at_since, end, .. }, now } = self;
         if at_since == Some(end) && !ask.full_state && extras.is_empty() {
             return Ok(None);
         }
@@ -143,7 +145,17 @@ impl<'a> Joined<'a> {
     }
 }
 
-/// The room up to where the user left it, and then the member event that keeps them out.
+/// Whether the client follows the room, though its user has left it since.
+pub(super) fn has_missed_departure(
+    view: &View,
+    ask: &Ask,
+    record: &MembershipRecord,
+) -> Result<bool> {
+    let followed = Start::of(view, ask, record, mark_at_since(view, ask)?)?.followed();
+    Ok(followed.zip(record.departure).is_some_and(|(at, left)| at.log_end < left.log_end))
+}
+
+/// The room up to where the user left it, and then any member event that keeps them out.
 pub(super) fn left(
     view: &View,
     ask: &Ask,
@@ -159,17 +171,18 @@ pub(super) fn left(
 
     let (window, mut timeline, mut state);
     if let Some(end) = record.departure.filter(|left| is_untold(left) || ask.full_state) {
-        window = Window { ask, viewer, start, end, shown_outside };
+        window = Window { ask, viewer, at_since, start, end, shown_outside };
         timeline = Timeline::of(&window)?;
         state = StateUpdate::of(&window, &timeline, [], &mut SentInRoom::default())?;
     } else {
         // An invite or a knock has ended, or a ban has followed a leave.
         let end = Mark { log_end: seen, state: view.status().state, withdrawals: 0 };
-        window = Window { ask, viewer, start, end, shown_outside };
+        window = Window { ask, viewer, at_since, start, end, shown_outside };
         (timeline, state) = (Timeline::empty(seen), StateUpdate::default());
     }
 
-    let last = record.event_id.as_deref().map(|id| view.find(id)).transpose()?.flatten();
+    let last = record.event_id.as_deref().filter(|_| record.membership != Membership::Join);
+    let last = last.map(|id| view.find(id)).transpose()?.flatten();
     if let Some(last) = last.filter(|last| !timeline.has(last.index)) {
         // What the state said of the user at their departure is out of date.
         let outdated = window.end.state.known().get(view, Slot::member(&ask.session.user_id))?;

@@ -37,15 +37,10 @@ impl StateUpdate {
         if ask.full_state {
             plan.add_all(scope)?;
         }
+        if let Some(at_since) = window.at_since.filter(|_| !is_comparable) {
+            plan.correct(at_since)?;
+        }
         if ask.is_lazy() {
-            if let Some(start) = start.filter(|start| start.state.is_partial() && !is_comparable) {
-                plan.correct_members(start)?;
-                if let Some(abandoned) =
-                    plan.view.status().abandoned.filter(|_| !end.state.is_partial())
-                {
-                    plan.correct_members(abandoned)?;
-                }
-            }
             let mut wanted = Vec::from_iter(heroes);
             wanted.extend(ask.required_state.iter().flat_map(|required| required.members()));
             if same_participation.is_none() || ask.full_state {
@@ -122,28 +117,64 @@ impl<'w> Plan<'w> {
         self.in_timeline.get(&slot).copied().unwrap_or(at_end.map(|entry| entry.event))
     }
 
+    /// Puts right what a client may have that the difference from its token's state does not cover.
+    fn correct(&mut self, at_since: Mark) -> Result<()> {
+        let Window { ask, start, .. } = self.window;
+        let (followed, ends) = (start.followed(), &self.view.status().recent_ends);
+        if self.end.is_partial() {
+            // Its members are brought to the end of the participation that it followed. That is
+            // what they are corrected against when the new one has full state.
+            let is_its_end =
+                |end: &&Mark| end.log_end.participation() == at_since.log_end.participation();
+            if let (Some(start), Some(end)) = (followed, ends.iter().find(is_its_end)) {
+                self.correct_members(start, end.state)?;
+            }
+        } else if at_since.state.is_partial() && !ask.is_lazy() {
+            // The room was held back from it, and it is now sent all the state.
+            for end in ends.iter().filter(|end| !end.state.is_partial()) {
+                let changes = end.state.known().diff(self.view, self.end.known(), Prefix::ALL)?;
+                let gone = changes.into_iter().filter(|change| change.new.is_none());
+                self.removed.extend(gone.filter_map(|it| Some((it.slot, it.old?.event))));
+            }
+        } else if let Some(start) = followed {
+            for &had in [&start].into_iter().chain(ends) {
+                self.correct_members(had, self.end)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a lazy client with members from `start`. What it is now being shown outranks `later`.
+    fn correct_members(&mut self, start: Mark, later: RoomState) -> Result<()> {
+        let suspects = if start.state.is_partial() && !later.is_partial() {
+            self.partial_members(start)?
+        } else {
+            let changes = start.state.known().diff(self.view, later.known(), Prefix::MEMBERS)?;
+            changes.into_iter().map(|it| (it.slot, it.old.map(|old| old.event))).collect()
+        };
+        for (slot, had) in suspects {
+            let at_end = self.end.known().get(self.view, slot)?;
+            self.replace(slot, had, at_end.or(later.known().get(self.view, slot)?));
+        }
+        Ok(())
+    }
+
     /// During partial state the client was given members of that state, and members that senders
     /// cited. Both are few beside the full state, which is never walked.
-    fn correct_members(&mut self, start: Mark) -> Result<()> {
+    fn partial_members(&self, start: Mark) -> Result<Vec<(Slot, Option<EventIndex>)>> {
         let base = start.state.known();
-        if !start.state.is_partial() {
-            return self.add_changes(base, Prefix::MEMBERS);
-        }
         let rows = LogIndex::start_of(start.log_end.participation())..start.log_end;
         let mut suspects = Vec::new();
         for (slot, event) in self.view.cited_members(rows)? {
             // Where the partial state had an entry, the client was given that one.
             if base.get(self.view, slot)?.is_none() {
-                suspects.push((slot, event));
+                suspects.push((slot, Some(event)));
             }
         }
         for entry in base.entries(self.view, Prefix::MEMBERS) {
-            suspects.push(entry.map(|entry| (entry.slot, entry.event))?);
+            suspects.push(entry.map(|entry| (entry.slot, Some(entry.event)))?);
         }
-        for (slot, event) in suspects {
-            self.replace(slot, Some(event), self.end.known().get(self.view, slot)?);
-        }
-        Ok(())
+        Ok(suspects)
     }
 
     /// The members whom a lazy-loading client needs in order to show this answer.

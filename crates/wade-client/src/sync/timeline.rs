@@ -29,7 +29,7 @@ impl Timeline {
     }
 
     pub(super) fn of(window: &Window) -> Result<Self> {
-        let Window { ask, viewer, start, end, shown_outside } = window;
+        let Window { ask, viewer, start, end, shown_outside, .. } = window;
         let wanted_from = start.followed().map_or(LogIndex::MIN, |mark| mark.log_end);
         let shown_until = match *start {
             Start::Returning { shown_until, .. } => shown_until,

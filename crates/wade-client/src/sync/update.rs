@@ -51,7 +51,10 @@ impl RoomUpdate {
             (Membership::Join, Source::Graph(room)) => {
                 let view = room.view();
                 let Some(joined) = Joined::of(&view, ask, record, now, ignored.clone())? else {
-                    return Ok(None);
+                    // The room is held back, and the user's last stay in it must not seem to go on.
+                    let is_gone = room::has_missed_departure(&view, ask, record)?;
+                    let left = is_gone.then(|| room::left(&view, ask, record, now)).transpose()?;
+                    return Ok(left.map(|entry| Self::Left(entry.into())));
                 };
                 let (is_new, end) = (joined.is_new(), joined.end());
                 let Some(entry) = joined.entry(extras(is_new)?, sent)? else { return Ok(None) };

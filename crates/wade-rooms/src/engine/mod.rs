@@ -27,8 +27,8 @@ use self::{
     buffer::WriteBuffer,
     log::Log,
     partial_state::{
-        bridges::Bridges, join::Join, reauthorize::Reauthorizer, supplied_state::SuppliedStates,
-        unconfirmed_auth::UnconfirmedAuth,
+        bridges::Bridges, join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
+        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
@@ -81,6 +81,7 @@ pub(crate) struct Engine {
     // Partial state.
     join: Join,
     reauth: Reauthorizer,
+    recent_ends: Saved<RecentEnds>,
     supplied: SuppliedStates,
     bridges: Saved<Bridges>,
     unconfirmed_auth: Saved<UnconfirmedAuth>,
@@ -126,6 +127,7 @@ impl Engine {
             sender_order: SenderOrder::load(&cache)?,
             join,
             reauth: Reauthorizer::load(&cache)?,
+            recent_ends: Saved::load(&cache, "recent ends")?,
             supplied: SuppliedStates::load(&cache)?,
             bridges: Saved::load(&cache, "bridges")?,
             unconfirmed_auth: Saved::load(&cache, "unconfirmed auth events")?,
@@ -162,12 +164,12 @@ impl Engine {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up, policy, horizon,
+            departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up, policy, horizon,
+            departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -241,7 +243,7 @@ impl Engine {
             via: self.join.via(),
             catching_up: *self.catching_up,
             outbox_end: self.outbox.end(),
-            abandoned: self.confirmation.abandoned(),
+            recent_ends: self.recent_ends.marks(),
             unconfirmed: self.confirmation.unconfirmed(),
             destinations: self.outbox.destinations().clone(),
             acl: self.announced.acl().clone(),

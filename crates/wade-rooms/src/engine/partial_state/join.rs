@@ -152,8 +152,8 @@ impl Engine {
 
         self.conclude_removals()?;
         self.record_last_sent()?;
-        let abandoned = self.confirmation.is_refuted().then(|| self.mark());
-        let was_partial = self.join.is_partial();
+        self.record_end(&join)?;
+        let (was_refuted, was_partial) = (self.confirmation.is_refuted(), self.join.is_partial());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
@@ -182,10 +182,10 @@ impl Engine {
             Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
         self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| true);
-        self.confirmation.begin(join.index, abandoned);
+        self.confirmation.begin(join.index);
         // If nobody counted us in, nobody pushed us anything. And what put our users out under
         // partial state may have been a forgery, in which case they are owed all that came since.
-        if abandoned.is_some() || was_partial {
+        if was_refuted || was_partial {
             self.request_recent_history()?;
         }
         self.reauthorize_from(self.log.floor());

@@ -6,6 +6,7 @@ pub(super) mod from_creation;
 pub(super) mod gather;
 pub(super) mod join;
 pub(super) mod reauthorize;
+pub(super) mod recent_ends;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
 pub(super) mod unchecked_auth;

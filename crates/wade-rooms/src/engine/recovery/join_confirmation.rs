@@ -6,7 +6,6 @@
 
 use serde::{Deserialize, Serialize};
 use wade_graph::EventIndex;
-use wade_store::rooms::Mark;
 
 use crate::engine::Engine;
 
@@ -14,7 +13,6 @@ use crate::engine::Engine;
 pub(crate) struct JoinConfirmation {
     unconfirmed: Option<EventIndex>,
     is_refuted: bool,
-    abandoned: Option<Mark>,
 }
 
 impl JoinConfirmation {
@@ -28,14 +26,9 @@ impl JoinConfirmation {
         self.is_refuted
     }
 
-    /// See [`crate::Status::abandoned`].
-    pub(crate) fn abandoned(&self) -> Option<Mark> {
-        self.abandoned
-    }
-
     /// A participation begins with `join`.
-    pub(crate) fn begin(&mut self, join: EventIndex, abandoned: Option<Mark>) {
-        *self = Self { unconfirmed: Some(join), is_refuted: false, abandoned };
+    pub(crate) fn begin(&mut self, join: EventIndex) {
+        *self = Self { unconfirmed: Some(join), is_refuted: false };
     }
 
     /// `event` too rests on events that the others may lack.

@@ -1,7 +1,10 @@
 use serde_json::json;
 
 use super::follower::{Follower, PARTIAL, assert_all_catch_up, sync_all};
-use crate::harness::{Gate, Server, User, World, escape, eventually, texts};
+use crate::{
+    harness::{Gate, Server, User, World, escape, eventually, texts},
+    joining::has_membership,
+};
 
 const REFUSAL: &str = "ORG.RIVERBENDCOMMONS.PARTIAL_STATE";
 
@@ -147,4 +150,33 @@ async fn a_lazy_client_that_never_saw_its_absence_is_told_what_became_of_the_mem
     bob.state(&room).await;
 
     assert_all_catch_up(&mut [follower.limit(1)]).await;
+}
+
+#[tokio::test]
+async fn so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence() {
+    let Scene { hub, gate, newcomer: _running, room, ada, cat, bob, .. } = Scene::new(600).await;
+    gate.release();
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    let dan = hub.user("dan").await;
+    dan.join(&room, hub.name()).await;
+    bob.sees(&room, &cat.say(&room, "Hello").await).await;
+    let mut followers = Follower::of_every_kind(&bob, &room).await;
+    sync_all(&mut followers).await;
+
+    dan.leave(&room).await;
+    bob.sees(&room, &ada.say(&room, "Dan has gone").await).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    cat.leave(&room).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    for follower in &mut followers {
+        let entry = follower.sync().await;
+        assert!(!entry.is_null() && (entry[PARTIAL] == true) == follower.is_lazy(), "{entry}");
+    }
+    gate.release();
+    bob.state(&room).await;
+
+    assert_all_catch_up(&mut followers).await;
 }
