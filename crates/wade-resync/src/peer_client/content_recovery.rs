@@ -6,6 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rand::seq::IteratorRandom;
@@ -19,13 +20,13 @@ use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Copies, PeerClient, PeerClients, Question};
-use crate::{
-    failure::{Failure, Result},
-    waiting_quota::WaitingQuota,
-};
+use crate::{failure::Result, waiting_quota::WaitingQuota};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 const SOUGHT_FOR: Duration = Duration::from_hours(7 * 24);
+/// Beside the author. Perhaps only one server has the content, so none is asked twice before the rest.
+const ASKED_AT_ONCE: usize = 2;
+const MAX_IN_TURN: usize = 32;
 
 /// Until an event is this old, its intact copies may still be on their way.
 const FRESH_FOR: Duration = Duration::from_mins(10);
@@ -55,7 +56,7 @@ impl PeerClients {
     pub async fn resume_content_recovery(&self, rooms: &Rooms) -> wade_store::Result<()> {
         for ticket in self.recoveries.store.read(Store::redacted_copies).await? {
             if let Some(room) = rooms.get(&ticket.room) {
-                self.source(&room, ticket.origin.clone()).attend(ticket);
+                self.source(&room, ticket.origin.clone()).attend(ticket, true);
             }
         }
         Ok(())
@@ -130,28 +131,32 @@ impl PeerClient {
 
     /// Has the content of `event` sought in the background.
     pub async fn note_redacted_copy(&self, event: EventHash) {
-        let Recoveries { store, places, .. } = &self.clients.recoveries;
+        let places = &self.clients.recoveries.places;
         if !places.lock().has_room_for(&self.room, &self.server, [event]) {
             return tracing::debug!(giver = %self.server, "it has given too many redacted copies to recover");
         }
-        let (ticket, mut batch) =
-            (Ticket::new(event, &self.server, self.room.id()), Batch::default());
-        batch.note_redacted_copy(&ticket);
-        // A disk that fails here will not take the copy either.
-        if store.commit(batch).await.is_ok() {
-            self.clients.source(&self.room, self.server.clone()).attend(ticket);
-        }
+        let ticket = Ticket::new(event, &self.server, self.room.id());
+        let is_saved = self.save(&ticket).await;
+        self.clients.source(&self.room, self.server.clone()).attend(ticket, is_saved);
     }
 
-    fn attend(self, ticket: Ticket) {
+    /// A disk that fails here may still take the copy, so the search goes on without it.
+    async fn save(&self, ticket: &Ticket) -> bool {
+        let mut batch = Batch::default();
+        batch.note_redacted_copy(ticket);
+        self.clients.recoveries.store.commit(batch).await.is_ok()
+    }
+
+    fn attend(self, ticket: Ticket, mut is_saved: bool) {
         if !self.clients.recoveries.places.lock().take(Some(&self.room), &ticket) {
             return;
         }
         spawn_worker("recover content", async move {
-            let mut pause = RETRIES.first;
+            let (mut pause, mut unasked) = (RETRIES.first, Vec::new());
             while ticket.age() < SOUGHT_FOR {
                 time::sleep(pause).await;
-                if self.recover(&ticket).await.is_ok_and(|is_done| is_done) {
+                is_saved = is_saved || self.save(&ticket).await;
+                if self.recover(&ticket, &mut unasked).await.is_ok_and(|is_done| is_done) {
                     break;
                 }
                 pause = RETRIES.after(pause);
@@ -163,43 +168,45 @@ impl PeerClient {
         });
     }
 
-    /// Says whether there is nothing more to be done.
-    async fn recover(&self, ticket: &Ticket) -> Result<bool> {
+    /// Says whether there is nothing more to be done. The `unasked` servers have the next turns.
+    async fn recover(&self, ticket: &Ticket, unasked: &mut Vec<OwnedServerName>) -> Result<bool> {
         let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
             let is_fine =
                 view.has_intact(&id)? || view.shown(event.clone())?.redacted_because.is_some();
-            Ok(if is_fine { Err(true) } else { Ok(event) })
+            let author = event.sender().server_name().to_owned();
+            Ok(if is_fine { Err(true) } else { Ok((author, view.is_visible_to_us(&event)?)) })
         };
-        let author = match self.room.read(unless_fine).await? {
-            Ok(event) => event.sender().server_name().to_owned(),
+        let (author, is_for_us) = match self.room.read(unless_fine).await? {
+            Ok(found) => found,
             Err(is_done) => return Ok(is_done),
         };
-        if self.room.status().local_members == 0 {
+        let status = self.room.status();
+        if status.local_members == 0 {
             return Ok(false);
         }
         let ask = async |server| {
-            self.clients
-                .source(&self.room, server)
-                .by(Route::BetterCopy)
-                .ask_only(question.clone())
-                .await
+            let source = self.clients.source(&self.room, server).by(Route::BetterCopy);
+            source.ask_only(question.clone()).await.ok().map(|answer| answer.events)
         };
         // Our own events come back from others after a lost disk.
-        if author != self.room.status().us
-            && let Ok(answer) = ask(author.clone()).await
-        {
-            let is_final = is_overdue || !answer.events.is_empty();
-            self.room.store_outliers(answer.events).await?;
-            return Ok(is_final);
+        let given = if author == status.us { None } else { ask(author.clone()).await };
+        let is_refused = given.as_ref().is_some_and(Vec::is_empty);
+        let mut copies = given.unwrap_or_default();
+        // An author that has lost a disk may have got back only a redacted copy itself.
+        if copies.is_empty() && (is_for_us || !is_refused) {
+            if unasked.is_empty() {
+                let others = status.destinations.servers().filter(|&it| *it != author).cloned();
+                *unasked = others.sample(&mut rand::rng(), MAX_IN_TURN);
+            }
+            let some = unasked.drain(..unasked.len().min(ASKED_AT_ONCE)).collect::<Vec<_>>();
+            copies
+                .extend(join_all(some.into_iter().map(ask)).await.into_iter().flatten().flatten());
         }
-        let status = self.room.status();
-        let others =
-            status.destinations.servers().filter(|&it| *it != author && *it != self.server);
-        let other = others.choose(&mut rand::rng()).ok_or(Failure::NoServers)?;
-        self.room.store_outliers(ask(other.clone()).await?.events).await?;
-        Ok(false)
+        let is_final = !copies.is_empty() || is_refused && is_overdue;
+        self.room.store_outliers(copies).await?;
+        Ok(is_final)
     }
 }

@@ -269,7 +269,9 @@ impl WriteBuffer {
         if batch.is_empty() {
             return Ok(None);
         }
-        let position = self.cache.store.commit_blocking(batch)?;
+        // A commit that fails may be on the disk all the same, with content that the cache lacks.
+        let forget = |_: &_| draft.events.keys().for_each(|&index| self.cache.forget_event(index));
+        let position = self.cache.store.commit_blocking(batch).inspect_err(forget)?;
 
         draft.metas.into_iter().for_each(|(at, new)| self.recent_metas.insert(at, new));
         draft.seldom_read.iter().for_each(|index| drop(draft.events.remove(index)));

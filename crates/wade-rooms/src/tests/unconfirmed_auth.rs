@@ -9,8 +9,11 @@ use ruma::{UserId, room_id, server_name};
 use wade_graph::{Draft, Membership, RoomVersion};
 use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
 
-use super::model::{FOUNDER, identity, message};
-use crate::Rooms;
+use super::{
+    model::{FOUNDER, Model, identity, message},
+    server::Server,
+};
+use crate::{Arrival, Rooms};
 
 struct Disk {
     database: Sqlite,
@@ -69,4 +72,21 @@ async fn a_room_whose_first_commit_failed_can_still_be_joined() {
     fails_next.store(true, Relaxed);
     assert!(rooms.prepare(room_id!("!room:far"), RoomVersion::V12).await.is_err());
     assert!(rooms.prepare(room_id!("!room:far"), RoomVersion::V12).await.is_ok());
+}
+
+#[test]
+fn content_that_such_a_commit_has_restored_is_shown() {
+    let (mut model, fails_next) = (Model::new(RoomVersion::V11, 1), Arc::<AtomicBool>::default());
+    let disk = Disk { database: Sqlite::in_memory().unwrap(), fails_next: fails_next.clone() };
+    let mut server = Server::founding(&Store::new(disk).unwrap(), "elsewhere", &model);
+    model.order[1..].iter().for_each(|id| server.push(&model, id));
+    let hello = model.add(message(FOUNDER, "Hello"));
+    server.push_redacted(&model, &hello);
+
+    let intact = vec![model[&hello].event.clone()];
+    server.engine.receive(intact, server_name!("hub"), Arrival::Pushed).unwrap();
+    fails_next.store(true, Relaxed);
+    server.engine.commit().unwrap_err();
+
+    assert!(server.view().find(&hello).unwrap().unwrap().content().get().contains("Hello"));
 }

@@ -108,6 +108,17 @@ async fn a_message_without_its_content_gets_it_from_another_server_if_its_own_is
     scene.the_content_comes().await;
 }
 
+/// As it does if it has lost the message with a disk, and got it back redacted.
+#[tokio::test]
+async fn so_it_does_if_its_own_server_has_no_content_either() {
+    let scene = Scene::new().await;
+    scene.authors_gate.falsify("/v1/event/", |answer| answer["pdus"][0]["content"] = json!({}));
+    scene.authors_gate.hold("/send/");
+    scene.authors_gate.shut_out_nobody();
+    scene.bystanders_gate.release();
+    scene.the_content_comes().await;
+}
+
 #[tokio::test]
 async fn a_resident_cannot_leave_a_newcomer_with_a_setting_redacted() {
     let world = World::new();
