@@ -138,7 +138,7 @@ fn an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones() 
 #[test]
 fn they_go_on_while_a_deep_fork_is_resolved() {
     let mut model = Model::new(RoomVersion::V11, 1);
-    let fork = model.heads();
+    let fork = [model.add(member("@ada:near", "@ada:near", "join"))];
     for user in (0..100).map(|n| format!("@user{n}:far")) {
         model.add(member(&user, &user, "join"));
     }

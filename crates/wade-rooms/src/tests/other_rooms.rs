@@ -232,7 +232,6 @@ fn scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin() 
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
     let unheard = model.add(message(FOUNDER, "Unheard"));
     let fetched = model.add(message(FOUNDER, "Fetched"));
     let pushed = model.add(message(MALLORY, "Pushed"));
@@ -240,6 +239,7 @@ fn scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin() 
     server.offer(model[&fetched].event.clone(), Arrival::Fetched).unwrap();
     server.wait_for(Duration::from_secs(5));
     assert!(server.shown(Display::Quiet).ends_with(&[fetched, pushed]));
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
     chatter(&mut model);
     let join = model.add(member(ADA, ADA, "join"));
     server.join(&model, &join);

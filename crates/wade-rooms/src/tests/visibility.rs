@@ -1,10 +1,12 @@
 //! Which backfilled events a newcomer's user may see.
 
+use std::time::Duration;
+
 use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 
 use super::{
-    latecomers::{ADA, ada_joins, chatter, room, scroll_back},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
@@ -69,6 +71,29 @@ fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
     assert!(seen.contains(&open) && !seen.contains(&secret));
 }
 
+#[test]
+fn a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it() {
+    for is_out in [true, false] {
+        let mut model = room();
+        let ([first, _], _) = an_opening_beside_secrets(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let mut parent = first;
+        if is_out {
+            server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+            parent = model.add(message(FOUNDER, "unheard"));
+        }
+        let secret = model.add_after(message(FOUNDER, "between us again"), &[parent], &[]);
+        let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
+
+        server.push(&model, &secret);
+        server.push(&model, &reply);
+        server.wait_for(Duration::from_secs(5));
+
+        assert!(!server.shown(Display::Quiet).contains(&secret));
+    }
+}
+
 /// Ada sees a secret under partial state, leaves and joins again. Gives the secret, and a reply to it
 /// that she may read.
 fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, OwnedEventId) {
@@ -99,6 +124,30 @@ fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
     server.assert_agrees(&model);
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&reply) && !seen.contains(&secret));
+}
+
+#[test]
+fn so_it_does_if_its_parent_came_later_in_that_participation() {
+    let mut model = room();
+    let ([_, secret], _) = an_opening_beside_secrets(&mut model);
+    let mut server = ada_joins(&mut model);
+    let parent = model[&secret].event.prev_events()[0].clone();
+    for old in [secret.clone(), parent] {
+        let parents = [model.heads(), vec![old]].concat();
+        let reply = model.add_after(message(FOUNDER, "as I said"), &parents, &[]);
+        server.push(&model, &reply);
+        server.fetch_all(&model);
+    }
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    let view = server.view();
+    let meta = view.meta(view.find(&secret).unwrap().unwrap().index).unwrap();
+    assert!(meta.under_full_state.is_some() && !seen_by_ada(&server).contains(&secret));
 }
 
 #[test]

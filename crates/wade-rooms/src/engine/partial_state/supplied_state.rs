@@ -181,13 +181,28 @@ impl Engine {
         if let Some(Provisional { join, .. }) = meta.provisional
             && meta.supplied_state.is_none()
             && meta.log_index == Some(row)
-            && (event.index == join
-                || self.parents(AuthMode::Provisional { join }, event)?.is_none())
+            && (event.index == join || self.came_before_a_parent(event, join, row)?)
         {
             self.supplied.wanted.insert(event.index);
             self.ask_for_state_before(event);
         }
         Ok(())
+    }
+
+    fn came_before_a_parent(
+        &mut self,
+        event: &Event,
+        join: EventIndex,
+        row: LogIndex,
+    ) -> Result<bool> {
+        for parent in event.prev_events() {
+            let Some((_, meta)) = self.buffer.find_meta(parent)? else { return Ok(true) };
+            let is_in_graph = AuthMode::Provisional { join }.auth_result(&meta).is_some();
+            if !is_in_graph || meta.log_index > Some(row) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A restart and a new participation both forget what was being asked for.

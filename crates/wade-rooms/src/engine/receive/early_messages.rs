@@ -19,12 +19,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{EventId, OwnedEventId, events::TimelineEventType};
+use ruma::{
+    EventId, OwnedEventId,
+    events::{StateEventType, TimelineEventType},
+};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
 use wade_store::rooms::Display;
 
 use super::authorize::AuthMode;
-use crate::{Result, engine::Engine};
+use crate::{
+    Result,
+    engine::{Engine, may_be_secret_below},
+};
 
 /// Between Wade servers a state nearly always comes within this time. It leaves the rest of a
 /// second for the message's journey.
@@ -89,6 +95,7 @@ impl Engine {
         if meta.log_index.or(meta.shown_early).is_none()
             && self.deeper_one_shown(&event)?.is_none()
             && self.may_be_shown_early(&event)?
+            && !self.may_be_secret(&event)?
             && self.display(&event, arrival)? == Display::Live
         {
             self.show_early(&event)?;
@@ -112,8 +119,9 @@ impl Engine {
 
     /// For an event that was accepted under partial state, and whose full state nobody supplies.
     pub(crate) fn keep_as_shown_early_or_withdraw(&mut self, event: EventIndex) -> Result<()> {
+        let stored = self.buffer.event(event)?;
         match self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
-            Some(row) if self.may_be_shown_early(&*self.buffer.event(event)?)? => {
+            Some(row) if self.may_be_shown_early(&stored)? && !self.may_be_secret(&stored)? => {
                 self.buffer.amend(event, |meta| {
                     meta.was_set_aside |= meta.shown_early.is_none();
                     meta.shown_early.get_or_insert(row.log_index);
@@ -121,6 +129,17 @@ impl Engine {
             }
             _ => self.withdraw(event),
         }
+    }
+
+    /// Whether the current state is a poor guide to who may see `message`. While we are out it
+    /// stands still, and a branch that is no deeper than our join never had our users in it.
+    fn may_be_secret(&mut self, message: &Event) -> Result<bool> {
+        if self.announced.local_members() == 0 {
+            return Ok(true);
+        }
+        let setting = self.state().event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
+        Ok(message.depth() <= self.log.join_boundary().depth
+            && setting.is_some_and(|setting| message.depth() < may_be_secret_below(&setting)))
     }
 
     /// Whether `event` is a message that its own auth events and the current state allow.
