@@ -93,3 +93,21 @@ fn it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he
 
     assert!(server.shown(Display::Quiet).contains(&hello));
 }
+
+#[test]
+fn so_it_does_if_he_has_left_of_his_own_accord_in_between() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, fork) = (model.order.len(), model.heads());
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = model.add_after(message(BOB, "Hello"), &[join], &[]);
+    model.add_after(member(BOB, BOB, "leave"), std::slice::from_ref(&hello), &[]);
+    model.add(member(FOUNDER, BOB, "invite"));
+    model.add(member(BOB, BOB, "join"));
+
+    follow(&mut server, &model, start);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}

@@ -117,6 +117,7 @@ impl Engine {
             let sender = line[0].sender().to_owned();
             let is_removal = |it: &Arc<Event>| {
                 matches!(it.membership(), Some(Membership::Leave | Membership::Ban))
+                    && it.sender() != sender
             };
             if let Some(&first) = self.soft_failures.never_admitted.get(&sender) {
                 self.soft_failures.never_admitted.remove(&sender);
