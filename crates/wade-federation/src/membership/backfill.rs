@@ -24,6 +24,8 @@ const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 const SERVERS_TO_TRY: usize = 5;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
+/// So many pages can reach the room's creation from this depth.
+const SHORT_HISTORY: u64 = 1000;
 /// A page can have a hundred authors.
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
@@ -113,7 +115,7 @@ impl Remote {
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let mut history = self.fetch_history(source, frontier).await?;
-        let (mut added, mut asked, mut pages_ahead) = (0, None, 0);
+        let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         loop {
             let outcome = room.backfill(participation, history.clone()).await?;
             added += outcome.added;
@@ -121,6 +123,16 @@ impl Remote {
             let Some((event, stop)) = needed else {
                 return Ok((added > 0).then_some(history.events));
             };
+            // A short history is better than one server's word, which nobody would check (ruling 9).
+            if stop == Stop::Visibility
+                && room.status().join_boundary.depth <= SHORT_HISTORY
+                && pages_ahead < MAX_PAGES_AHEAD
+                && read_from.replace(event.clone()).as_ref() != Some(&event)
+            {
+                pages_ahead += 1;
+                self.fetch_history(source, vec![event]).await?;
+                continue;
+            }
             asked = Some((event.clone(), stop));
             let state = source.learn_state(&event, &Precedent::default(), STATE_TIMEOUT).await;
             let state =

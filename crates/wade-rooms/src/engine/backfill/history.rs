@@ -324,6 +324,8 @@ impl Engine {
             gap.oldest
         };
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
+        let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
+        tracing::debug!(%id, shown, has_state, "added an event to history");
         if display != Display::Hidden {
             self.record_reliance(event, log_index)?;
         } else if self.buffer.meta(event.index)?.log_index.is_some() {
