@@ -169,6 +169,10 @@ async fn so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the
     bob.leave(&room).await;
     has_membership(&ada, &room, &bob, "leave").await;
     cat.leave(&room).await;
+    // More than a joiner fetches, so that the state at the join must be asked for.
+    for _ in 0..30 {
+        ada.say(&room, "Meanwhile").await;
+    }
     gate.hold("/state");
     bob.join(&room, hub.name()).await;
     for follower in &mut followers {
