@@ -97,11 +97,19 @@ pub(crate) async fn read_event<T: Send + 'static>(
     event: OwnedEventId,
     read: impl FnOnce(&View, &ServerName, &EventId) -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    record_request(rooms, room, server).await;
     let read = move |view: &View, server: &ServerName, removal: Option<Removal>| {
         check_covered(view, removal.as_ref(), &event)?;
         read(view, server, &event)
     };
     read_until_removal(rooms, room, server, read).await
+}
+
+/// See [`Room::record_request_from`]. The request is answered even if the disk is full.
+pub(crate) async fn record_request(rooms: &Rooms, room: &RoomId, server: &ServerName) {
+    if let Some(room) = rooms.get(room) {
+        room.record_request_from(server).await.ok();
+    }
 }
 
 /// To a removed server we say nothing about later events, not even whether we have them.

@@ -9,6 +9,7 @@ use std::{
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId,
+    ServerName,
 };
 use tokio::sync::watch;
 use wade_graph::{
@@ -504,6 +505,26 @@ impl Room {
     /// Records that they cannot. The next [join](Self::join) then begins a new participation.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.refute_join(event)).await
+    }
+
+    /// `server` has asked about the room. If it is out, it is shown why once more.
+    pub async fn record_request_from(&self, server: &ServerName) -> Result<()> {
+        let is_settled =
+            |it: &Status| it.destinations.contains(server) || it.removed.contains(server);
+        if is_settled(&self.watch().borrow()) {
+            return Ok(());
+        }
+        let (asker, server) = (server.to_owned(), server.to_owned());
+        if self.read(move |view| view.removal(&asker)).await?.is_some() {
+            self.update(move |engine| engine.record_contact_from(&server)).await?;
+        }
+        Ok(())
+    }
+
+    /// For when no member answers. Shows our heads to the servers that went shortly before our join,
+    /// which may not know that they are out, and may know members that we do not.
+    pub async fn turn_to_former_members(&self) -> Result<()> {
+        self.writer.call(Engine::turn_to_former_members).await
     }
 
     /// Takes `server` off [`Status::removed`].

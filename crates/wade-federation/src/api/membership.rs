@@ -28,7 +28,7 @@ use wade_rooms::{Room, Rooms};
 
 use super::{
     EntryRates, Streams,
-    gate::{Denial, Result, as_resident},
+    gate::{Denial, Result, as_resident, record_request},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
@@ -171,6 +171,8 @@ impl Resident {
     ) -> Result<fast_join::Offer> {
         let (user, us) = (&request.user_id, &self.identity.server_name);
         let room = self.room_for(origin, &request.room_id, user)?;
+        // A server without our extensions asks for a template to learn our heads.
+        record_request(&self.rooms, room.id(), origin).await;
         check_version(&room, &request.ver)?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;

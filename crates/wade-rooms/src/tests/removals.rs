@@ -101,6 +101,27 @@ fn a_server_that_left_by_itself_is_owed_nothing() {
     assert_eq!(due(&server), None);
 }
 
+/// It has lost the leave with a disk.
+#[test]
+fn unless_it_has_spoken_beside_its_leave_or_asks_about_the_room() {
+    for has_spoken in [true, false] {
+        let (mut server, mut model) = scene();
+        let (start, fork) = (model.order.len(), model.heads());
+        if has_spoken {
+            model.add(message(MALLORY, "Still here"));
+        }
+        model.add_after(member(MALLORY, MALLORY, "leave"), &fork, &[]);
+        follow(&mut server, &model, start);
+        server.merge_any_fork(&mut model);
+        if !has_spoken {
+            server.engine.record_contact_from(server_name!("rogue"));
+            server.run();
+        }
+
+        assert_eq!(due(&server), Some(model.heads()));
+    }
+}
+
 #[test]
 fn unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule() {
     let (mut server, mut model) = scene();
@@ -152,6 +173,44 @@ fn in_a_closed_room_one_ban_earns_a_server_our_heads_only_once() {
     server.merge_any_fork(&mut model);
 
     assert_eq!(due(&server), Some(vec![ban]));
+}
+
+/// It has the kick from its last participation, and counts it only once an event cites both.
+#[test]
+fn but_a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_them_again() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    let fork =
+        [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})))];
+    model.add(member(FOUNDER, MALLORY, "leave"));
+    follow(&mut server, &model, start);
+    model.add_after(member(MALLORY, MALLORY, "join"), &fork, &[]);
+    follow(&mut server, &model, start);
+
+    let merge = server.merge_any_fork(&mut model).unwrap();
+
+    assert_eq!(due(&server), Some(vec![merge]));
+}
+
+#[test]
+fn a_newcomer_whom_no_member_answers_turns_to_a_server_that_was_removed_just_before_it_came() {
+    for (was_member, since, is_shown) in [(true, 3, true), (true, 300, false), (false, 3, false)] {
+        let mut model = room();
+        if was_member {
+            model.add(member("@eve:far", "@eve:far", "join"));
+        }
+        model.add(member(FOUNDER, "@eve:far", "ban"));
+        (0..since).for_each(|_| drop(model.add(message(FOUNDER, "Secret"))));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let secret = server.send(&mut model, message(ADA, "Secret")).unwrap();
+
+        server.engine.turn_to_former_members().unwrap();
+        server.run();
+
+        assert_eq!(server.engine.status().removed.contains(server_name!("far")), is_shown);
+        assert!(!server.serves("far", &secret));
+    }
 }
 
 #[test]

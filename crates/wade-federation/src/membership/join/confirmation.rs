@@ -96,6 +96,8 @@ impl Remote {
                 self.join_afresh(room, event, deniers.clone()).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
                 room.confirm_join(event).await.map_err(Into::into)
+            } else if confirmers == 0 && deniers.is_empty() && began.elapsed() >= timeout {
+                room.turn_to_former_members().await.map_err(Into::into)
             } else {
                 Ok(())
             };
@@ -118,7 +120,7 @@ impl Remote {
     ) -> Result<(usize, Vec<OwnedServerName>)> {
         let witnesses = Witnesses::of(room).await?;
         let prepare = move |view: &View| -> Result<_> {
-            Ok((view.event(event)?, panel(view, event, &witnesses)?))
+            Ok((standing_for(view, event)?, panel(view, event, &witnesses)?))
         };
         let (event, panel) = room.read(prepare).await?;
         let heard =
@@ -248,6 +250,17 @@ impl Remote {
         }
         Ok(prospect)
     }
+}
+
+/// The event to ask about. A server shows that it counts a join only while that user may join, so
+/// once they are out, the later join of another of our users stands in for theirs.
+fn standing_for(view: &View, event: EventIndex) -> Result<Arc<Event>> {
+    let (event, status) = (view.event(event)?, view.status());
+    if status.state.is_partial() || view.is_joined(event.sender())? {
+        return Ok(event);
+    }
+    let others = view.members_on(&status.us, 1)?;
+    Ok(others.into_iter().find(|join| join.index > event.index).unwrap_or(event))
 }
 
 /// Witnesses first. One that came after `event` may have come through us, and share our fate.

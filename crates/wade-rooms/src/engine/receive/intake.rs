@@ -36,7 +36,7 @@ impl Engine {
     ) -> Result<()> {
         events.retain(|event| event.room_id() == self.cache().id);
         if arrival == Arrival::Pushed && !events.is_empty() {
-            self.record_push_from(origin);
+            self.record_contact_from(origin);
         }
         self.pending.quotas.set_members(self.outbox.destinations());
         match arrival {

@@ -11,7 +11,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Prefix, Slot, State};
 use wade_store::{Batch, rooms::LogIndex};
 
 use crate::{
@@ -30,6 +30,8 @@ const MAX_WAIT_IN_ROWS: u64 = 256;
 const MAX_DUE: usize = 4096;
 /// With more former members than this, a server is not presumed to know that all have left.
 const MAX_MEMBERS: usize = 64;
+/// Among how many members former ones are sought. A larger room does not lose all its servers.
+const MAX_SEARCHED: usize = 1000;
 
 /// What a server that is no longer in the room may still have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,8 +59,8 @@ impl Removal {
 
 /// Why a server that is not in the room seems to believe that it is.
 enum Sign {
-    /// It has pushed us something.
-    Pushed,
+    /// It has pushed us something, or asked about the room.
+    Contact,
     /// It has sent this event, after which, by its own state, the sender is joined.
     JoinedOnABranch(EventIndex),
 }
@@ -112,6 +114,12 @@ impl Removals {
         }
     }
 
+    fn mark_unaware(&mut self, server: &ServerName) {
+        if let Some(waiting) = self.waiting.get_mut(server) {
+            waiting.is_unaware = true;
+        }
+    }
+
     fn make_due(&mut self, server: OwnedServerName) {
         if self.due.len() < MAX_DUE && !self.due.contains(&server) {
             Arc::make_mut(&mut self.due).insert(server);
@@ -131,10 +139,10 @@ impl Engine {
         self.removals.end(server);
     }
 
-    /// `origin` has pushed us something. If it is out, it may have lost the reason with a disk.
-    pub(crate) fn record_push_from(&mut self, origin: &ServerName) {
+    /// `origin` has acted as a member does. If it is out, it may have lost the reason with a disk.
+    pub(crate) fn record_contact_from(&mut self, origin: &ServerName) {
         if self.announced.local_members() > 0 && !self.outbox.destinations().contains(origin) {
-            self.removals.signs.entry(origin.to_owned()).or_insert(Sign::Pushed);
+            self.removals.signs.entry(origin.to_owned()).or_insert(Sign::Contact);
         }
     }
 
@@ -155,9 +163,9 @@ impl Engine {
     /// Brings the removals up to date with the heads, before a commit.
     pub(crate) fn follow_removals(&mut self) -> Result<()> {
         for (server, sign) in std::mem::take(&mut self.removals.signs) {
-            if !self.outbox.destinations().contains(&server)
-                && !self.removals.waiting.contains_key(&server)
-            {
+            if self.removals.waiting.contains_key(&server) {
+                self.removals.mark_unaware(&server);
+            } else if !self.outbox.destinations().contains(&server) {
                 self.heed_sign(server, sign)?;
             }
         }
@@ -169,6 +177,38 @@ impl Engine {
                 self.conclude_removal(server, waiting)?;
             } else if dropped_out.contains(&server) {
                 self.write_removal(&server, waiting);
+                if self.has_spoken_beside_its_leave(&server)? {
+                    self.removals.mark_unaware(&server);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::turn_to_former_members`]. They are shown no more than if we had seen them go.
+    pub(crate) fn turn_to_former_members(&mut self) -> Result<()> {
+        let rows = self.log.end().0 - self.log.start().0;
+        let horizon = (self.log.join_boundary().depth + rows).saturating_sub(MAX_WAIT_IN_ROWS);
+        let mut servers = BTreeSet::new();
+        for entry in self.current.state().entries(&self.buffer, Prefix::MEMBERS).take(MAX_SEARCHED)
+        {
+            let entry = entry?;
+            if matches!(entry.membership, Some(Membership::Leave | Membership::Ban)) {
+                let exit = self.buffer.event(entry.event)?;
+                let cited = AuthEvents::load(&self.buffer, &exit.auth)?;
+                let join = cited.in_slot(entry.slot).filter(|_| exit.depth() > horizon);
+                let join = join.filter(|it| it.membership() == Some(Membership::Join));
+                servers.extend(join.map(|join| join.sender().server_name().to_owned()));
+            }
+        }
+        for server in servers {
+            if self.state().full().is_some()
+                && server != self.identity.server_name
+                && !self.outbox.destinations().contains(&server)
+                && Removal::read(self.cache(), &server)?.is_none()
+            {
+                let (since, readable_until) = (self.log.end(), LogIndex::MIN);
+                self.conclude_removal(server, Waiting { since, readable_until, is_unaware: true })?;
             }
         }
         Ok(())
@@ -187,7 +227,7 @@ impl Engine {
         let earlier = Removal::read(self.cache(), &server)?;
         let since = match sign {
             Sign::JoinedOnABranch(event) => self.start_of_new_wait(event, earlier.as_ref())?,
-            Sign::Pushed => None,
+            Sign::Contact => None,
         };
         if let Some(since) = since {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
@@ -204,7 +244,8 @@ impl Engine {
     /// Anybody who was ever let in can make events on old parents for ever. In a public room they
     /// could see our heads anyway, by joining under another name. In any other they earn them only
     /// for a recent event that keeps them out and that they have not been shown, and only for as
-    /// many rows after it as a member who is banned.
+    /// many rows after it as a member who is banned. A new join begins a participation that has
+    /// been shown nothing, and that would not count the old heads.
     fn start_of_new_wait(
         &mut self,
         event: EventIndex,
@@ -223,9 +264,10 @@ impl Engine {
             state.get(&self.buffer, member)?.is_some_and(|it| event.auth.contains(&it.event));
         let rule =
             (earlier.is_none() || is_return).then(|| Slot::of(StateEventType::RoomJoinRules));
+        let shown = earlier.filter(|_| event.membership() != Some(Membership::Join));
         for slot in [member].into_iter().chain(rule) {
             if let Some(entry) = state.get(&self.buffer, slot)?
-                && earlier.is_none_or(|earlier| !earlier.covers(entry.event))
+                && shown.is_none_or(|shown| !shown.covers(entry.event))
                 && let Some(row) = self.buffer.meta(entry.event)?.log_index
                 && end.0.saturating_sub(row.0) < MAX_WAIT_IN_ROWS
             {
@@ -252,6 +294,18 @@ impl Engine {
             &Removal::field(server),
             &removal,
         );
+    }
+
+    /// A server that has lost its leave with a disk goes on from before it.
+    fn has_spoken_beside_its_leave(&self, server: &ServerName) -> Result<bool> {
+        for (head, state) in self.heads.indexes().zip(self.heads.states()) {
+            if self.buffer.event(head)?.sender().server_name() == server
+                && state.tally(&self.buffer, Prefix::server(server))?.joined > 0
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn some_head_has(&self, server: &ServerName) -> Result<bool> {
