@@ -82,3 +82,9 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | `raid`, seed 8401 | Messages that came 2 to 3 s after a join passed a missing parent after 200 ms, though the user had long been reading. Their senders' earlier messages then never reached a sync. | `once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any` | |
 | the same | History showed a rejected message of a user whose join had lost to the closing of the room. The state at our join had no line for that user, and so the join that the message cited stood in. | `history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room` | |
 | Complement, `TestJumpToDateEndpoint` | Just after a join, a jump to a date before it found nothing. The last row of the log was taken for the latest, and it was the join's parent. | `a_date_between_the_last_message_and_a_fresh_join_leads_back_to_that_message` | |
+| simulator, with `visibility` | A participation that ended under partial state left a guessed state in charge of who may see a message. The true one was not asked for if the message's parent had come after it, nor after a restart. | `so_it_does_if_its_parent_came_later_in_that_participation`, `until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again` | |
+| the same | Messages were shown early by a state that had stood still since we left, or on a branch from before our join, and were then seen despite the history visibility. | `a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it` | |
+| the same | A message stayed without its content: its author had got it back redacted after a lost disk, so nobody else was asked; or the search was dropped because one commit failed; or a commit failed, was on the disk, and the cache kept the redacted copy. | `so_it_does_if_its_own_server_has_no_content_either`, `content_that_such_a_commit_has_restored_is_shown` | |
+| simulator, with `join-rules` | A leave or ban that was shown from outside the room was shown again when the graph brought it. | `a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come` | |
+| the same | A client that missed the absence between two participations kept old state, if its sync found the new one partial. | `so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence` | |
+| the same | A user whose join had lost to a join rule, and who left and was then let in, counted as removed, so their messages stayed hidden. | `so_it_does_if_he_has_left_of_his_own_accord_in_between` | |

@@ -22,7 +22,7 @@ None of these was measured.
 ## The choice
 
 If a third server gives us a redacted copy of an event under ten minutes old, we first ask the author. Otherwise we take
-the copy and note the search on disk, for a week. Each time the author fails, one other server is asked: anybody's
+the copy and note the search on disk, for a week. Each time the author fails, two other servers are asked, all in turn: anybody's
 intact copy will do, since the hash proves it. There may be 500 searches for one sender and 10,000 in all. History and
 members' names are not sought.
 

@@ -44,7 +44,14 @@ earns its server our heads once, within the same 256 events after it. That is no
 
 **We owed heads to a server that had left by itself,** though it knows why it is out. It is now owed nothing.
 
-**A removed server can lose the reason with a disk.** Its next push puts it back among those that we owe.
+**A removed server can lose the reason with a disk.** Its next push puts it back among those that we owe. A silent one stayed joined, in 3 of
+about 20,000 seeds, so its next request for a state or a template does too. So does an event of its own beside its leave.
+
+**Heads that it had been shown were no use to it after a rejoin.** It joined through a resident that had not heard of the kick, and a new participation does not count
+old heads. So in a closed room a new join earns the heads again, still within 256 events of the removal.
+
+**The only bridge between two halves of a room can be a banned server.** The founder banned it, let a newcomer in and died, and two others had joined through the banned
+one meanwhile. A newcomer whom no member answers for four minutes now shows its heads to the servers that went in the 256 events before. They get them redacted, as if it had seen them go.
 
 **After a rejoin, `/messages` had the first participation behind all older history.** A branch that left the trunk before the
 first join led the second backfill past it. Such events are now handed to the earlier gap.
