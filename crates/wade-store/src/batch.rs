@@ -34,6 +34,11 @@ impl Batch {
         self.statements.is_empty() && self.changes.is_empty() && self.marks.is_empty()
     }
 
+    /// How many statements it will run.
+    pub fn statements(&self) -> usize {
+        self.statements.len()
+    }
+
     /// Says that the batch changes something about `subject`, which wakes those who wait on it.
     pub fn touch(&mut self, subject: impl Into<Subject>, kind: Kind) {
         self.touched.push((subject.into(), kind));

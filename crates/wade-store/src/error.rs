@@ -29,7 +29,7 @@ pub enum Error {
 
 impl Error {
     /// Whether one batch's own content caused it. Other batches in the same commit then go ahead.
-    pub(crate) fn is_caused_by_batch(&self) -> bool {
+    pub fn is_caused_by_batch(&self) -> bool {
         matches!(self, Self::Conflict | Self::Refused(_))
     }
 

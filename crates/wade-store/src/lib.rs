@@ -26,6 +26,7 @@ pub mod edus;
 pub mod encryption;
 mod error;
 mod external_ids;
+pub mod imports;
 pub mod joins;
 mod keys;
 pub mod log_index;

@@ -71,6 +71,11 @@ impl Address {
             .with_no_client_auth();
         Ok(Self { config: Arc::new(config), tls: MakeRustlsConnect::new(tls) })
     }
+
+    /// What it takes to connect to a database that is not Wade's own.
+    pub fn parts(&self) -> (&Config, MakeRustlsConnect) {
+        (&self.config, self.tls.clone())
+    }
 }
 
 fn is_local(host: &Host) -> bool {

@@ -79,7 +79,7 @@ impl Store {
     }
 
     /// The highest number of a room that is listed, has any events or has been purged.
-    pub(crate) fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
+    pub fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
         let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
         let unflushed = self.remembered(|memory| memory.ids.highest_room())?;
         let flushed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);

@@ -81,6 +81,7 @@ impl Store {
             "DELETE FROM event_hashes WHERE key >= ?1 AND key < ?2",
             "DELETE FROM event_ids WHERE key >= ?1 AND key < ?2",
             "DELETE FROM citers WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM marks WHERE key >= ?1 AND key < ?2",
             "DELETE FROM standings WHERE key >= ?1 AND key < ?2",
             "DELETE FROM state_nodes WHERE key >= ?1 AND key < ?2",
             "DELETE FROM redactions WHERE key >= ?1 AND key < ?2",
@@ -88,6 +89,7 @@ impl Store {
             batch.push(sql, params![room.keys().start, room.keys().end]);
         }
         for sql in [
+            "DELETE FROM erasures WHERE room = ?1",
             "DELETE FROM log WHERE room = ?1",
             "DELETE FROM room_notes WHERE room = ?1",
             "DELETE FROM speakers WHERE room = ?1",

@@ -36,6 +36,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("appservices.sql"),
     include_str!("notice_rooms.sql"),
     include_str!("outside_exits.sql"),
+    include_str!("imports.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {
