@@ -23,6 +23,7 @@
 mod blocking;
 mod by_server;
 mod cache;
+mod copy;
 mod destinations;
 mod engine;
 mod error;
@@ -60,10 +61,11 @@ pub use wade_store::rooms::{
 #[cfg(all(fuzzing, not(test)))]
 pub use self::tests::play_random_room;
 pub use self::{
+    copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, KeySearch, MemberBatch, Members, Removal,
-        Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Gap, History, KeySearch, MemberBatch, Members,
+        Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

@@ -9,6 +9,7 @@
 
 mod backfill;
 mod buffer;
+mod copying;
 mod expiry;
 mod loader;
 mod log;
@@ -45,6 +46,7 @@ use self::{
 };
 pub use self::{
     backfill::history::{Backfilled, Gap, History, Stop},
+    copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch},
     send::{merge::is_dummy, removals::Removal},
@@ -52,6 +54,7 @@ pub use self::{
 pub(crate) use self::{
     backfill::{history::gap_field, states::may_be_secret_below},
     buffer::{Demand, stored_counts},
+    copying::Copier,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,

@@ -22,7 +22,7 @@ fn lines(model: &Model, keep: impl Fn(&OwnedEventId) -> bool) -> Vec<String> {
     model.order.iter().filter(|id| keep(id)).map(|id| model[id].event.json().to_string()).collect()
 }
 
-fn open(store: &Store, model: &Model) -> Server {
+pub(super) fn open(store: &Store, model: &Model) -> Server {
     let room =
         store.rooms().unwrap().into_iter().find(|room| Some(&room.id) == model.room_id.as_ref());
     let (room, store) = (room.unwrap(), store.clone());

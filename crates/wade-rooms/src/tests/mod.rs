@@ -6,6 +6,7 @@
 mod arrival;
 mod backfill_auth;
 mod cases;
+mod copy;
 mod early_messages;
 mod expiry;
 mod forks;

@@ -25,6 +25,10 @@ impl Ancestry {
         ancestry
     }
 
+    pub(crate) fn including(ancestors: &[OwnedEventId]) -> Self {
+        Self { next: ancestors.iter().cloned().collect(), wants_all: false }
+    }
+
     /// Gives those of its parents that this shows to be ancestors.
     pub(crate) fn pass<'a>(&mut self, event: &'a Pdu) -> Vec<&'a OwnedEventId> {
         if self.next.contains(event.id()) { self.add_parents(event) } else { Vec::new() }

@@ -133,6 +133,16 @@ impl Engine {
         Ok(())
     }
 
+    /// Says which events are missing just before the present participation. They are fetched only
+    /// when a user scrolls back to them.
+    pub(crate) fn replace_frontier(&mut self, missing: &[OwnedEventId]) -> Result<()> {
+        let missing = &missing[missing.len().saturating_sub(FRONTIER_LIMIT)..];
+        let (gap, levels) = self.gaps.get(&self.buffer.cache, self.log.participation())?;
+        (gap.frontier, gap.ancestry) = (missing.to_vec(), Ancestry::including(missing));
+        levels.keep_only(missing);
+        Ok(())
+    }
+
     /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
     pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
         let in_force = self.levels_in(self.current.state())?;

@@ -1,11 +1,12 @@
 //! The outbox: the events that we must push, and the servers to which each stretch of it is owed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{ID_MAX_BYTES, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{
-    AuthEvents, Change, Event, EventHash, Graph, HistoryVisibility, Membership, RoomState, State,
+    AuthEvents, Change, Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership,
+    RoomState, State,
 };
 use wade_store::{
     Batch,
@@ -185,6 +186,33 @@ impl Engine {
             && self.was_expected(event)?
         {
             self.entitle(server, Span { start, end: Some(end) });
+        }
+        Ok(())
+    }
+
+    /// Queues the `events` that an imported room had not delivered. Each server in `owed` is entitled
+    /// to them from its index on, as far as it was in the room just before each.
+    pub(crate) fn push_out_backlog(
+        &mut self,
+        events: &[EventIndex],
+        owed: &BTreeMap<OwnedServerName, usize>,
+    ) -> Result<()> {
+        let mut queued = Vec::new();
+        for (at, &event) in (self.outbox.end().0..).zip(events) {
+            self.buffer.batch.add_to_outbox(self.buffer.cache.number, OutboxIndex(at), event);
+            self.outbox.extent.end = OutboxIndex(at + 1);
+            queued.extend(self.buffer.meta(event)?.state_before().map(|state| (at, state)));
+        }
+        for (server, &first) in owed {
+            for run in queued.get(first..).unwrap_or_default().chunk_by(|a, b| a.1 == b.1) {
+                let (start, state) = run[0];
+                if state.known_on(&self.buffer, server)?.joined > 0 {
+                    let end = Some(OutboxIndex(start + run.len() as u32));
+                    self.outbox.destinations.grant(server, Span { start: OutboxIndex(start), end });
+                }
+            }
+            let spans = self.outbox.destinations.close(server, self.outbox.extent.end);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
         }
         Ok(())
     }

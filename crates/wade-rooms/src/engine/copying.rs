@@ -1,0 +1,305 @@
+//! Building a room from another homeserver's verdicts and states. See [`crate::RoomCopy`].
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId};
+use wade_graph::{
+    AuthEvents, Edits, Event, EventIndex, Graph, Membership, Prefix, Slot, State, Unauthorized,
+    Verified,
+};
+use wade_store::{
+    Batch, StreamPosition,
+    rooms::{AuthResult, Display, LogIndex, Mark, Verdict},
+};
+
+use super::{
+    Demand, Engine,
+    backfill::history::MOST_UNASKED,
+    is_dummy,
+    receive::{
+        authorize::{AuthMode, Basis},
+        heads::{Author, Behind, Heads, Predecessors},
+    },
+};
+use crate::{Error, Result};
+
+/// How an event reached the other homeserver's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reception {
+    /// As news, which a sync token at or after this reserved position has seen.
+    Live(StreamPosition),
+    Backfilled,
+    SoftFailed,
+}
+
+/// What the other homeserver knows of an event in its timeline.
+#[derive(Clone, Copy, Debug)]
+pub struct Placement<'a> {
+    pub reception: Reception,
+    pub state_after: State,
+    /// The event that had its slot in the state before it, if that was recorded.
+    pub replaces: Option<&'a EventId>,
+}
+
+pub(crate) struct Copier {
+    engine: Engine,
+    deepest: u64,
+    /// Whether the present participation has only backfilled events so far.
+    is_all_backfilled: bool,
+    /// The missing parents at the start of the present participation.
+    frontier: Vec<OwnedEventId>,
+    last_mark: Option<(StreamPosition, Mark)>,
+    /// Where each of our users last stopped being joined.
+    departures: HashMap<OwnedUserId, Mark>,
+}
+
+impl Copier {
+    pub(crate) fn new(engine: Engine) -> Self {
+        Self {
+            engine,
+            deepest: 0,
+            is_all_backfilled: true,
+            frontier: Vec::new(),
+            last_mark: None,
+            departures: HashMap::new(),
+        }
+    }
+
+    pub(crate) fn engine(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    pub(crate) fn graph(&self) -> &impl Graph<Error = Error> {
+        &self.engine.buffer
+    }
+
+    pub(crate) fn batch(&mut self) -> &mut Batch {
+        &mut self.engine.buffer.batch
+    }
+
+    pub(crate) fn find(&mut self, id: &EventId) -> Result<Option<Arc<Event>>> {
+        let buffer = &mut self.engine.buffer;
+        buffer.find(id)?.map(|index| buffer.event(index)).transpose()
+    }
+
+    /// Also gives the reason why our own rules would reject an event that is to be accepted.
+    pub(crate) fn store(
+        &mut self,
+        event: Verified,
+        verdict: Verdict,
+    ) -> Result<(Arc<Event>, Option<Unauthorized>)> {
+        let engine = &mut self.engine;
+        let auth = engine.stored_authorizers(&event)?;
+        let event = engine.store_event(event, auth, Demand::Soon)?;
+        let is_rejected = verdict == Verdict::Rejected;
+        if engine.buffer.meta(event.index)?.fails_auth_events == is_rejected {
+            return Ok((event, None));
+        }
+        engine.buffer.amend(event.index, |meta| meta.fails_auth_events = is_rejected)?;
+        let objection = engine.check_cited(&event, &event.auth)?.err();
+        Ok((event, objection))
+    }
+
+    /// Gives a stored event the next row of the log.
+    pub(crate) fn append(&mut self, event: &Event, placement: Placement<'_>) -> Result<()> {
+        let Placement { reception, state_after: after, replaces } = placement;
+        let is_rejected = self.engine.buffer.meta(event.index)?.fails_auth_events;
+        let verdict = if is_rejected { Verdict::Rejected } else { Verdict::Accepted };
+        let before = if is_rejected { after } else { self.state_before(event, after, replaces)? };
+        let counts = !is_rejected && reception != Reception::SoftFailed;
+        if counts || self.engine.log.end() == LogIndex::MIN {
+            self.follow_gaps(event, before, reception)?;
+        }
+
+        let (row, engine) = (self.engine.log.end(), &mut self.engine);
+        engine.checkpoint_if_due(row, None);
+        engine.buffer.amend(event.index, |meta| {
+            meta.under_full_state = Some(AuthResult { verdict, before, after });
+            // The other server's heads leave out soft-failed events, and ours must be the same.
+            meta.below_join = reception == Reception::SoftFailed;
+        })?;
+        engine.record_reliance(event, row)?;
+        let display = match reception {
+            _ if !counts || is_dummy(event) => Display::Hidden,
+            Reception::Live(_) => Display::Live,
+            _ => Display::Quiet,
+        };
+        engine.current.set(before);
+        if engine.append(event.index, display)? == Display::Live {
+            engine.record_shown(event, row)?;
+        }
+        if !counts {
+            return Ok(());
+        }
+
+        engine.current.set(after);
+        self.advance_heads(event, after)?;
+        self.record_departure(event, before)?;
+        if let Reception::Live(position) = reception {
+            self.mark(position, row);
+        }
+        Ok(())
+    }
+
+    /// A parent's own state is used where it is the same, so that the two share all their nodes.
+    fn state_before(
+        &mut self,
+        event: &Event,
+        after: State,
+        replaces: Option<&EventId>,
+    ) -> Result<State> {
+        let Some(slot) = event.slot() else { return Ok(after) };
+        let recorded = replaces.map(|id| self.find(id)).transpose()?.flatten();
+        let recorded = recorded.and_then(|it| it.entry()).filter(|entry| entry.slot == slot);
+        let buffer = &mut self.engine.buffer;
+        for parent in event.prev_events() {
+            let parent = buffer.find_meta(parent)?.and_then(|(_, meta)| meta.under_full_state);
+            if let Some(AuthResult { after: state, .. }) = parent
+                && let [change] = &state.diff(buffer, after, Prefix::ALL)?[..]
+                && change.slot == slot
+                && (recorded.is_none() || change.old == recorded)
+            {
+                return Ok(state);
+            }
+        }
+        let cited = AuthEvents::load(buffer, &event.auth)?;
+        let replaced = recorded.or_else(|| cited.in_slot(slot)?.entry());
+        after.edited(buffer, Edits::from([(slot, replaced)]))
+    }
+
+    /// Begins a participation wherever history is missing, so that backfill puts it in its place,
+    /// and where live events follow backfilled ones, as they do after a join.
+    fn follow_gaps(&mut self, event: &Event, before: State, reception: Reception) -> Result<()> {
+        let (engine, mut missing) = (&mut self.engine, Vec::new());
+        for parent in event.prev_events() {
+            if engine.buffer.find_meta(parent)?.is_none_or(|(_, meta)| meta.log_index.is_none()) {
+                missing.push(parent.clone());
+            }
+        }
+        let is_live = matches!(reception, Reception::Live(_));
+        let follows_gap = !missing.is_empty() && event.depth() > self.deepest.saturating_add(1);
+        self.deepest = self.deepest.max(event.depth());
+        if engine.log.end() == LogIndex::MIN || follows_gap || is_live && self.is_all_backfilled {
+            // Otherwise they would be offered to peers as tips.
+            engine.heads.replace(Heads::default(), Behind::new());
+            engine.begin_participation(event, before)?;
+            (self.frontier, self.is_all_backfilled) = (missing, !is_live);
+            return engine.replace_frontier(&self.frontier);
+        }
+        if !missing.is_empty() {
+            engine.record_skip(event);
+        }
+        // The branches that were open at a gap end soon after it. A hole further on stays one.
+        let is_near_start = engine.log.end().0 - engine.log.start().0 < MOST_UNASKED;
+        let has_arrived = self.frontier.iter().any(|id| id == event.id());
+        if has_arrived || is_near_start && !self.frontier.is_empty() && !missing.is_empty() {
+            self.frontier.retain(|id| id != event.id() && !missing.contains(id));
+            self.frontier.splice(..0, missing);
+            engine.replace_frontier(&self.frontier)?;
+        }
+        Ok(())
+    }
+
+    /// These heads serve only the checkpoints, at which old history is later made to expire.
+    fn advance_heads(&mut self, event: &Event, after: State) -> Result<()> {
+        let Engine { buffer, heads, .. } = &mut self.engine;
+        let predecessors = Predecessors::of(buffer, AuthMode::Full, event, LogIndex::MAX)?;
+        heads.supersede(&predecessors);
+        if heads.is_full() {
+            **heads = Heads::default();
+        }
+        if !heads.behind().contains(&event.hash()) {
+            heads.add(event.index, Basis::firm(after), Author::Theirs, &predecessors);
+        }
+        Ok(())
+    }
+
+    fn record_departure(&mut self, event: &Event, before: State) -> Result<()> {
+        let engine = &self.engine;
+        if let (Some(user), Some(slot)) = (event.target(), event.slot())
+            && user.server_name() == engine.identity.server_name
+            && event.membership() != Some(Membership::Join)
+            && before.get(&engine.buffer, slot)?.and_then(|it| it.membership)
+                == Some(Membership::Join)
+        {
+            self.departures.insert(user.to_owned(), engine.mark());
+        }
+        Ok(())
+    }
+
+    /// Marks the room as it is after the live event in `row`. The position just before that event
+    /// is a pagination token too, from which all earlier rows must be reached.
+    fn mark(&mut self, position: StreamPosition, row: LogIndex) {
+        let (room, now) = (self.engine.cache().number, self.engine.mark());
+        let nothing = Mark { state: AuthMode::Full.knowing(State::EMPTY), ..now };
+        let earlier = self.last_mark.replace((position, now)).map_or(nothing, |(_, mark)| mark);
+        if earlier.log_end != row {
+            let just_before = StreamPosition(position.0.saturating_sub(1));
+            self.batch().set_past_mark(room, just_before, Mark { log_end: row, ..earlier });
+        }
+        self.batch().set_past_mark(room, position, now);
+    }
+
+    /// Takes the other server's heads, unless none of them is in the log, and resolves their states.
+    pub(crate) fn set_heads(&mut self, ids: &[OwnedEventId]) -> Result<State> {
+        let (engine, mut heads) = (&mut self.engine, Heads::default());
+        for id in ids {
+            if let Some((index, meta)) = engine.buffer.find_meta(id)?
+                && let Some(result) = meta.under_full_state
+            {
+                // Any of them may follow an event of our users, so their next must cite them all.
+                heads.add(index, Basis::firm(result.after), Author::Ours, &Predecessors::default());
+            }
+        }
+        if heads.indexes().next().is_some() {
+            *engine.heads = heads;
+        }
+        let state = engine.resolve_now(&engine.heads.merge())?;
+        engine.current.set(state);
+        engine.check_create(state)?;
+        Ok(state)
+    }
+
+    /// Writes out events and states, but nothing that would make the room appear.
+    pub(crate) fn commit(&mut self) -> Result<()> {
+        self.engine.flush_sender_order_if_due();
+        self.engine.buffer.commit().map(drop)
+    }
+
+    /// Makes the room appear. Each server is owed the `undelivered` events from its index on.
+    pub(crate) fn finish(
+        mut self,
+        undelivered: &[EventIndex],
+        owed: &BTreeMap<OwnedServerName, usize>,
+    ) -> Result<()> {
+        let engine = &mut self.engine;
+        let (room, state) = (engine.cache().clone(), engine.current.state());
+        engine.log.end_import();
+        engine.reauth.cancel();
+        engine.checkpoint_if_due(engine.log.floor(), None);
+        engine.push_out_backlog(undelivered, owed)?;
+        engine.replace_destinations(engine.servers_in(state)?, |_| false);
+        engine.announce()?;
+        for (user, departure) in self.departures {
+            let member = state.event(&engine.buffer, Slot::member(&user))?;
+            let membership = member.as_ref().and_then(|event| event.membership());
+            engine.buffer.batch.set_membership(
+                &user,
+                &room.id,
+                membership.unwrap_or(Membership::Leave),
+                member.as_ref().map(|event| event.id()),
+                Some(departure),
+            );
+        }
+        // A client that has seen the last event has the resolved state, and nothing is news to it.
+        if let Some((position, _)) = self.last_mark {
+            let mark = engine.mark();
+            engine.buffer.batch.set_past_mark(room.number, position, mark);
+        }
+        engine.register();
+        engine.commit()
+    }
+}

@@ -1,0 +1,144 @@
+//! Taking a room over from another homeserver, which the model stands in for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use ruma::{OwnedEventId, server_name};
+use wade_graph::{Edits, RoomVersion, State, Unverified};
+use wade_store::{Limits, Store, StreamPosition, rooms::Verdict};
+
+use super::{
+    cases::for_seeds,
+    import::open,
+    model::{FOUNDER, Model, identity, member, message, topic},
+    random,
+};
+use crate::{Display, History, Placement, Reception, RoomCopy};
+
+/// Copies the events for which `reception` gives one, and stores the other state events as outliers.
+fn copy(store: &Store, model: &Model, reception: impl Fn(usize) -> Option<Reception>) -> RoomCopy {
+    let (us, id) = (Arc::new(identity(server_name!("hub"))), model.room_id.as_ref().unwrap());
+    let mut room = RoomCopy::begin(store, us, id, model.oracle.version).unwrap();
+    for (number, it) in model.order.iter().map(|id| &model[id]).enumerate() {
+        if reception(number).is_none() && it.event.state_key().is_none() {
+            continue;
+        }
+        let event = Unverified::of_stored(model.oracle.version, &it.event).unwrap();
+        let verdict = if it.accepted { Verdict::Accepted } else { Verdict::Rejected };
+        let (event, objection) = room.store(event, verdict).unwrap();
+        assert!(objection.is_none());
+        let Some(reception) = reception(number) else { continue };
+        let entries = it.after.values().map(|id| room.find(id).unwrap().unwrap().entry().unwrap());
+        let edits = Edits::from_iter(entries.map(|entry| (entry.slot, Some(entry))));
+        let state_after = room.edit_state(State::EMPTY, edits).unwrap();
+        let replaces = it.before.values().find(|id| model[*id].event.slot() == event.slot());
+        let replaces = replaces.map(|id| &**id);
+        room.append(&event, Placement { reception, state_after, replaces }).unwrap();
+    }
+    room
+}
+
+fn live(number: usize) -> Option<Reception> {
+    Some(Reception::Live(StreamPosition(10 * number as u64 + 10)))
+}
+
+fn finish(mut room: RoomCopy, model: &Model) {
+    room.set_heads(&model.heads()).unwrap();
+    room.finish(&[], &BTreeMap::new()).unwrap();
+}
+
+fn reserved_store(folder: &tempfile::TempDir) -> Store {
+    let database = wade_store::Sqlite::open(&folder.path().join("wade.sqlite")).unwrap();
+    Store::reserving(database, StreamPosition(1 << 20)).unwrap().within(Limits::TINY)
+}
+
+#[test]
+fn a_copied_room_has_the_same_states_and_goes_on_as_if_it_had_received_its_events() {
+    for_seeds(200, |case| {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, mut model) = (reserved_store(&folder), random::room(case));
+        let mut steps = case.steps(40);
+        steps.by_ref().take(25).for_each(|mut rng| drop(random::grow(&mut model, &mut rng, 0)));
+
+        finish(copy(&store, &model, live), &model);
+
+        let mut server = open(&store, &model);
+        server.assert_agrees(&model);
+        for mut rng in steps {
+            let id = random::grow(&mut model, &mut rng, 0);
+            server.push(&model, &id);
+            server.fetch_all(&model);
+        }
+        server.assert_agrees(&model);
+    });
+}
+
+/// Ann's messages are the events from the given number on.
+fn room_with_messages(count: usize) -> (Model, usize) {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(member("@ann:north", "@ann:north", "join"));
+    let first = model.order.len();
+    (0..count).for_each(|number| drop(model.add(message("@ann:north", &number.to_string()))));
+    (model, first)
+}
+
+#[test]
+fn history_that_the_other_server_never_fetched_is_backfilled_into_its_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (mut model, first)) = (reserved_store(&folder), room_with_messages(9));
+    model.add(topic(FOUNDER, "Soldering"));
+    let (missing, backfilled) = (first + 2..first + 5, first + 5..first + 7);
+    let reception = |number| match backfilled.contains(&number) {
+        true => Some(Reception::Backfilled),
+        false => live(number).filter(|_| !missing.contains(&number)),
+    };
+
+    finish(copy(&store, &model, reception), &model);
+
+    let mut server = open(&store, &model);
+    let status = server.engine.status();
+    assert!(status.to_backfill.is_empty() && status.tips.iter().next().is_none());
+    assert!(server.view().gap(1).unwrap().is_none() && server.view().gap(3).unwrap().is_none());
+    assert_eq!(server.view().gap(2).unwrap().unwrap().frontier, [model.order[first + 4].clone()]);
+    let events: Vec<OwnedEventId> = model.order[..missing.end].to_vec();
+    server.store_outliers(&model, events.clone());
+    server.engine.backfill(2, &History { events, ..History::default() }).unwrap();
+    server.run();
+    assert_eq!(server.shown(Display::Quiet), model.order);
+    assert!(server.view().gap(2).unwrap().is_none());
+}
+
+#[test]
+fn each_position_of_the_other_server_marks_the_place_after_its_event() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (model, _)) = (reserved_store(&folder), room_with_messages(100));
+
+    finish(copy(&store, &model, live), &model);
+
+    let view = open(&store, &model).view();
+    assert_eq!(view.mark(StreamPosition(5)).unwrap(), None);
+    for (number, id) in (0..).zip(&model.order) {
+        let row = view.meta(view.find(id).unwrap().unwrap().index).unwrap().log_index.unwrap();
+        for position in [10 * number + 10, 10 * number + 19].map(StreamPosition) {
+            assert_eq!(view.mark(position).unwrap().unwrap().log_end, row.next());
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_was_interrupted_after_a_commit_is_erased_and_begun_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (model, _)) = (reserved_store(&folder), room_with_messages(30));
+    let mut interrupted = copy(&store, &model, live);
+    interrupted.commit().unwrap();
+    assert!(store.rooms().unwrap().is_empty() && store.highest_room_in_use().unwrap().is_some());
+
+    RoomCopy::erase_unfinished(&store).unwrap();
+    assert_eq!(store.highest_room_in_use().unwrap(), None);
+    finish(copy(&store, &model, |number| live(number + 100)), &model);
+    RoomCopy::erase_unfinished(&store).unwrap();
+
+    let server = open(&store, &model);
+    server.assert_agrees(&model);
+    assert_eq!(server.shown(Display::Live), model.order);
+    assert_eq!(server.view().mark(StreamPosition(1000)).unwrap(), None);
+}
