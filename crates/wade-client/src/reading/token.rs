@@ -5,7 +5,7 @@ use std::fmt;
 use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
-use wade_rooms::{Display, LogIndex, Mark, Result, View};
+use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
 use wade_store::{
     Moment, Store, StreamPosition,
     change_index::{Cursor, MemoryPosition},
@@ -18,6 +18,8 @@ pub(crate) enum Token {
     Stream(Moment, MemoryPosition),
     /// Just before a place in one room's log, as that was at some moment.
     Place(LogIndex, Moment),
+    /// Just before the last event of some depth. Only Synapse has given these out.
+    Depth(u64),
 }
 
 impl Token {
@@ -25,9 +27,12 @@ impl Token {
     /// know what its holder was shown, so only starting afresh can put them right.
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        let token @ (Self::Stream(moment, _) | Self::Place(_, moment)) = Self::read(text)
+        let token = Self::read(text)
+            .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
-        if !store.has_seen(moment) {
+        if let Self::Stream(moment, _) | Self::Place(_, moment) = token
+            && !store.has_seen(moment)
+        {
             let why = "The server was restored to a time before this token: sync again without it";
             return Err(MatrixError::bad_request("M_UNKNOWN_POS", why));
         }
@@ -54,29 +59,65 @@ impl Token {
         }
     }
 
+    /// A token from before the server was imported. Its first part is a place among events, by
+    /// their *stream ordering*. The import has made those our first positions, which no run gave.
+    fn read_synapses(text: &str, store: &Store) -> Option<Self> {
+        let (kind, place) = text.split('_').next()?.split_at_checked(1)?;
+        let ordering = match (kind, place.split_once('-')) {
+            // With several writers, it begins with the ordering that all of them have reached.
+            ("s" | "m", None) => place.split('~').next()?,
+            // Backfilled events have negative ones.
+            ("t", Some((depth, ordering))) if ordering.starts_with('-') => {
+                return depth.parse().ok().map(Self::Depth);
+            }
+            ("t", Some((_, ordering))) => ordering,
+            _ => return None,
+        };
+        let moment = Moment { position: StreamPosition(ordering.parse().ok()?), run: 0 };
+        store.has_seen(moment).then_some(Self::Stream(moment, MemoryPosition::default()))
+    }
+
     /// For where only a token from a sync will do.
     pub(crate) fn cursor(self) -> Result<Cursor, MatrixError> {
         match self {
             Self::Stream(Moment { position, .. }, memory) => Ok(Cursor { position, memory }),
-            Self::Place(..) => Err(MatrixError::invalid_param("That token is not from a sync")),
+            Self::Place(..) | Self::Depth(_) => {
+                Err(MatrixError::invalid_param("That token is not from a sync"))
+            }
         }
     }
 
     /// Where the room stood at the token. `None` if it was not here yet.
     pub(crate) fn mark(self, view: &View) -> Result<Option<Mark>> {
-        match self {
-            Self::Stream(moment, _) => view.mark(moment.position),
-            Self::Place(log_end, _) => {
-                let next = view.log(log_end..LogIndex::MAX, Direction::Forward, Display::Hidden, 1);
-                let state = next?.pop().map_or(view.status().state, |entry| entry.state);
-                Ok(Some(Mark { log_end, state, withdrawals: 0 }))
-            }
-        }
+        let log_end = match self {
+            Self::Stream(moment, _) => return view.mark(moment.position),
+            Self::Place(place, _) => place,
+            Self::Depth(depth) => place_of_depth(view, depth)?,
+        };
+        let state = next_entry(view, log_end)?.map_or(view.status().state, |entry| entry.state);
+        Ok(Some(Mark { log_end, state, withdrawals: 0 }))
     }
 
     pub(crate) fn place(self, view: &View) -> Result<LogIndex> {
         Ok(self.mark(view)?.map_or(LogIndex::MIN, |mark| mark.log_end))
     }
+}
+
+fn next_entry(view: &View, place: LogIndex) -> Result<Option<LogEntry>> {
+    Ok(view.log(place..LogIndex::MAX, Direction::Forward, Display::Hidden, 1)?.pop())
+}
+
+/// A binary search, since imported history is in the order of its depths.
+fn place_of_depth(view: &View, depth: u64) -> Result<LogIndex> {
+    let (mut low, mut high) = (LogIndex::MIN, view.status().log_end);
+    while low < high {
+        let middle = LogIndex(low.0.midpoint(high.0));
+        match next_entry(view, middle)?.filter(|entry| entry.event.depth() <= depth) {
+            Some(entry) => low = entry.log_index.next(),
+            None => high = middle,
+        }
+    }
+    Ok(low.previous())
 }
 
 impl fmt::Display for Token {
@@ -92,6 +133,7 @@ impl fmt::Display for Token {
             Self::Place(place, Moment { position, run }) => {
                 write!(f, "t{}_{}_{run}", place.0, position.0)
             }
+            Self::Depth(depth) => write!(f, "t{depth}--1"),
         }
     }
 }
