@@ -33,8 +33,14 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    pub fn new(server_name: OwnedServerName, store: Store, appservices: Appservices) -> Self {
-        Self { server_name, store, appservices, passwords: Passwords::new().into() }
+    /// `pepper` is what Synapse added to the passwords whose hashes were imported from it.
+    pub fn new(
+        server_name: OwnedServerName,
+        store: Store,
+        appservices: Appservices,
+        pepper: String,
+    ) -> Self {
+        Self { server_name, store, appservices, passwords: Passwords::new(pepper).into() }
     }
 
     /// The user ID that `username` would get, if it is valid, free and not reserved.

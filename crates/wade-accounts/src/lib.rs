@@ -14,5 +14,5 @@ pub use self::{
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
     sessions::{Authenticated, NewSession, Sessions, Started},
-    tokens::Tokens,
+    tokens::{Tokens, hash as hash_token},
 };

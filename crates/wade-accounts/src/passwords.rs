@@ -4,21 +4,29 @@ use std::{sync::Arc, time::Duration};
 
 use argon2::{Argon2, PasswordHasher, PasswordVerifier, password_hash::phc::PasswordHash};
 use tokio::sync::Semaphore;
+use unicode_normalization::UnicodeNormalization;
 use wade_http::{MatrixError, Result};
 
 /// Each hash takes a core and 19 MiB.
 const AT_ONCE: usize = 2;
 const MAX_WAITING: usize = 1024;
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(5);
+/// How an imported hash begins. It stays until its user changes their password.
+const BCRYPT: &str = "$2";
 
 pub(crate) struct Passwords {
     running: Arc<Semaphore>,
     waiting: Semaphore,
+    pepper: String,
 }
 
 impl Passwords {
-    pub(crate) fn new() -> Self {
-        Self { running: Arc::new(Semaphore::new(AT_ONCE)), waiting: Semaphore::new(MAX_WAITING) }
+    pub(crate) fn new(pepper: String) -> Self {
+        Self {
+            running: Arc::new(Semaphore::new(AT_ONCE)),
+            waiting: Semaphore::new(MAX_WAITING),
+            pepper,
+        }
     }
 
     pub(crate) async fn hash(&self, password: String) -> Result<String> {
@@ -31,6 +39,11 @@ impl Passwords {
         let Some(hash) = hash else {
             return self.hash(password).await.map(|_| false);
         };
+        if hash.starts_with(BCRYPT) {
+            // Synapse made it, from the first 72 bytes of this, which is also all that bcrypt reads.
+            let peppered = String::from_iter(password.nfkc()) + &self.pepper;
+            return self.run(move || bcrypt::verify(peppered, &hash).unwrap_or(false)).await;
+        }
         let hash = PasswordHash::new(&hash).map_err(MatrixError::internal)?;
         self.run(move || Argon2::default().verify_password(password.as_bytes(), &hash).is_ok())
             .await

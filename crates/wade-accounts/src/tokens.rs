@@ -34,7 +34,7 @@ impl Tokens {
 }
 
 /// A copy of the database lets nobody in. Tokens are random, so a fast hash is enough.
-pub(crate) fn hash(token: &str) -> TokenHash {
+pub fn hash(token: &str) -> TokenHash {
     TokenHash(Sha256::digest(token).into())
 }
 

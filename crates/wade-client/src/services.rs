@@ -99,7 +99,8 @@ impl Services {
         } = features;
         let settings = Arc::new(settings);
         let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
-        let accounts = Accounts::new(us.clone(), store.clone(), appservices.clone());
+        let pepper = settings.password_pepper.clone();
+        let accounts = Accounts::new(us.clone(), store.clone(), appservices.clone(), pepper);
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
         let single_sign_on = settings.single_sign_on.clone().map(|chosen| {

@@ -24,6 +24,8 @@ pub struct Settings {
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
+    /// See [`wade_accounts::Accounts::new`].
+    pub password_pepper: String,
     pub default_room_version: RoomVersion,
     /// How long a request that needs full state waits for it before it is refused.
     pub partial_state_wait: Duration,

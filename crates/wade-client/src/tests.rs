@@ -59,6 +59,7 @@ impl Api {
             single_sign_on: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),
+            password_pepper: String::new(),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
             presence: PresenceMode::On,

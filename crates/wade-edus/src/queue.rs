@@ -37,6 +37,18 @@ pub struct Durable {
     pub edu: Edu,
 }
 
+impl Durable {
+    /// Queues it as the batch's EDU with that `number`, and gives its cost. A running server must
+    /// use [`EduQueue::commit`] instead, which keeps to the sender's quota and has it sent.
+    pub fn add_to(&self, batch: &mut Batch, sender: &UserId, number: u32) -> u64 {
+        let (destination, subject, json) =
+            (&*self.destination, self.subject.as_deref(), self.edu.json());
+        let cost = json.len() as u64 + COST_PER_EDU;
+        batch.queue_edu(NewEdu { destination, number, subject, sender, cost, json });
+        cost
+    }
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct EduQueue {
@@ -78,11 +90,8 @@ impl EduQueue {
         edus: Vec<Durable>,
     ) -> Result<StreamPosition> {
         let mut added = 0;
-        for (number, Durable { destination, subject, edu }) in (0..).zip(&edus) {
-            let (subject, json) = (subject.as_deref(), edu.json());
-            let cost = json.len() as u64 + COST_PER_EDU;
-            batch.queue_edu(NewEdu { destination, number, subject, sender, cost, json });
-            added += cost;
+        for (number, edu) in (0..).zip(&edus) {
+            added += edu.add_to(&mut batch, sender, number);
         }
         if added > 0 {
             self.make_room(&mut batch, sender.to_owned(), added).await?;

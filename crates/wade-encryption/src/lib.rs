@@ -24,7 +24,7 @@ use wade_store::Store;
 
 use self::peers::Peers;
 pub use self::{
-    backups::{BackupInfo, Backups},
+    backups::{BackupInfo, Backups, ranked as rank_backed_up_key},
     device_lists::{DeviceListChanges, DeviceLists, PartialRooms, Window},
     identity_keys::{
         Authority, IdentityKeys, KeyQuery, KeysAnswer, NeedsReauthentication, NewSigningKeys,

@@ -29,6 +29,14 @@ impl Identity {
         Self { server_name, key_pair }
     }
 
+    /// Reads the first line of a key file, which is `ed25519 VERSION SEED` as in Synapse.
+    pub fn parse(server_name: &ServerName, file: &str) -> Option<Self> {
+        let words: Vec<_> = file.lines().next()?.split_whitespace().collect();
+        let ["ed25519", version, seed] = words[..] else { return None };
+        let seed = Base64::<Standard>::parse(seed).ok()?.into_inner().try_into().ok()?;
+        Some(Self::from_seed(server_name.to_owned(), version.to_owned(), &seed))
+    }
+
     pub fn key_id(&self) -> String {
         format!("ed25519:{}", self.key_pair.version())
     }

@@ -17,6 +17,7 @@ mod first_hand;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod held;
+mod import;
 mod key;
 mod need;
 mod notary;
@@ -37,7 +38,9 @@ use wade_net::Transport;
 use wade_protocol::{Extension, ExtensionMode, Extensions};
 use wade_store::Store;
 
-pub use self::{bulk_query::BulkQuery, disputes::Dispute, need::KeyNeed, notary::KeyQuery};
+pub use self::{
+    bulk_query::BulkQuery, disputes::Dispute, import::ImportedKeys, need::KeyNeed, notary::KeyQuery,
+};
 pub(crate) use self::{held::Provenance, owners::Asker};
 use self::{
     held::{HeldKeys, SecondHand},

@@ -134,7 +134,7 @@ impl Folder {
     }
 
     fn path_of(&self, file: &str) -> PathBuf {
-        self.root.join(file.get(..2).unwrap_or_default()).join(file)
+        path_of(&self.root, file)
     }
 
     fn create_incoming(&self) -> io::Result<NamedTempFile> {
@@ -152,6 +152,10 @@ impl Folder {
         let outcome = task::spawn_blocking(move || work(&folder)).await;
         outcome.map_err(MatrixError::internal)?.map_err(disk_error)
     }
+}
+
+pub(crate) fn path_of(root: &Path, file: &str) -> PathBuf {
+    root.join(file.get(..2).unwrap_or_default()).join(file)
 }
 
 fn remove_abandoned(incoming: &Path) {

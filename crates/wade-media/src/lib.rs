@@ -13,6 +13,7 @@ mod expiry;
 mod folder;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod import;
 mod labels;
 mod moderation;
 mod multipart;
@@ -33,6 +34,7 @@ use wade_store::Store;
 
 pub use self::{
     answer::{MediaFile, Multipart},
+    import::copy_into,
     labels::Labels,
     previews::Previews,
     thumbnail::ThumbnailSize,

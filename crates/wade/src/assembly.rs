@@ -14,9 +14,9 @@ use wade_store::Store;
 use wade_tasks::spawn;
 
 use crate::{
-    data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, REGISTRATION_TOKEN_FILE},
+    data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
-    secrets::new_token,
+    secrets::{new_token, parse_pepper},
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
 };
@@ -95,6 +95,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         single_sign_on: settings.login.single_sign_on,
         registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,
+        password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
         presence: settings.presence,
@@ -144,6 +145,11 @@ async fn erase_purged_rooms(store: Store) {
     if let Err(error) = store.erase_unlisted_rooms().await {
         tracing::warn!("erasing purged rooms will go on after the next start: {error}");
     }
+}
+
+fn password_pepper(storage: &Storage) -> Result<String> {
+    let Some(file) = storage.secret_if_any(PEPPER_FILE)? else { return Ok(String::new()) };
+    parse_pepper(&file).with_context(|| format!("{PEPPER_FILE} is not a JSON string"))
 }
 
 fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {

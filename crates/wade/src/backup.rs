@@ -7,7 +7,7 @@ use ruma::ServerName;
 use wade_store::{Sqlite, SqliteFile};
 
 use crate::{
-    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, RESTORED_FILE, SIGNING_KEY_FILE},
+    data_dir::{DataDir, LASTING_SECRETS, RESTORED_FILE},
     settings::Settings,
 };
 
@@ -56,7 +56,7 @@ fn copy(from: &Path, to: &Path, server_name: &ServerName, purpose: Purpose) -> R
         ensure!(!old.try_exists()?, "{} exists, and is not overwritten", old.display());
     }
     database.check().with_context(cannot_use)?;
-    for name in [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE] {
+    for name in LASTING_SECRETS {
         let (secret, kept) = (from.join(name), to.path().join(name));
         if secret.try_exists()? && !kept.try_exists()? {
             to.create(name, |draft| Ok(fs::copy(&secret, draft).map(drop)?))?;

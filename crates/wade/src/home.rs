@@ -9,7 +9,7 @@ use wade_store::{Batch, Store};
 
 use crate::{
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE},
-    secrets::{new_signing_key, parse_signing_key},
+    secrets::new_signing_key,
     storage::Storage,
 };
 
@@ -37,10 +37,15 @@ impl Home {
             }
             new_signing_key()
         })?;
-        let identity = parse_signing_key(server_name, &key)
+        let identity = Identity::parse(server_name, &key)
             .with_context(|| format!("{path} is not `ed25519 VERSION SEED`, with a base64 seed"))?;
         let store = open_store(&storage).with_context(|| storage.cannot_use())?;
 
+        let import = store.import().with_context(|| storage.cannot_use())?;
+        ensure!(
+            import.is_none_or(|import| import.is_complete),
+            "the import into {storage} is not complete; run `wade import-synapse` again"
+        );
         // Every user ID and signature in the database carries the name.
         match store.owner().with_context(|| storage.cannot_use())? {
             Some(owner) => ensure!(

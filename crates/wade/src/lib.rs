@@ -15,6 +15,7 @@ mod health;
 mod home;
 mod https;
 mod import;
+mod import_synapse;
 mod init;
 mod listener;
 mod log;
@@ -76,6 +77,8 @@ enum Configured {
         #[arg(value_name = "ROOM.jsonl")]
         events: PathBuf,
     },
+    /// Fill a new server from a stopped Synapse, which is left as it is.
+    ImportSynapse(import_synapse::ImportSynapse),
     /// Copy the database and the secrets into a folder. The server may be running.
     Backup { folder: PathBuf },
     /// Bring a backup into a data folder that has no database.
@@ -118,6 +121,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
         Configured::RotateKey => rotate_key::rotate_key(&settings),
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
+        Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup { folder } => backup::backup(&settings, &folder),
         Configured::Restore { folder } => backup::restore(&settings, &folder)
             .and_then(|()| runtime.block_on(catching_up::restored(&settings))),

@@ -8,7 +8,7 @@ use wade_store::{
 };
 
 use crate::{
-    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE},
+    data_dir::{DataDir, LASTING_SECRETS},
     settings::Settings,
     storage::open_postgres,
 };
@@ -33,7 +33,7 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let postgres = open_postgres(address)?;
     ensure!(!postgres.has_owner()?, "{address} already holds a server, and is not overwritten");
     // These come first, so that a process that finds the server there also finds its key.
-    for name in [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE] {
+    for name in LASTING_SECRETS {
         if folder.path().join(name).try_exists()? {
             postgres.set_secret(name, &folder.secret(name, String::new)?)?;
         }

@@ -1,11 +1,7 @@
 //! The secrets that a server makes for itself, as they are written in its data folder.
 
 use rand::distr::{Alphanumeric, SampleString};
-use ruma::{
-    ServerName,
-    serde::{Base64, base64::Standard},
-};
-use wade_graph::Identity;
+use ruma::serde::{Base64, base64::Standard};
 
 /// A registration token.
 pub(crate) fn new_token() -> String {
@@ -20,9 +16,11 @@ pub(crate) fn new_signing_key() -> String {
     format!("ed25519 {version} {seed}")
 }
 
-pub(crate) fn parse_signing_key(server_name: &ServerName, file: &str) -> Option<Identity> {
-    let words: Vec<_> = file.lines().next()?.split_whitespace().collect();
-    let ["ed25519", version, seed] = words[..] else { return None };
-    let seed = Base64::<Standard>::parse(seed).ok()?.into_inner().try_into().ok()?;
-    Some(Identity::from_seed(server_name.to_owned(), version.to_owned(), &seed))
+/// As a JSON string, since a pepper may begin or end with white space.
+pub(crate) fn write_pepper(pepper: &str) -> String {
+    serde_json::Value::from(pepper).to_string()
+}
+
+pub(crate) fn parse_pepper(file: &str) -> serde_json::Result<String> {
+    serde_json::from_str(file)
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use wade_store::{
-    Sqlite, Store,
+    Sqlite, Store, StreamPosition,
     postgres::{Address, Lease, Postgres},
 };
 
@@ -48,6 +48,14 @@ impl Storage {
         }
     }
 
+    /// See [`Store::reserving`].
+    pub(crate) fn open_store_reserving(&self, last: StreamPosition) -> wade_store::Result<Store> {
+        match &self.postgres {
+            Some(postgres) => Store::reserving(postgres.clone(), last),
+            None => Store::reserving(Sqlite::open(&self.folder.path().join(Sqlite::FILE))?, last),
+        }
+    }
+
     /// `None` on SQLite, where the lock on the data folder keeps other processes out.
     pub(crate) fn lease(&self) -> Option<Lease> {
         self.postgres.as_ref().map(Postgres::lease)
@@ -74,6 +82,13 @@ impl Storage {
             Err(error) => tracing::warn!("{error:#}"),
         }
         Ok(shared)
+    }
+
+    /// [`Self::secret`] for one that need not exist.
+    pub(crate) fn secret_if_any(&self, name: &str) -> Result<Option<String>> {
+        let exists =
+            self.folder.path().join(name).try_exists()? || self.shared_secret(name)?.is_some();
+        exists.then(|| self.secret(name, String::new)).transpose()
     }
 
     /// Makes [`Self::secret`] return `secret` in the server's other processes too.

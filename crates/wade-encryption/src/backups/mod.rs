@@ -197,7 +197,7 @@ impl Algorithm {
 
 /// A key with its inferiority. Of two copies of a key, the better is the verified one, then that
 /// with the lower first message index, and then that which was forwarded less often.
-fn ranked(key: BackedUpKey) -> Result<(BackedUpKey, u64)> {
+pub fn ranked(key: BackedUpKey) -> Result<(BackedUpKey, u64)> {
     #[derive(Deserialize)]
     struct Quality {
         is_verified: bool,

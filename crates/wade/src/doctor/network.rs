@@ -19,10 +19,7 @@ use wade_graph::Identity;
 use wade_net::{Limits, Transport, WebClient};
 
 use super::finding::Finding;
-use crate::{
-    data_dir::SIGNING_KEY_FILE, health::READINESS_PATH, secrets::parse_signing_key,
-    settings::Settings,
-};
+use crate::{data_dir::SIGNING_KEY_FILE, health::READINESS_PATH, settings::Settings};
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 1 << 20 };
 /// Beyond this, users notice it in the times of their messages.
@@ -40,7 +37,8 @@ impl<'a> Network<'a> {
     pub(super) fn new(settings: &'a Settings) -> Result<Self> {
         let outgoing = settings.federation.outgoing.clone().allowing_any_address();
         let key_file = fs::read_to_string(settings.data_dir.join(SIGNING_KEY_FILE)).ok();
-        let identity = key_file.and_then(|file| parse_signing_key(&settings.server_name, &file));
+        let identity =
+            key_file.and_then(|file| wade_graph::Identity::parse(&settings.server_name, &file));
         // None of these requests is signed.
         let nobody =
             Identity::from_seed(settings.server_name.clone(), String::new(), &rand::random());

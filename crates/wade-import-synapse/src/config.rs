@@ -1,0 +1,221 @@
+//! What Synapse's `homeserver.yaml` says about where its things are.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, serde::Base64};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+use serde_saphyr::DuplicateKeyPolicy;
+use wade_graph::Identity;
+
+use crate::{Error, Result};
+
+/// Where Synapse's things are. What is `None` is where its settings say.
+#[derive(Clone, Debug, Default)]
+pub struct Locations {
+    /// Files, and folders of them, as Synapse is given by `--config-path`.
+    pub settings: Vec<PathBuf>,
+    /// A SQLite file or a `postgres://` URL.
+    pub database: Option<String>,
+    pub media: Option<PathBuf>,
+    pub signing_key: Option<PathBuf>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum DatabaseLocation {
+    Sqlite(PathBuf),
+    Postgres { url: String },
+}
+
+pub(crate) struct Config {
+    pub server_name: OwnedServerName,
+    pub database: DatabaseLocation,
+    pub media: PathBuf,
+    /// The lines of the key file. Synapse signs with the first.
+    pub signing_keys: Vec<(String, Identity)>,
+    pub old_signing_keys: BTreeMap<String, OldKey>,
+    pub pepper: String,
+    /// Whether passwords and sessions are kept by the Matrix Authentication Service.
+    pub delegates_logins: bool,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct OldKey {
+    pub key: Base64,
+    pub expired_ts: MilliSecondsSinceUnixEpoch,
+}
+
+#[derive(Deserialize)]
+struct Yaml {
+    server_name: OwnedServerName,
+    database: Option<Database>,
+    media_store_path: Option<PathBuf>,
+    signing_key: Option<String>,
+    signing_key_path: Option<PathBuf>,
+    old_signing_keys: Option<BTreeMap<String, OldKey>>,
+    password_config: Option<Passwords>,
+    #[serde(default)]
+    matrix_authentication_service: Value,
+    #[serde(default)]
+    experimental_features: Value,
+}
+
+#[derive(Deserialize)]
+struct Database {
+    name: Option<String>,
+    #[serde(default)]
+    args: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+struct Passwords {
+    pepper: Option<String>,
+}
+
+impl Config {
+    /// Synapse takes a relative path from where it is started, and we from its first file's folder.
+    pub(crate) fn read(locations: &Locations) -> Result<Self> {
+        let files = files_in(&locations.settings)?;
+        let folder = files.first().and_then(|file| file.parent()).unwrap_or(Path::new(""));
+        let yaml = merged(&files)?;
+        let server_name = yaml.server_name;
+
+        let key_file = yaml.signing_key_path.unwrap_or(format!("{server_name}.signing.key").into());
+        let keys = match (&locations.signing_key, yaml.signing_key) {
+            (Some(path), _) => read(path)?,
+            (None, Some(keys)) => keys,
+            (None, None) => read(&folder.join(key_file))?,
+        };
+        let lines = keys.lines().map(str::trim).filter(|line| !line.is_empty());
+        let parse = |line: &str| Some((line.to_owned(), Identity::parse(&server_name, line)?));
+        let signing_keys = lines.map(parse).collect::<Option<Vec<_>>>();
+        let signing_keys = signing_keys.filter(|keys| !keys.is_empty()).ok_or_else(|| {
+            Error::Refused("Synapse's signing key is not `ed25519 VERSION SEED`".to_owned())
+        })?;
+
+        let database = match (&locations.database, yaml.database) {
+            (Some(url), _) if url.contains("://") => {
+                DatabaseLocation::Postgres { url: url.clone() }
+            }
+            (Some(path), _) => DatabaseLocation::Sqlite(path.into()),
+            (None, Some(database)) => database.location(folder),
+            (None, None) => {
+                let why = "Synapse's settings have no `database`; name it with --database";
+                return Err(Error::Refused(why.to_owned()));
+            }
+        };
+        let media = folder.join(yaml.media_store_path.unwrap_or("media_store".into()));
+        Ok(Self {
+            server_name,
+            database,
+            media: locations.media.clone().unwrap_or(media),
+            signing_keys,
+            old_signing_keys: yaml.old_signing_keys.unwrap_or_default(),
+            pepper: yaml.password_config.and_then(|it| it.pepper).unwrap_or_default(),
+            delegates_logins: yaml.matrix_authentication_service["enabled"] == true
+                || yaml.experimental_features["msc3861"]["enabled"] == true,
+        })
+    }
+}
+
+impl Database {
+    fn location(self, folder: &Path) -> DatabaseLocation {
+        let text = |name: &str| match self.args.get(name)? {
+            Value::String(text) => Some(text.clone()),
+            other => other.as_u64().map(|number| number.to_string()),
+        };
+        if self.name.as_deref() != Some("psycopg2") {
+            return DatabaseLocation::Sqlite(folder.join(text("database").unwrap_or_default()));
+        } else if let Some(url) = text("dsn") {
+            return DatabaseLocation::Postgres { url };
+        }
+        // Unless it is told to require TLS, Synapse does without, as it often must between containers.
+        let has_tls = text("sslmode").is_some_and(|it| it == "require" || it.starts_with("verify"));
+        let mut url =
+            format!("postgres://?sslmode={}", if has_tls { "require" } else { "disable" });
+        for (name, value) in [
+            ("host", text("host").or(Some("/var/run/postgresql".to_owned()))),
+            ("port", text("port")),
+            ("dbname", text("dbname").or(text("database"))),
+            ("user", text("user")),
+            ("password", text("password")),
+            ("options", text("options")),
+        ] {
+            let value = value.iter().map(|value| utf8_percent_encode(value, NON_ALPHANUMERIC));
+            url.extend(value.map(|value| format!("&{name}={value}")));
+        }
+        DatabaseLocation::Postgres { url }
+    }
+}
+
+/// A folder stands for its `.yaml` files, in the order of their names.
+fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        if !path.is_dir() {
+            files.push(path.clone());
+            continue;
+        }
+        let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let mut inside =
+            Vec::from_iter(entries.map_err(Error::file(path))?.iter().map(|it| it.path()));
+        inside.retain(|file| file.extension().is_some_and(|it| it == "yaml"));
+        inside.sort();
+        files.extend(inside);
+    }
+    Ok(files)
+}
+
+/// As in Synapse, a later file replaces a whole top-level setting, and so does a later line.
+fn merged(files: &[PathBuf]) -> Result<Yaml> {
+    let mut all = Map::new();
+    for file in files {
+        let options = serde_saphyr::options! { duplicate_keys: DuplicateKeyPolicy::LastWins };
+        let settings: Option<Map<_, _>> =
+            serde_saphyr::from_str_with_options(&read(file)?, options).map_err(|error| {
+                Error::Refused(format!("cannot read {}: {error}", file.display()))
+            })?;
+        all.extend(settings.unwrap_or_default());
+    }
+    serde_json::from_value(all.into())
+        .map_err(|error| Error::Refused(format!("cannot use Synapse's settings: {error}")))
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).map_err(Error::file(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_are_gathered_as_debian_spreads_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name: &str, text: &str| fs::write(folder.path().join(name), text).unwrap();
+        fs::create_dir(folder.path().join("conf.d")).unwrap();
+        write("homeserver.yaml", "database: {name: sqlite3}\nreport_stats: no\nreport_stats: no");
+        write("conf.d/comments.yaml", "# Nothing is set here.");
+        write("conf.d/name.yaml", "server_name: example.org");
+        write("conf.d/name.yaml.old", "server_name: example.com");
+        write(
+            "conf.d/database.yaml",
+            "database:\n  name: psycopg2\n  args: {user: s, password: a&b, host: db, port: 5433}",
+        );
+        write("example.org.signing.key", &format!("ed25519 a_1 {}\n", "A".repeat(43)));
+
+        let settings = ["homeserver.yaml", "conf.d"].map(|name| folder.path().join(name)).into();
+        let config = Config::read(&Locations { settings, ..Locations::default() }).unwrap();
+
+        assert_eq!(config.server_name, "example.org");
+        assert_eq!(config.signing_keys[0].1.key_id(), "ed25519:a_1");
+        assert_eq!(config.media, folder.path().join("media_store"));
+        let url = "postgres://?sslmode=disable&host=db&port=5433&user=s&password=a%26b".to_owned();
+        assert_eq!(config.database, DatabaseLocation::Postgres { url });
+    }
+}

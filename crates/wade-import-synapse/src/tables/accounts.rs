@@ -1,0 +1,79 @@
+//! Accounts, with their profiles and filters.
+
+use ruma::{OwnedUserId, UserId, api::client::filter::FilterDefinition};
+use wade_store::accounts::{Account, ProfileChange};
+
+use crate::{Error, Result, source::Json, steps::Steps};
+
+/// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade has none of
+/// these conditions, and deactivates such an account without erasing anything.
+pub(super) const WHY_SHUT_OUT: &str = "CASE WHEN u.is_guest <> 0 THEN 'a guest'
+    WHEN u.locked THEN 'locked' WHEN NOT u.approved THEN 'not approved' END";
+
+pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
+    let local = |localpart: String| {
+        UserId::parse(format!("@{localpart}:{}", steps.config.server_name))
+            .map_err(Error::malformed)
+    };
+    accounts(steps)?;
+
+    let sql = "SELECT user_id, displayname, avatar_url FROM profiles ORDER BY user_id";
+    steps.copy("profiles", sql, |(user, name, avatar): (_, _, Option<String>), batch| {
+        let user = local(user)?;
+        batch.change_profile(&user, ProfileChange::Displayname(name));
+        batch.change_profile(&user, ProfileChange::AvatarUrl(avatar.map(Into::into)));
+        Ok(())
+    })?;
+
+    // Our providers have the IDs that Synapse gave them.
+    let sql = "SELECT user_id, auth_provider, external_id FROM user_external_ids ORDER BY 2, 3";
+    steps.copy("links for single sign-on", sql, |row: (OwnedUserId, String, String), batch| {
+        let (user, provider, subject) = row;
+        if provider != "oidc" && !provider.starts_with("oidc-") {
+            return Err(Error::unfit("Wade speaks only OpenID Connect", provider));
+        }
+        batch.link_external_id(&user, &provider, &subject);
+        Ok(())
+    })?;
+
+    // Clients go on naming them by Synapse's IDs.
+    let sql =
+        "SELECT user_id, filter_id, filter_json FROM user_filters ORDER BY user_id, filter_id";
+    steps.copy(
+        "filters",
+        sql,
+        |(user, id, Json(filter)): (_, i64, Json<FilterDefinition>), batch| {
+            batch.add_filter(&local(user)?, &id.to_string(), serde_json::to_string(&filter)?);
+            Ok(())
+        },
+    )
+}
+
+fn accounts(steps: Steps<'_>) -> Result<()> {
+    type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, Option<String>);
+    let sql = format!(
+        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, {WHY_SHUT_OUT}
+         FROM users u ORDER BY name"
+    );
+    steps.copy("accounts", &sql, |row: Row, batch| {
+        let (user, hash, is_admin, is_deactivated, is_suspended, is_shadow_banned, shut_out) = row;
+        if user.server_name() != steps.config.server_name {
+            return Err(Error::Refused(format!("the database is another server's: it has {user}")));
+        }
+        if let Some(why) = shut_out.as_ref().filter(|_| !is_deactivated) {
+            batch.add_import_note("accounts that are now deactivated", &format!("{user} ({why})"));
+        }
+        if is_shadow_banned {
+            batch.add_import_note("shadow-banned accounts that are now suspended", user.as_str());
+        }
+        let is_deactivated = is_deactivated || shut_out.is_some();
+        let account = Account {
+            password_hash: hash.filter(|hash| !hash.is_empty()),
+            is_admin: is_admin && !is_deactivated,
+            is_deactivated,
+        };
+        batch.add_account(&user, account, user.localpart());
+        batch.set_suspended(&user, is_suspended || is_shadow_banned);
+        Ok(())
+    })
+}

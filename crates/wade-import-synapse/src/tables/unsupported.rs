@@ -1,0 +1,45 @@
+//! What Synapse keeps for features that Wade does not have. It is only listed.
+
+use crate::{Result, steps::Steps};
+
+const NO_SUCH_FEATURE: &str = "Wade does not have them";
+
+/// What the rows are, and the query that names each.
+const LISTS: &[(&str, &str)] = &[
+    ("dehydrated devices", "SELECT user_id FROM dehydrated_devices"),
+    ("email addresses and phone numbers", "SELECT user_id || ' ' || address FROM user_threepids"),
+    ("custom profile fields", "SELECT user_id FROM profiles WHERE CAST(fields AS TEXT) <> '{}'"),
+    ("expiry dates of accounts", "SELECT user_id FROM account_validity"),
+    ("exceptions to rate limits", "SELECT user_id FROM ratelimit_override"),
+    ("delayed events", "SELECT user_localpart || ' in ' || room_id FROM delayed_events"),
+    (
+        "bridges' own directories",
+        "SELECT appservice_id || ' ' || room_id FROM appservice_room_list",
+    ),
+];
+
+/// The same for what Synapse hides from clients, and we would show.
+const HIDDEN: &[(&str, &str)] = &[
+    ("erasures of deactivated users", "SELECT user_id FROM erased_users"),
+    (
+        "redactions that came with a ban",
+        "SELECT user_id || ' in ' || room_id FROM room_ban_redactions",
+    ),
+    ("expiry dates of messages", "SELECT event_id FROM event_expiry"),
+];
+
+pub(super) fn list(steps: Steps<'_>) -> Result<()> {
+    let shown = "WADE SHOWS THE MESSAGES THAT THEY HID, to whoever history visibility allows";
+    for (lists, reason) in [(LISTS, NO_SUCH_FEATURE), (HIDDEN, shown)] {
+        for (what, sql) in lists {
+            steps.leave_behind(what, reason, &format!("{sql} ORDER BY 1"))?;
+        }
+    }
+    let sql = "SELECT as_id || ' ' || txn_id FROM application_services_txns ORDER BY 1";
+    steps.leave_behind("transactions for bridges", "the bridge had not taken them", sql)?;
+    if steps.config.delegates_logins {
+        let (sql, reason) = ("SELECT 'all of them'", "the Matrix Authentication Service has them");
+        steps.leave_behind("passwords and sessions", reason, sql)?;
+    }
+    Ok(())
+}

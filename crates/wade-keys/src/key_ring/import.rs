@@ -1,0 +1,47 @@
+//! Taking over the keys that an earlier homeserver of our name has held. It is for a stopped server.
+
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, ServerName};
+use serde_json::value::RawValue;
+use wade_graph::VerifyKey;
+use wade_store::Batch;
+
+use super::{
+    document::Document,
+    held::{HeldKeys, Provenance},
+};
+
+/// What is known of one server's keys.
+pub struct ImportedKeys<'a> {
+    server: &'a ServerName,
+    held: HeldKeys,
+}
+
+impl<'a> ImportedKeys<'a> {
+    pub fn of(server: &'a ServerName) -> Self {
+        Self { server, held: HeldKeys::default() }
+    }
+
+    /// Takes a document that was `fetched` from `source`, which is the server itself or a notary that
+    /// the operator trusted. Older ones must come first. False if it is not a document of the server.
+    pub fn add_document(&mut self, json: &RawValue, source: &str, fetched: Timestamp) -> bool {
+        match Document::check(json, fetched).filter(|it| it.server == self.server) {
+            Some(document) if source == self.server => self.held.learn_from_owner(document),
+            Some(document) => {
+                document.keys.into_iter().for_each(|key| self.held.learn(Provenance::Notary, key));
+            }
+            None => return false,
+        }
+        true
+    }
+
+    /// Takes the operator's word for a key that the server signed with `until` then.
+    pub fn add_retired(&mut self, id: String, key: VerifyKey, until: Timestamp) {
+        self.held.add_retired(id, key, until);
+    }
+
+    /// It replaces whatever is stored for the server.
+    pub fn save(self, batch: &mut Batch) {
+        let json = serde_json::to_string(&self.held).expect("the keys are plain data");
+        batch.put_server_keys(self.server, json);
+    }
+}
