@@ -15,6 +15,7 @@ use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_insta
 const MANIFESTS: &str = "crates/wade/tests/interop";
 const BRIDGE: &str = "bridge-requirements.txt";
 const SYNADM: &str = "synadm-requirements.txt";
+const PSYCOPG: &str = "psycopg-requirements.txt";
 
 pub(crate) fn test(filters: &[String]) -> Result<()> {
     install()?;
@@ -29,6 +30,7 @@ pub(crate) fn install() -> Result<()> {
     let sources = ["rust-sdk/Cargo.toml", "rust-sdk/Cargo.lock", "rust-sdk/src/main.rs"];
     install_once("rust", &sources, rust_sdk_client)?;
     install_once("python", &["requirements.txt"], |it| python_packages(it, "requirements.txt"))?;
+    install_once("psycopg", &[PSYCOPG], postgres_driver)?;
     install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
     install_once("bridge", &[BRIDGE], |it| python_packages(it, BRIDGE))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
@@ -109,6 +111,12 @@ fn python_packages(folder: &Path, manifest: &str) -> Result<()> {
     run(command("python3", "-m venv .").current_dir(folder))?;
     let pip = "-m pip install --quiet --disable-pip-version-check --requirement";
     run(command(folder.join("bin/python"), pip).arg(manifest).current_dir(folder))
+}
+
+/// What Synapse needs in order to run on PostgreSQL.
+fn postgres_driver(folder: &Path) -> Result<()> {
+    let pip = "-m pip install --quiet --disable-pip-version-check --target . --requirement";
+    run(command(folder.with_file_name("python/bin/python"), pip).arg(PSYCOPG).current_dir(folder))
 }
 
 fn node_packages(folder: &Path) -> Result<()> {

@@ -261,7 +261,7 @@ impl Unverified {
 ///
 /// We get one by [signing a draft](crate::Draft::sign). Every other way to make one is listed under
 /// `disallowed-methods` in `clippy.toml`, and is allowed in a single place: the verifier for a
-/// peer's events, the store for its own records, and `wade import` for the operator's.
+/// peer's events, the store for its own records, and the two imports for the operator's.
 #[derive(Clone, Debug)]
 pub struct Verified {
     pdu: Pdu,

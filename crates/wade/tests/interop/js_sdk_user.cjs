@@ -92,6 +92,9 @@ const commands = {
   unban: ({ room, user }) => client.unban(room, user),
   leave: ({ room }) => client.leave(room),
 
+  // Drops the events that the library holds, so that scrolling back fetches them all again.
+  forget_timeline: ({ room }) => client.getRoom(room).resetLiveTimeline(client.store.getSyncToken(), null),
+
   async scroll_back({ room: id }) {
     const room = client.getRoom(id);
     while (room.oldState.paginationToken !== null) await client.scrollback(room, 5);

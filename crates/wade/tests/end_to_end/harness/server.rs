@@ -27,7 +27,11 @@ pub(crate) struct Server {
 impl Server {
     /// A server that has never run, for tests that change its settings first.
     pub(crate) fn new(world: &World) -> Self {
-        let (client_port, federation_port) = (Port::reserve(), Port::reserve());
+        Self::on_ports(world, [Port::reserve(), Port::reserve()])
+    }
+
+    /// One that takes the place of another program.
+    pub(crate) fn on_ports(world: &World, [client_port, federation_port]: [Port; 2]) -> Self {
         let (client, federation) = (client_port.address(), federation_port.address());
         let mut server = Self {
             process: None,

@@ -55,7 +55,12 @@ impl Pair {
 }
 
 /// `readers` are all the devices of one user. Nothing but the servers tells the sender of them.
-async fn tells(sender: &mut Person, readers: &mut [&mut Person], room: &str, text: &str) {
+pub(super) async fn tells(
+    sender: &mut Person,
+    readers: &mut [&mut Person],
+    room: &str,
+    text: &str,
+) {
     sender.does("prepare_to_encrypt", json!({ "room": room })).await;
     sender.knows_devices(readers[0].id(), readers.len()).await;
     sender.says(room, text).await;
@@ -73,7 +78,7 @@ async fn sends_a_file(sender: &mut Person, reader: &mut Person, room: &str, name
     );
 }
 
-async fn is_cross_signed_for(user: &mut Person, observer: &mut Person) {
+pub(super) async fn is_cross_signed_for(user: &mut Person, observer: &mut Person) {
     user.does("cross_sign", json!({})).await;
     let is_signed = async || (observer.knows_devices(user.id(), 1).await == [true]).then_some(());
     eventually("the other server's user sees the signature", is_signed).await;

@@ -9,6 +9,7 @@ mod encryption;
 mod ephemeral;
 mod heisenbridge;
 mod hydrogen;
+mod leaving_synapse;
 mod media;
 mod odd_events;
 mod pebble;

@@ -2,6 +2,7 @@
 
 use std::{fs::File, path::Path, process::Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{
@@ -59,7 +60,7 @@ pub(super) struct Person {
     pub account: User,
     commands: ChildStdin,
     answers: Lines<BufReader<ChildStdout>>,
-    _process: Child,
+    process: Child,
 }
 
 impl Person {
@@ -96,12 +97,26 @@ impl Person {
             account,
             commands: process.stdin.take().unwrap(),
             answers: BufReader::new(process.stdout.take().unwrap()).lines(),
-            _process: process,
+            process,
         }
     }
 
     pub(super) fn id(&self) -> &str {
         &self.account.id
+    }
+
+    /// Stops its process until [`Self::resume`], as a closed laptop does.
+    pub(super) fn pause(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub(super) fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    fn signal(&self, signal: Signal) {
+        let id = self.process.id().and_then(|id| Pid::from_raw(id.try_into().ok()?));
+        kill_process(id.unwrap(), signal).unwrap();
     }
 
     /// Of a client in a browser. It goes to `target/tmp`.

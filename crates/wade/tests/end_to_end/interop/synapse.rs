@@ -1,9 +1,13 @@
 //! Synapse as a peer: a real one, on loopback only, behind a gate.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use ruma::serde::{Base64, base64::Standard};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::installed;
 use crate::harness::{Client, Gate, Port, Process, World};
@@ -30,15 +34,17 @@ pub(super) struct Synapse {
 
 impl Synapse {
     pub(super) async fn start(world: &World) -> (Self, Gate) {
-        Self::start_with(world, ":memory:").await
+        Self::start_with(world, json!({})).await
     }
 
     /// One that can be restarted. It takes longer to start.
     pub(super) async fn start_on_disk(world: &World) -> (Self, Gate) {
-        Self::start_with(world, "synapse.db").await
+        let database = json!({ "name": "sqlite3", "args": { "database": "synapse.db" } });
+        Self::start_with(world, json!({ "database": database })).await
     }
 
-    async fn start_with(world: &World, database: &str) -> (Self, Gate) {
+    /// One with `other` settings than the usual ones.
+    pub(super) async fn start_with(world: &World, other: Value) -> (Self, Gate) {
         let ports = [Port::reserve(), Port::reserve()];
         let [client, federation] = ports.each_ref().map(Port::address);
         let gate = Gate::open(world, federation);
@@ -52,7 +58,7 @@ impl Synapse {
         };
         let unlimited = json!({ "per_second": 1000, "burst_count": 1000 });
         let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
-        let settings = json!({
+        let mut settings = json!({
             "server_name": gate.address(),
             "listeners": [
                 listener(client.port(), false, "client"),
@@ -64,7 +70,7 @@ impl Synapse {
             "ip_range_blacklist": ALL_BUT_LOOPBACK,
             "trusted_key_servers": [],
             "report_stats": false,
-            "database": { "name": "sqlite3", "args": { "database": database } },
+            "database": { "name": "sqlite3", "args": { "database": ":memory:" } },
             "media_store_path": "media",
             "signing_key": format!("ed25519 test {seed}"),
             "macaroon_secret_key": "only for tests",
@@ -79,6 +85,7 @@ impl Synapse {
             "rc_login": { "address": unlimited, "account": unlimited },
             "rc_invites": { "per_room": unlimited, "per_user": unlimited, "per_issuer": unlimited },
         });
+        settings.as_object_mut().unwrap().extend(other.as_object().unwrap().clone());
         fs::write(folder.join("synapse.yaml"), settings.to_string()).unwrap();
 
         let mut synapse = Self { process: None, folder, ports, _world: world.clone() };
@@ -90,9 +97,20 @@ impl Synapse {
         self.process = None;
     }
 
+    /// Kills it for good, and gives the ports of its client API and its federation API.
+    pub(super) fn hand_over_ports(&mut self) -> [Port; 2] {
+        self.kill();
+        std::mem::replace(&mut self.ports, [Port::reserve(), Port::reserve()])
+    }
+
+    /// Where its settings and its files are.
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub(super) async fn restart(&mut self) {
         let mut command = Command::new(installed("python/bin/python"));
-        command.env_clear().current_dir(&self.folder);
+        command.env_clear().env("PYTHONPATH", installed("psycopg")).current_dir(&self.folder);
         command.args(["-m", "synapse.app.homeserver", "--config-path", "synapse.yaml"]);
         self.process =
             Some(Process::serve(command, &self.folder.join("synapse.log"), &self.client()).await);
