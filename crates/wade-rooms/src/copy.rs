@@ -96,7 +96,7 @@ impl RoomCopy {
 
     /// Puts a stored event at the end of the timeline. Live events must come in the order of their
     /// positions.
-    pub fn append(&mut self, event: &Event, placement: Placement<'_>) -> Result<()> {
+    pub fn append(&mut self, event: &Event, placement: Placement) -> Result<()> {
         self.commit_if_due()?;
         self.copier.append(event, placement)
     }

@@ -71,11 +71,10 @@ fn append(
         Ok(position) => Reception::Live(StreamPosition(position)),
         Err(_) => Reception::Backfilled,
     };
-    let (state_after, replaces) =
-        (states.of(group, events)?, event.slot().and_then(|_| replaced(row)));
-    events
-        .room
-        .append(&event, Placement { reception, state_after, replaces: replaces.as_deref() })?;
+    let replaces = event.slot().and_then(|_| replaced(row)).map(|id| events.fetch(&id));
+    let replaces = replaces.transpose()?.flatten().and_then(|replaced| replaced.entry());
+    let state_after = states.of(group, events)?;
+    events.room.append(&event, Placement { reception, state_after, replaces })?;
     if matches!(reception, Reception::Live(_)) && !row.is_rejected {
         undelivered.consider(row, &event);
     }

@@ -7,8 +7,8 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, OwnedUserId};
 use wade_graph::{
-    AuthEvents, Edits, Event, EventIndex, Graph, Membership, Prefix, Slot, State, Unauthorized,
-    Verified,
+    AuthEvents, Edits, Entry, Event, EventIndex, Graph, Membership, Prefix, Slot, State,
+    Unauthorized, Verified,
 };
 use wade_store::{
     Batch, StreamPosition,
@@ -37,11 +37,12 @@ pub enum Reception {
 
 /// What the other homeserver knows of an event in its timeline.
 #[derive(Clone, Copy, Debug)]
-pub struct Placement<'a> {
+pub struct Placement {
     pub reception: Reception,
     pub state_after: State,
-    /// The event that had its slot in the state before it, if that was recorded.
-    pub replaces: Option<&'a EventId>,
+    /// What had its slot in the state before it. For a backfilled event, which may first have been
+    /// an outlier, `None` can also mean that this was not recorded.
+    pub replaces: Option<Entry>,
 }
 
 pub(crate) struct Copier {
@@ -104,11 +105,11 @@ impl Copier {
     }
 
     /// Gives a stored event the next row of the log.
-    pub(crate) fn append(&mut self, event: &Event, placement: Placement<'_>) -> Result<()> {
-        let Placement { reception, state_after: after, replaces } = placement;
+    pub(crate) fn append(&mut self, event: &Event, placement: Placement) -> Result<()> {
+        let Placement { reception, state_after: after, .. } = placement;
         let is_rejected = self.engine.buffer.meta(event.index)?.fails_auth_events;
         let verdict = if is_rejected { Verdict::Rejected } else { Verdict::Accepted };
-        let before = if is_rejected { after } else { self.state_before(event, after, replaces)? };
+        let before = if is_rejected { after } else { self.state_before(event, placement)? };
         let counts = !is_rejected && reception != Reception::SoftFailed;
         if counts || self.engine.log.end() == LogIndex::MIN {
             self.follow_gaps(event, before, reception)?;
@@ -145,28 +146,25 @@ impl Copier {
     }
 
     /// A parent's own state is used where it is the same, so that the two share all their nodes.
-    fn state_before(
-        &mut self,
-        event: &Event,
-        after: State,
-        replaces: Option<&EventId>,
-    ) -> Result<State> {
+    fn state_before(&mut self, event: &Event, placement: Placement) -> Result<State> {
+        let (buffer, after) = (&mut self.engine.buffer, placement.state_after);
         let Some(slot) = event.slot() else { return Ok(after) };
-        let recorded = replaces.map(|id| self.find(id)).transpose()?.flatten();
-        let recorded = recorded.and_then(|it| it.entry()).filter(|entry| entry.slot == slot);
-        let buffer = &mut self.engine.buffer;
+        let recorded = placement.replaces.filter(|entry| entry.slot == slot);
+        let is_unknown = recorded.is_none() && placement.reception == Reception::Backfilled;
         for parent in event.prev_events() {
             let parent = buffer.find_meta(parent)?.and_then(|(_, meta)| meta.under_full_state);
             if let Some(AuthResult { after: state, .. }) = parent
                 && let [change] = &state.diff(buffer, after, Prefix::ALL)?[..]
                 && change.slot == slot
-                && (recorded.is_none() || change.old == recorded)
+                && (is_unknown || change.old == recorded)
             {
                 return Ok(state);
             }
         }
-        let cited = AuthEvents::load(buffer, &event.auth)?;
-        let replaced = recorded.or_else(|| cited.in_slot(slot)?.entry());
+        let replaced = match is_unknown {
+            true => AuthEvents::load(buffer, &event.auth)?.in_slot(slot).and_then(|it| it.entry()),
+            false => recorded,
+        };
         after.edited(buffer, Edits::from([(slot, replaced)]))
     }
 

@@ -31,7 +31,7 @@ fn copy(store: &Store, model: &Model, reception: impl Fn(usize) -> Option<Recept
         let edits = Edits::from_iter(entries.map(|entry| (entry.slot, Some(entry))));
         let state_after = room.edit_state(State::EMPTY, edits).unwrap();
         let replaces = it.before.values().find(|id| model[*id].event.slot() == event.slot());
-        let replaces = replaces.map(|id| &**id);
+        let replaces = replaces.and_then(|id| room.find(id).unwrap()?.entry());
         room.append(&event, Placement { reception, state_after, replaces }).unwrap();
     }
     room
