@@ -22,6 +22,9 @@ const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(1);
 /// behind for half as long as it has been, up to this.
 const LONGEST_LULL: Duration = Duration::from_secs(30);
 
+/// A backlog of 100,000 events is taken in within this time. An overload lasts longer.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
+
 /// Clones share what they know.
 #[derive(Clone, Default)]
 pub struct Lag(Arc<Mutex<Option<Range<Instant>>>>);
@@ -45,6 +48,11 @@ impl Lag {
     /// Until when the room counts as behind, if it does.
     pub fn lasts_until(&self) -> Option<Instant> {
         self.at(Instant::now()).map(|behind| behind.end)
+    }
+
+    /// Whether the room is behind, and not for longer than one backlog would explain.
+    pub(crate) fn is_taking_a_backlog(&self, now: Instant) -> bool {
+        self.at(now).is_some_and(|behind| now < behind.start + LONGEST_BACKLOG)
     }
 
     fn at(&self, now: Instant) -> Option<Range<Instant>> {
@@ -72,6 +80,7 @@ mod tests {
         lag.record_batch(start, LARGE_BATCH, SLOW_BATCH);
         assert_eq!(lag.at(start), Some(start..after(3)));
         (1..=100).for_each(|second| lag.record_batch(after(second), LARGE_BATCH, SLOW_BATCH));
+        assert!(lag.is_taking_a_backlog(after(10)) && !lag.is_taking_a_backlog(after(100)));
         assert_eq!(lag.at(after(129)), Some(start..after(130)));
     }
 }

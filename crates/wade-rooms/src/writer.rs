@@ -100,6 +100,7 @@ impl Writer {
 
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
         let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
+        engine.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
         group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
         engine.reauthorize_while(slice())?;
         group

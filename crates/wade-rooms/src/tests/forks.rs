@@ -1,5 +1,8 @@
 //! A partition heals, with much conflicting state on each side.
 
+use std::path::Path;
+
+use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::RoomVersion;
 use wade_store::Store;
@@ -12,10 +15,9 @@ use crate::{Arrival, Display};
 
 const DEPTH: usize = 150;
 
-#[test]
-fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+/// Ada's server has its own side of a deep fork. Gives the other side.
+fn one_side_of_a_deep_fork(folder: &Path) -> (Server, Model, Vec<OwnedEventId>) {
+    let store = Store::open_in(folder).unwrap();
     let mut model = Model::new(RoomVersion::V11, 1);
     let split = model.add(member("@ada:near", "@ada:near", "join"));
     let mut side = |server: &str| {
@@ -37,6 +39,30 @@ fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking()
     let mut server = Server::founding(&store, "near", &model);
     let before_split = model.order.iter().take_while(|&id| *id != split);
     before_split.chain(&near).for_each(|id| server.push(&model, id));
+    (server, model, far)
+}
+
+#[test]
+fn we_sign_no_merge_with_a_part_of_a_deep_fork_though_it_is_resolved_between_two_pages() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut server, mut model, far) = one_side_of_a_deep_fork(folder.path());
+    server.send(&mut model, message("@ada:near", "apart")).unwrap();
+    let mut parents_after = |page: &[OwnedEventId], is_backlog_arriving| {
+        server.engine.expect_more_of_any_fork(is_backlog_arriving);
+        page.iter().for_each(|id| server.push(&model, id));
+        assert!(server.engine.status().is_steady);
+        let own = server.send(&mut model, message("@ada:near", "hello")).unwrap();
+        model[&own].event.prev_events().len()
+    };
+
+    assert_eq!(parents_after(&far[..DEPTH / 2], true), 1);
+    assert_eq!(parents_after(&far[DEPTH / 2..], false), 2);
+}
+
+#[test]
+fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut server, mut model, far) = one_side_of_a_deep_fork(folder.path());
 
     server.urgency = Urgency::OneTurn;
     let mut own = Vec::new();

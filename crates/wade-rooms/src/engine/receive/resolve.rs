@@ -85,6 +85,16 @@ pub(crate) struct Merges {
     queue: MergeQueue,
     /// What the recent costly resolutions have read, and when the last of them ended.
     memo: Option<(Arc<Memo>, Instant)>,
+    backlog: Backlog,
+}
+
+/// What is known of the backlog that the room is taking in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Backlog {
+    None,
+    Arriving,
+    /// It has needed a costly resolution.
+    DeepFork,
 }
 
 impl Merges {
@@ -94,6 +104,7 @@ impl Merges {
             by_slot: SlotResolver::new(version),
             queue: MergeQueue::default(),
             memo: None,
+            backlog: Backlog::None,
         }
     }
 
@@ -104,6 +115,12 @@ impl Merges {
 
     pub(crate) fn is_idle(&self, payer: &Payer) -> bool {
         self.queue.is_idle(payer)
+    }
+
+    /// Whether more of a deep fork is likely to come. Every server would have to repeat each merge
+    /// that we signed with a part of it.
+    pub(crate) fn is_deep_fork_arriving(&self) -> bool {
+        self.backlog == Backlog::DeepFork
     }
 
     pub(crate) fn known(&self, merge: &Merge) -> Option<State> {
@@ -129,6 +146,15 @@ impl Merges {
 }
 
 impl Engine {
+    /// Records whether the room is [taking a backlog](crate::Lag::is_taking_a_backlog).
+    pub(crate) fn expect_more_of_any_fork(&mut self, is_backlog_arriving: bool) {
+        self.merges.backlog = match self.merges.backlog {
+            _ if !is_backlog_arriving => Backlog::None,
+            Backlog::None => Backlog::Arriving,
+            known => known,
+        };
+    }
+
     /// `None` if it would stall the room.
     pub(crate) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
         self.resolve_within(merge, self.cache().tuning.resolution_reads)
@@ -204,6 +230,9 @@ impl Engine {
         let current = self.merges.memo.as_mut().filter(|(current, _)| Arc::ptr_eq(current, memo));
         let Some((_, last_used)) = current else { return Ok(()) };
         *last_used = ended;
+        if self.merges.backlog == Backlog::Arriving {
+            self.merges.backlog = Backlog::DeepFork;
+        }
 
         let state = self.remember(merge, resolution)?;
         for waiter in self.merges.queue.remove(merge) {

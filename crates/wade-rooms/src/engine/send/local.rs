@@ -157,10 +157,11 @@ impl Engine {
         }
         let all = self.heads.to_cite();
         let merge = self.merge_of(&all)?;
-        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.current.is_hopeless() {
+        let is_costly = self.resolve_heads_if_cheap(&merge)?.is_none();
+        if is_costly && !self.current.is_hopeless() || self.merges.is_deep_fork_arriving() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
             // If there are more heads than an event can cite, nothing else would resolve these.
-            if !self.current.is_interim() && self.merges.is_idle(&Payer::Heads) {
+            if is_costly && !self.current.is_interim() && self.merges.is_idle(&Payer::Heads) {
                 self.merges.request(Payer::Heads, merge, None);
             }
             let own_side = self.build_after(&self.heads.to_follow(), draft, now);
