@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use ruma::OwnedEventId;
 use tokio::time;
+use wade_graph::Unverified;
 use wade_keys::Route;
 use wade_protocol::missed::{self, Listing};
 use wade_resync::failure::Result;
@@ -21,7 +22,8 @@ const IN_FLIGHT: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(150);
 
 /// One peer is pulled from for this long. Then another may be, in case this one's backlog is endless.
-const TURN: Duration = Duration::from_secs(2);
+/// That costs a second or two, in which the other traces our events to find where to begin.
+const TURN: Duration = Duration::from_secs(10);
 /// A peer that has none of our heads may begin a little before our histories part.
 const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
@@ -112,7 +114,10 @@ impl Round {
                 drop(turn.take());
                 turn = Some((self.shared.pulling.take(self.room.id()).await, Instant::now()));
             }
+            // A page that is here already has what the peer has added since it named its heads. Its
+            // pushes would bring that only after they had repeated the whole backlog.
             if let Until::WeHave(heads) = until
+                && ahead.is_none()
                 && self.lacking(heads).await?.is_empty()
             {
                 return Ok(true);
@@ -153,11 +158,16 @@ impl Round {
         let (began, before) = (Instant::now(), self.room.status().log_end);
         tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
         let Shared { inbox, peer_clients, .. } = &*self.shared;
+        let last = page.pdus.last().cloned();
         let report = inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
         let rows = self.room.status().log_end.0.saturating_sub(before.0);
         self.room.record_batch(rows.min(count), began.elapsed());
-        // Live events lengthen the log too, so a few rows prove nothing.
-        let was_added = rows > count / 2;
+        // Live events lengthen the log too, so a few rows prove nothing. Pushes may have come first.
+        let is_in_graph = move |view: &View| {
+            let last = last.and_then(|pdu| Unverified::parse(view.version(), &pdu).ok());
+            last.map_or(Ok(false), |event| view.is_in_graph(event.hash()))
+        };
+        let was_added = rows > count / 2 || self.room.read(is_in_graph).await?;
         let is_flowing = was_added && page.has_more && count > 0;
         Ok(match until {
             Until::WeHave(_) => {
