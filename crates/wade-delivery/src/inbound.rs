@@ -7,6 +7,7 @@ mod admission;
 pub mod joins;
 mod key_queue;
 mod reminders;
+mod repeats;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -177,7 +178,9 @@ impl Inbox {
         origin: &OwnedServerName,
     ) -> Result<Report> {
         let way = WayIn::new(route, room, origin);
-        let (mut report, mut verified, mut keyless) = (Report::new(), Vec::new(), Vec::new());
+        let (repeated, pdus) = repeats::set_aside(room, pdus, origin).await?;
+        let mut report = Report::from_iter(repeated.into_iter().map(|id| (id, Ok(()))));
+        let (mut verified, mut keyless) = (Vec::new(), Vec::new());
         for (id, outcome) in
             self.peer_clients.verifier.parse_and_verify(&way, room.version(), pdus).await
         {
