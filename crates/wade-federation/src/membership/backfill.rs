@@ -22,6 +22,7 @@ const DEADLINE: Duration = Duration::from_secs(10);
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 
 const SERVERS_TO_TRY: usize = 5;
+const DRAWN_BY_LOT: usize = 20;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -54,6 +55,16 @@ impl Silent {
     }
 }
 
+/// An answer has the deepest ancestors of the events named. One that is left out while the others
+/// move on would later fill a whole answer with what we have already, so the longest-waiting are named.
+fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
+    // The rest are drawn by lot, or events that nobody serves could shut out all the others.
+    let waiting_longest = frontier.len().min(MAX_STARTING_POINTS - DRAWN_BY_LOT);
+    frontier[waiting_longest..].shuffle(&mut rand::rng());
+    frontier.truncate(MAX_STARTING_POINTS);
+    frontier
+}
+
 impl Remote {
     /// Tries to extend the history before `participation`, and says whether it has grown. When no server
     /// helps it has not, which is no error: the gap stays open for another try.
@@ -80,12 +91,9 @@ impl Remote {
         &self,
         room: &Room,
         participation: u32,
-        mut frontier: Vec<OwnedEventId>,
+        frontier: Vec<OwnedEventId>,
     ) -> Result<()> {
-        // Half are drawn by lot, or a few events that nobody serves could shut out all the rest.
-        let less_promising = frontier.len().saturating_sub(MAX_STARTING_POINTS / 2);
-        frontier[..less_promising].shuffle(&mut rand::rng());
-        frontier.drain(..frontier.len().saturating_sub(MAX_STARTING_POINTS));
+        let frontier = starting_points(frontier);
         let mut sources = Sources::new(&room.status());
         let mut servers = Vec::new();
         for _ in 0..SERVERS_TO_TRY {

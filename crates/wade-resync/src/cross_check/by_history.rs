@@ -9,12 +9,13 @@ use wade_rooms::Room;
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{MAX_STARTING_POINTS, PeerClient, PeerClients},
+    peer_client::{PeerClient, PeerClients},
 };
 
 const SERVERS_TO_TRY: usize = 8;
 /// From how many events we go back on one server. Twenty full pages need fewer.
 const MAX_ASKED: usize = 200;
+const ASKED_AT_ONCE: usize = 10;
 
 /// Works out the room's peer-supplied states from its history, as far as `servers` have that.
 pub(super) async fn derive_supplied_states(
@@ -55,7 +56,7 @@ async fn fetch_history(source: &PeerClient) -> Result<Remaining> {
             return source.check_forgeries_again().await.map(|()| Remaining::Nothing);
         }
         lacking.retain(|event| !asked.contains(event));
-        lacking.truncate(MAX_STARTING_POINTS);
+        lacking.truncate(ASKED_AT_ONCE);
         if lacking.is_empty() || asked.len() >= MAX_ASKED {
             return Ok(Remaining::Some);
         }

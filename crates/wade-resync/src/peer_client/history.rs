@@ -17,8 +17,8 @@ use crate::failure::Result;
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
 /// As many as Synapse serves.
 const EVENTS: u32 = 100;
-/// They go in the URL.
-pub const MAX_STARTING_POINTS: usize = 10;
+/// They go in the URL, where they take 5 kB. Proxies allow 8.
+pub const MAX_STARTING_POINTS: usize = 100;
 
 impl PeerClient {
     /// Has the room store a page of the events `from` and their ancestors.

@@ -38,7 +38,7 @@ pub(crate) const MOST_UNASKED: u64 = 2000;
 /// The history before a participation that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Gap {
-    /// The events to backfill from, the most promising last. Empty once the gap is closed.
+    /// The events to backfill from, in the order in which they were met. Empty once the gap is closed.
     pub frontier: Vec<OwnedEventId>,
     /// The participation's oldest row in the log so far.
     pub oldest: LogIndex,

@@ -82,6 +82,60 @@ async fn scrolling_back_waits_for_a_silent_resident_once_and_not_at_every_page()
 
 /// Mallory claims a depth from before her ban, so only the state before the event gives it away.
 #[tokio::test]
+async fn scrolling_back_through_a_wide_graph_fetches_each_event_once_and_keeps_its_order() {
+    const WIDTH: usize = 20;
+    const DEPTH: u64 = 25;
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let (mut said, mut level) = (Vec::new(), vec![ada.say(&room, "Go").await; WIDTH]);
+    for depth in 1000..1000 + DEPTH {
+        let (pen, body) = (pen.clone().at_depth(depth), depth.to_string());
+        let events = Vec::from_iter((0..WIDTH).map(|n| {
+            let mut parents = vec![&*level[n], &level[(n + 1) % WIDTH]];
+            parents.dedup();
+            pen.merge("m.room.message", None, json!({ "body": body, "branch": n }), &parents)
+        }));
+        push(&puppet, &hub, &Vec::from_iter(events.iter().map(pdu))).await.ok();
+        level = Vec::from_iter(events.iter().map(|event| event.id().to_string()));
+        said.extend(vec![body; WIDTH]);
+    }
+    let parents = Vec::from_iter(level.iter().map(String::as_str));
+    let merge = pen.at_depth(1000 + DEPTH).merge("m.room.message", None, json!({}), &parents);
+    push(&puppet, &hub, &[pdu(&merge)]).await.ok();
+    bob.join(&room, hub.name()).await;
+
+    assert_eq!(scroll_back(&bob, &room).await[1..], said);
+
+    let pages = gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+    assert!(pages <= said.len() / 100 + 1, "{pages} pages");
+}
+
+#[tokio::test]
+async fn the_news_behind_events_that_a_full_transaction_repeats_is_taken() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let (said, mut last) = count_to(1, &ada, &room).await;
+    let bodies = Vec::from_iter((2..=51).map(|n| n.to_string()));
+    let pdus = Vec::from_iter(bodies.iter().map(|body| {
+        let event = pen.message(body, &last);
+        last = event.id().to_string();
+        pdu(&event)
+    }));
+    push(&puppet, &hub, &pdus[..40]).await.ok();
+
+    let answer = push(&puppet, &hub, &pdus).await.ok();
+
+    let report = answer["pdus"].as_object().unwrap();
+    assert!(report.len() == 50 && report.values().all(|it| *it == json!({})));
+    assert_eq!(scroll_back(&ada, &room).await, [said, bodies].concat());
+}
+
+#[tokio::test]
 async fn a_wade_peer_says_which_of_its_history_it_rejected() {
     // The first screen comes with the join, and the rest by backfill.
     for later in [0, 30] {
