@@ -53,9 +53,39 @@ That was 12 of the 35 failures in 9,000 seeds of the simulator.
 |---|---|
 | Any member's word, where no witness knows the owner (not built) | Any member could speak as a dead administrator whose key is lost. An upgraded room's power levels often name one. |
 | The word of the member that brings the event, for a server that the room has never heard of (built, and removed) | It cured most of those seeds, and I thought that it gained a member only a name without power. But the name can be that of a well-known server that we cannot reach just then, and each invented key stays on our disk. |
-| **Only a witness or a notary, as before** | Chosen. We would rather lose a dead server's messages than accept any that it never sent. |
+| Only a witness or a notary (chosen at first) | We would rather lose a dead server's messages than accept any that it never sent. But it lost far more than those: every later change of state waited behind them. |
 
-The keys of the servers that the power levels name are now fetched before they are needed. The rest is listed as a [defect](../docs/guarantees.md#saved).
+Fetching the keys of the servers that the power levels name, before they are needed, still left this the largest class of failures.
+
+## A server that is beyond proof
+
+An honest member that passes on the events of a server which came and died looks exactly like one that invents them. No rule can take the first
+and refuse the second. What can be chosen is how much the invention is worth, and what undoes it.
+
+| what was wrong with the bringer's word | what answers it |
+|---|---|
+| The name may be that of a server which is merely out of reach. | It must have been so for ten minutes, and be so now. If it ever answers, what rested on a false key is withdrawn, on its word alone. |
+| Others may know better. | Any key that we, a notary or a witness has ends the matter. Eight more members are drawn, and one that differs is a veto, which is remembered. |
+| The server may have members in our state, taken without proof. | A signature fits only one key, so the key must verify their member events too. |
+| It may be a dead administrator. | The event must need no power. |
+| Invented keys stay on our disk. | 16 a day for each member, and 128 in all. |
+
+What is left is that a member can speak in the name of a server that nobody has met and that stays down. I accept that, since the alternative
+lets any server split a room for good by joining, speaking and going away.
+
+Whether an event needs power is judged by the current levels, since the ones that it cites may not be here yet. That is not safe for the events
+whose effect depends on the cited levels: power events, which resolution orders by them, and redactions. Those never qualify.
+
+That cured about half of the class. In most of the rest a witness held the event and had no key to give, because it had that only second-hand or had lost it.
+
+| | |
+|---|---|
+| Let the key use power if it fits an event of our state (not built) | A member forges the administrator's join, which needs no power. On the next newcomer that join is in the state, and fits. |
+| Have witnesses pass on second-hand keys (not built) | It needs an extension, since a notary's answer names no room, and does not help where the key is lost. |
+| **Take the event from a witness** | Chosen. It is ruling 4's argument: a witness that would lie about the event could as well invent the key. |
+
+That makes an honest server's copy worth more than it was, so it no longer serves what it takes for a forgery, or holds only because some resident sent it.
+A moderator's use of power that no witness has is still lost, and is listed as a [defect](../docs/guarantees.md#saved).
 
 ## Whether it still stands
 

@@ -62,6 +62,8 @@ pub struct Settings {
     pub old_keys: BTreeMap<String, Base64>,
     /// Servers whose word is taken for other servers' keys.
     pub notaries: Vec<OwnedServerName>,
+    /// For how long a server must have been unreachable before ordinary members may vouch for its keys.
+    pub presume_dead_after: Duration,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
     pub extension_mode: ExtensionMode,
@@ -116,6 +118,7 @@ impl Federation {
             store.clone(),
             transport.clone(),
             notaries,
+            settings.presume_dead_after,
             extension_mode,
         )
         .await?;

@@ -8,6 +8,7 @@
 //!   lists it. Witnesses are never counted, so one honest witness outweighs any number of liars.
 //! - A second-hand key verifies a new event only while its owner cannot be reached, and never if we
 //!   know the owner's keys first-hand and it is not among them.
+//! - If nobody else knows a server that is presumed dead, ordinary members may [vouch](vouching).
 //! - Nobody's word counts for our own keys.
 
 mod bulk_query;
@@ -28,8 +29,9 @@ mod search;
 mod testimony;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
 use tokio::sync::watch;
@@ -49,6 +51,7 @@ use self::{
     queries::Queries,
     ring::Ring,
     search::Fruitless,
+    vouching::Vouching,
 };
 use crate::Witnesses;
 
@@ -78,16 +81,19 @@ struct Shared {
     owners: Owners,
     queries: Queries,
     fruitless: Fruitless,
+    vouching: Vouching,
     as_notary: Notary,
 }
 
 impl KeyRing {
-    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys.
+    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys, and
+    /// that of ordinary members only for one that has been unreachable for `presume_dead_after`.
     pub async fn open(
         identity: Arc<Identity>,
         store: Store,
         transport: Transport,
         notaries: Vec<OwnedServerName>,
+        presume_dead_after: Duration,
         extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
         let ring = Ring::load(store).await?;
@@ -101,6 +107,7 @@ impl KeyRing {
             ring,
             owners: Owners::new(),
             fruitless: Fruitless::new(),
+            vouching: Vouching::new(presume_dead_after),
             as_notary: Notary::new(),
         })))
     }

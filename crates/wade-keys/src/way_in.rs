@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
+use wade_graph::Unverified;
 use wade_rooms::{Room, Rooms};
 
 use crate::{
@@ -97,7 +98,7 @@ pub struct WayIn {
     pub(crate) route: Route,
     pub(crate) room_id: OwnedRoomId,
     /// `None` for a room that we are not in.
-    room: Option<Room>,
+    pub(crate) room: Option<Room>,
     pub(crate) origin: OwnedServerName,
     /// When its events stop waiting for keys.
     pub(crate) deadline: Instant,
@@ -138,6 +139,18 @@ impl WayIn {
             let status = status.borrow();
             status.is_live() && !status.acl.allows(&self.origin)
         })
+    }
+
+    /// Whether `event` may be taken because it is [vouched for](crate::verify::vouched). The state at our
+    /// join has a rule of its own, and a change of state in history needs a first-hand key.
+    pub(crate) fn admits_vouched(&self, event: &Unverified) -> bool {
+        match self.route.key_use() {
+            KeyUse::FirstHandOnly => false,
+            KeyUse::NewEvents => true,
+            KeyUse::OldEvents => {
+                self.route == Route::Backfill && event.claimed().state_key().is_none()
+            }
+        }
     }
 
     pub(crate) fn asker(&self) -> Asker {

@@ -47,6 +47,10 @@ impl Witnesses {
         self.chosen.iter().chain(&self.moderators)
     }
 
+    pub fn includes(&self, server: &ServerName) -> bool {
+        self.all().any(|witness| witness == server)
+    }
+
     /// Whether our user named `server` when joining.
     pub fn has_chosen(&self, server: &ServerName) -> bool {
         self.chosen.iter().any(|chosen| chosen == server)

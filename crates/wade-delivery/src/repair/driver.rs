@@ -47,8 +47,8 @@ impl Driver {
 
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
         let (mut status, mut end, mut last) = (self.room.watch(), LogIndex::MIN, None);
+        let mut was_comparable = false;
         status.mark_changed();
-        self.fetch_privileged_keys().await;
         loop {
             let input = tokio::select! {
                 Ok(()) = status.changed() => {
@@ -61,6 +61,10 @@ impl Driver {
                     // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
+                    }
+                    let is_comparable = status.borrow().is_comparable();
+                    if !mem::replace(&mut was_comparable, is_comparable) {
+                        self.fetch_privileged_keys().await;
                     }
                     Input::Grew(end)
                 }
@@ -101,8 +105,7 @@ impl Driver {
 
     /// The state rests on these servers' events, and once they are gone no witness may have their keys.
     async fn fetch_privileged_keys(&self) {
-        let status = self.room.status();
-        if status.state.is_partial() || status.local_members == 0 {
+        if !self.room.watch().borrow().is_comparable() {
             return;
         }
         let (keys, us) = (&self.shared.peer_clients.keys, &self.shared.us);

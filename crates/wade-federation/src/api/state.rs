@@ -134,8 +134,11 @@ pub(crate) async fn event_auth(
     let (access, event) =
         read_event(&rooms, &request.room_id, &origin, request.event_id, find).await?;
     let write = move |out: &mut dyn Write| {
+        let view = access.view();
+        let chain =
+            view.auth_chain([event])?.filter(|&it| !view.is_discredited(it).unwrap_or(true));
         write!(out, "{{")?;
-        write_events(out, "auth_chain", &access, access.view().auth_chain([event])?)?;
+        write_events(out, "auth_chain", &access, chain)?;
         Ok(write!(out, "}}")?)
     };
     Ok(streams.turn(&request.room_id, &origin, Length::AuthChain).await.answer(write))

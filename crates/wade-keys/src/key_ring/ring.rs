@@ -113,7 +113,10 @@ impl Ring {
                 held.hear(room, said);
                 *used += held.testimony_weight(room).saturating_sub(before);
             });
-        } else if self.read(server, |held| Some(held.testimony_weight(room))) > Some(0) {
+        } else if self.read(server, |held| {
+            Some(held.testimony_weight(room) > 0 || held.members_word(room).is_some())
+        }) == Some(true)
+        {
             self.update(server, |held| held.hear_objections(room, &said));
         }
     }

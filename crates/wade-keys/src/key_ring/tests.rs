@@ -11,6 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use axum::{Json, Router, body::Bytes};
@@ -107,6 +108,7 @@ struct World {
     authority: Authority,
     settings: Settings,
     notaries: Vec<OwnedServerName>,
+    presume_dead_after: Duration,
     us: Arc<Identity>,
     folder: TempDir,
 }
@@ -118,7 +120,14 @@ impl World {
         let mut settings = authority.settings();
         settings.hosts.insert(name("dead"), "127.0.0.1:1".parse().unwrap());
         let us = identity("us", "1", 0).into();
-        Self { authority, settings, notaries: Vec::new(), us, folder: TempDir::new().unwrap() }
+        Self {
+            authority,
+            settings,
+            notaries: Vec::new(),
+            presume_dead_after: Duration::ZERO,
+            us,
+            folder: TempDir::new().unwrap(),
+        }
     }
 
     async fn host(&mut self, server: &str, router: Router) {
@@ -155,6 +164,7 @@ impl World {
             store,
             transport,
             self.notaries.clone(),
+            self.presume_dead_after,
             ExtensionMode::Plain,
         )
         .await

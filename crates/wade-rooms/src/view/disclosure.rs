@@ -269,7 +269,7 @@ impl View {
         // be entitled to it, and would keep the redacted copy.
         let is_decided =
             meta.log_index.is_some() || meta.supplied_state.is_some() || meta.is_rejected();
-        Ok(if !may_have || !self.acl_allowed(server, event)? {
+        Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
         } else if is_about(server, event) || was_there && self.is_visible_to(server, event)? {
             Share::All
@@ -278,6 +278,14 @@ impl View {
         } else {
             Share::Nothing
         })
+    }
+
+    /// Whether we take `event` for a forgery, or hold it on nobody's word. A server that has us for a
+    /// witness may take a dead server's event on our word alone, so we give out neither.
+    pub fn is_discredited(&self, event: EventIndex) -> Result<bool> {
+        Ok(self.status.forgeries.contains(&event)
+            || self.status.unproven.unlisted().contains(&event)
+                && self.meta(event)?.log_index.is_none())
     }
 
     /// [`Self::access`], whatever the ACL says.

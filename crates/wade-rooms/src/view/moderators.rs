@@ -19,11 +19,15 @@ impl View {
 
     /// The servers of the users who have more power than most, whether or not they are in the room.
     pub fn privileged_servers(&self) -> Result<BTreeSet<OwnedServerName>> {
+        let users = self.confirmed_levels()?.privileged(self.version());
+        Ok(users.iter().map(|user| user.server_name().to_owned()).collect())
+    }
+
+    /// The events that say who has how much power, without any that is provisional.
+    pub fn confirmed_levels(&self) -> Result<AuthEvents> {
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
         let state = self.status.confirmed_state;
-        let events = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
-        let users = events.collect::<Result<AuthEvents>>()?.privileged(self.version());
-        Ok(users.iter().map(|user| user.server_name().to_owned()).collect())
+        slots.into_iter().filter_map(|slot| state.event(self, slot).transpose()).collect()
     }
 
     /// Up to `limit` other servers with a member who may ban, the most powerful first, and those

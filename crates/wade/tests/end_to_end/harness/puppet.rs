@@ -101,7 +101,12 @@ impl Puppet {
 
     /// One that signs with a real server's own key.
     pub(crate) fn in_place_of(world: &World, server: &Server) -> Self {
-        Self::with_identity(world, server.identity(), watch::Sender::default())
+        Self::signing_as(world, server.identity())
+    }
+
+    /// One that signs with any key, under any name.
+    pub(crate) fn signing_as(world: &World, identity: Identity) -> Self {
+        Self::with_identity(world, identity, watch::Sender::default())
     }
 
     fn with_identity(world: &World, identity: Identity, inbox: watch::Sender<Inbox>) -> Self {

@@ -20,6 +20,7 @@ mod planted_keys;
 mod rates;
 mod slow_readers;
 mod unauthenticated;
+mod vouched_keys;
 mod ways_in;
 mod ways_out;
 mod witnesses;

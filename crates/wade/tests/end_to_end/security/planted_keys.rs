@@ -4,6 +4,7 @@ use axum::{
     Json, Router,
     routing::{get, post},
 };
+use ruma::api::federation::{authorization::get_event_authorization, event::get_event};
 use serde_json::json;
 use wade_graph::{Identity, Verified};
 
@@ -15,12 +16,12 @@ use crate::{
 };
 
 /// A key that `server` has never had.
-fn invented_for(server: &Server) -> Identity {
+pub(super) fn invented_for(server: &Server) -> Identity {
     Identity::from_seed(server.name().parse().unwrap(), "invented".into(), &[9; 32])
 }
 
 /// Has the server behind `gate` say that these are all the keys that it knows.
-fn vouch_for(gate: &Gate, keys: &[&Identity]) {
+pub(super) fn vouch_for(gate: &Gate, keys: &[&Identity]) {
     let documents = json!(Vec::from_iter(keys.iter().map(|key| key_document(key))));
     gate.falsify("/key/v2/query", move |answer| answer["server_keys"] = documents.clone());
 }
@@ -254,6 +255,36 @@ async fn a_resident_cannot_put_an_event_into_the_state_by_signing_it_with_a_key_
     // The hub is a witness because Ada made the room, and the first full state is the right one.
     assert!(!bob.state(room).await.contains_key(&("m.room.topic".into(), String::new())));
     converge(&bob, ada, room).await;
+}
+
+/// Whoever has us for a witness would take it on our word, if its supposed sender's server were dead.
+#[tokio::test]
+async fn a_forgery_that_we_hold_is_not_passed_on() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, hub, ada, liar, lies, mallory, levels, .. } = &scene;
+    let forged = pdu(levels);
+    lies.falsify("/send_join/", move |answer| {
+        answer["auth_chain"].as_array_mut().unwrap().push(forged.clone());
+    });
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    bob.join(room, liar.name()).await;
+    converge(&bob, ada, room).await;
+    let (identity, as_hub) = (liar.identity(), Puppet::in_place_of(world, hub));
+    let ask_for = async |event: &Verified| {
+        as_hub.ask(newcomer.name(), get_event::v1::Request::new(event.id().to_owned())).await
+    };
+    ask_for(levels).await.refused(404, "M_NOT_FOUND");
+
+    let pen = Pen::forging(&identity, &mallory.id, ada, room).await.under_levels(levels);
+    let citing = pen.message("Under my levels", &bob.say(room, "Hello").await);
+    push(&Puppet::in_place_of(world, liar), &newcomer, &[pdu(&citing)]).await.ok();
+
+    let request =
+        get_event_authorization::v1::Request::new(room.parse().unwrap(), citing.id().to_owned());
+    let chain = as_hub.ask(newcomer.name(), request).await.ok()["auth_chain"].take();
+    assert!(chain.as_array().unwrap().iter().all(|it| it["hashes"] != pdu(levels)["hashes"]));
+    ask_for(levels).await.refused(404, "M_NOT_FOUND");
 }
 
 #[tokio::test]

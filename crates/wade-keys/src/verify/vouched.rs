@@ -1,0 +1,116 @@
+//! The events of a dead server whose key no notary or witness has.
+//!
+//! Such an event is taken in two cases, and checked again if a better source ever speaks.
+//!
+//! - A witness gives it to us. An event's ID is a hash, and a witness that would lie about the event
+//!   could as well invent the key (ruling 4).
+//! - Ordinary members vouch for a key that verifies it. The one that brings it may have made it up,
+//!   key and all, and must gain nothing by that but a dead server's name. So the event must need no
+//!   power, and the key must be the one that the server's members in our state have signed with.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedServerName, ServerName};
+use wade_graph::{Pdu, Slot, Unverified};
+use wade_rooms::{Result, View};
+use wade_tasks::spawn;
+
+use super::{Outcome, Refused, Verifier};
+use crate::{KeyRing, WayIn, key_ring::Asker};
+
+impl Verifier {
+    /// The last resort for the events whose keys could not be found. If members have yet to be asked,
+    /// that begins now, and helps the next time that the event is tried.
+    pub(super) async fn take_if_vouched_for(
+        &self,
+        way: &WayIn,
+        outcomes: Vec<Outcome>,
+    ) -> Vec<Outcome> {
+        let (mut keyless, mut taken) = (BTreeSet::new(), Vec::with_capacity(outcomes.len()));
+        for outcome in outcomes {
+            taken.push(match outcome {
+                Err(Refused::KeyUnavailable { event, needs }) if way.admits_vouched(&event) => {
+                    let signers = self.unproven_signers(way, &event);
+                    if self.is_vouched_for(way, &event, &signers).await {
+                        #[expect(clippy::disallowed_methods, reason = "this is the last resort")]
+                        Ok(event.take_as_vouched_for())
+                    } else {
+                        keyless.extend(signers);
+                        Err(Refused::KeyUnavailable { event, needs })
+                    }
+                }
+                decided => decided,
+            });
+        }
+        keyless.retain(|server| self.keys.is_for_members_to_know(&way.room_id, server));
+        for server in keyless.into_iter().filter(|_| way.asker() == Asker::Rooms) {
+            let (keys, way) = (self.keys.clone(), way.clone());
+            spawn(async move {
+                let Some(room) = &way.room else { return };
+                let (witnesses, status) = (way.witnesses().await, room.status());
+                let members = status.destinations.servers().filter(|it| status.acl.allows(it));
+                keys.ask_members(&server, &witnesses, &way.origin, members).await;
+            });
+        }
+        taken
+    }
+
+    /// The servers that must have signed `event`, and whose signatures no better key verifies.
+    fn unproven_signers(&self, way: &WayIn, event: &Unverified) -> Vec<OwnedServerName> {
+        let (key_use, at, asker) = (way.route.key_use(), event.origin_server_ts(), way.asker());
+        let is_proven = |server: &ServerName| {
+            let key = |id: &str| self.keys.event_key(&way.room_id, server, id, at, key_use, asker);
+            event.is_signed_by(server, |id| Some(key(id)?.0))
+        };
+        let signers = event.required_signatures().iter().map(|by| by.server());
+        signers.filter(|server| !is_proven(server)).map(ToOwned::to_owned).collect()
+    }
+
+    async fn is_vouched_for(
+        &self,
+        way: &WayIn,
+        event: &Unverified,
+        signers: &[OwnedServerName],
+    ) -> bool {
+        let (id, at) = (&way.room_id, event.origin_server_ts());
+        let is_beyond_proof =
+            |server: &_| self.keys.is_beyond_proof(id, server, way.route.key_use());
+        let Some(room) = way.room.as_ref().filter(|_| signers.iter().all(|it| is_beyond_proof(it)))
+        else {
+            return false;
+        };
+        if way.witnesses().await.includes(&way.origin) {
+            return true;
+        }
+        let has_signed = |server: &OwnedServerName| {
+            event.is_signed_by(server, |key| self.keys.vouched_key(id, server, key, at))
+        };
+        if !signers.iter().all(has_signed) {
+            return false;
+        }
+        let (keys, event, signers) = (self.keys.clone(), event.claimed().clone(), signers.to_vec());
+        let judge = move |view: &View| -> Result<bool> {
+            for server in &signers {
+                if !view.confirmed_levels()?.needs_no_power(view.version(), &event, server) {
+                    return Ok(false);
+                } else if !fits_our_state(&keys, view, &event, server)? {
+                    tracing::info!(room = %view.id(), %server, "the key that members vouch for does not fit our state");
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        room.read(judge).await.unwrap_or(false)
+    }
+}
+
+/// Whether the vouched keys of `server` verify what our state has from it: the sender's own member
+/// event, and one of any other member's. A signature fits only one key, so those are a veto of our own.
+fn fits_our_state(keys: &KeyRing, view: &View, event: &Pdu, server: &ServerName) -> Result<bool> {
+    let senders = view.status().state.known().event(view, Slot::member(event.sender()))?;
+    let held = senders.into_iter().chain(view.members_on(server, 1)?);
+    Ok(held.filter(|held| held.sender().server_name() == server).all(|held| {
+        Unverified::of_stored(view.version(), &held)
+            .is_ok_and(|held| keys.is_signed_with_vouched_key(&held, server))
+    }))
+}
