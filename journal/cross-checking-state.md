@@ -187,6 +187,7 @@ failures had one of these causes, and each is a rule that was too narrow.
 | A witness that had itself been lied to added a forgery to our true state, after the honest servers had been heard. | After a correction the state is no longer the teller's word. Everybody else is heard again, the teller too. |
 | A witness's answer about a dead server's key was lost, and we took that for a denial. | A witness that does not answer has not been heard. |
 | A witness omitted an event while its signer was down, so we took it for a forgery, for good. | A missing key is not a verdict: whenever a witness lists what we reject, the forgeries' keys are sought again, first-hand. |
+| The same, and the signer never came back. Another witness had its key. | If the history shows that our states descend from the event, it is judged as news, by the witnesses' key. A lying witness gains nothing by that, since it could push us the event. |
 
 One cause is no rule's fault. A witness can only add, so if it adds something false, or our state has something that it
 lacks, comparing cannot tell who is right. Nor can a server that joined after us say anything of the state at our join. The history can.
@@ -196,6 +197,9 @@ room is left with the warning in the log, as limit 8 allows.
 With `liar`, `forgery` and `deaths` together, 48 of 800 seeds failed while the history was sought only after a difference, and only
 from the witness that differed. Seeking it from anybody, also when no witness had answered, left 10 of 400. The ones that I traced
 had a dead witness and a deceived one that agreed with us, so now any witness that stays silent sends us to the history too.
+
+The history also gives the state before a boundary event that no peer can tell, as when all who were there have died or lost their disks. Until it did,
+a server could hold every event of a room and still leave a branch out of its state.
 
 The price is that the simulator's rooms are all small. Its seeds therefore show less of what witnesses alone achieve, which is all
 that a large room has. Only the engine's tests and the end-to-end ones cover that.

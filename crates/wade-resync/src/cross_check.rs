@@ -14,7 +14,7 @@
 //! What no witness can settle is settled [`by_history`], if the room is small.
 
 pub(crate) mod at_join;
-mod by_history;
+pub(crate) mod by_history;
 mod comparison;
 pub mod digests;
 mod driver;

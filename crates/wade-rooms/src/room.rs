@@ -445,8 +445,14 @@ impl Room {
         self.writer.call(Engine::history_to_fetch).await
     }
 
+    /// The events of that history which are taken for forgeries, or held without proof. No state that
+    /// follows one can be derived.
+    pub async fn history_to_prove(&self) -> Result<Vec<Arc<Event>>> {
+        self.writer.call(Engine::history_to_prove).await
+    }
+
     /// Replaces each peer-supplied state whose event's ancestors are all stored by the state that
-    /// follows from them. Says how many were wrong.
+    /// follows from them, and likewise gives boundary events theirs. Says how many were wrong.
     pub async fn derive_supplied_states(&self) -> Result<usize> {
         self.writer.call(Engine::derive_supplied_states).await
     }

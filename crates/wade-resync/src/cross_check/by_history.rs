@@ -17,8 +17,9 @@ const SERVERS_TO_TRY: usize = 8;
 const MAX_ASKED: usize = 200;
 const ASKED_AT_ONCE: usize = 10;
 
-/// Works out the room's peer-supplied states from its history, as far as `servers` have that.
-pub(super) async fn derive_supplied_states(
+/// Works out the states that peers have supplied, or have been asked for, from the room's history,
+/// as far as `servers` have that.
+pub(crate) async fn derive_supplied_states(
     peer_clients: &PeerClients,
     room: &Room,
     servers: impl Iterator<Item = &OwnedServerName>,
@@ -52,13 +53,13 @@ async fn fetch_history(source: &PeerClient) -> Result<Remaining> {
         let Some(mut lacking) = source.room.history_to_fetch().await? else {
             return Ok(Remaining::Nothing);
         };
-        if lacking.is_empty() {
-            return source.check_forgeries_again().await.map(|()| Remaining::Nothing);
-        }
+        let is_whole = lacking.is_empty();
         lacking.retain(|event| !asked.contains(event));
         lacking.truncate(ASKED_AT_ONCE);
         if lacking.is_empty() || asked.len() >= MAX_ASKED {
-            return Ok(Remaining::Some);
+            source.check_forgeries_again().await?;
+            let is_proven = source.prove_history().await?;
+            return Ok(if is_whole && is_proven { Remaining::Nothing } else { Remaining::Some });
         }
         asked.extend(lacking.clone());
         source.fetch_history(lacking).await?;

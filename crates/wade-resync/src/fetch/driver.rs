@@ -8,6 +8,7 @@ use std::{
 use futures_util::future::OptionFuture;
 use http::StatusCode;
 use imbl::{OrdMap, ordmap::DiffItem};
+use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     task::{AbortHandle, JoinSet},
@@ -17,6 +18,7 @@ use wade_graph::Verified;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status};
+use wade_tasks::Backoff;
 
 use super::{
     PullBacklog, Sources,
@@ -25,7 +27,7 @@ use super::{
     state_request::StateRequest,
 };
 use crate::{
-    cross_check::at_join::JoinCheck,
+    cross_check::{at_join::JoinCheck, by_history},
     failure::Failure,
     peer_client::{Answer, PeerClients, Precedent, Question},
 };
@@ -39,6 +41,9 @@ const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 /// Once our users have left, peers serve us only what shows why, or what brings us back. So after
 /// each push we search for this long, which allows for asking for a state instead of a parent.
 const SEARCH_WHILE_OUT: Duration = Duration::from_mins(5);
+
+/// Each may fetch and authorize 2,000 events, and a member can bring it about.
+const TURNS_TO_HISTORY: Backoff = Backoff::new(Duration::from_mins(1), Duration::from_hours(1));
 
 pub(super) fn lacks_something(status: &Status) -> bool {
     !status.missing.is_empty() || !status.boundary_events.is_empty() || status.resync.is_some()
@@ -61,6 +66,9 @@ pub(super) struct Driver {
     boundary_events: OrdMap<OwnedEventId, OwnedServerName>,
     resync: Option<Resync>,
 
+    /// When we may next turn to the history, and the pause that ends then.
+    history: (Instant, Duration),
+
     tasks: JoinSet<Done>,
     state_requests: Vec<(OwnedEventId, AbortHandle)>,
 }
@@ -70,6 +78,7 @@ enum Done {
     StateRequest(state::Request, state::Outcome),
     /// The room has been given something, and took this long.
     Changed(wade_rooms::Result<()>, Duration),
+    Derived(wade_rooms::Result<()>),
 }
 
 impl Driver {
@@ -88,6 +97,7 @@ impl Driver {
             wants: OrdMap::new(),
             boundary_events: OrdMap::new(),
             resync: None,
+            history: (Instant::now(), Duration::ZERO),
             tasks: JoinSet::new(),
             state_requests: Vec::new(),
         }
@@ -238,9 +248,27 @@ impl Driver {
                     tracing::warn!(room = %self.room.id(), %event, "nobody knows the state before it");
                     let room = self.room.clone();
                     self.tasks.spawn(change(async move { room.set_aside(event).await }));
+                    self.turn_to_history();
                 }
             }
         }
+    }
+
+    /// Works out from the room's history, if that is short, the states that no peer can tell.
+    fn turn_to_history(&mut self) {
+        let (not_before, pause) = &mut self.history;
+        if Instant::now() < *not_before {
+            return;
+        }
+        *pause = TURNS_TO_HISTORY.after(*pause);
+        *not_before = Instant::now() + *pause;
+        let (peer_clients, room) = (self.peer_clients.clone(), self.room.clone());
+        let mut servers = self.sources.members().to_vec();
+        servers.shuffle(&mut rand::rng());
+        self.tasks.spawn(async move {
+            let derived = by_history::derive_supplied_states(&peer_clients, &room, servers.iter());
+            Done::Derived(derived.await)
+        });
     }
 
     fn conclude(&mut self, done: Done) {
@@ -272,7 +300,10 @@ impl Driver {
                 self.step_states(state::Input::Ended(request, outcome));
             }
             // The room goes on lacking it, so the machines will ask again.
-            Done::Changed(Err(error), _) => tracing::warn!(room = %self.room.id(), "{error}"),
+            Done::Changed(Err(error), _) | Done::Derived(Err(error)) => {
+                tracing::warn!(room = %self.room.id(), "{error}")
+            }
+            Done::Derived(Ok(())) => {}
             Done::Changed(Ok(()), took) => self.step_gaps(missing_events::Input::Stored(took)),
         }
     }

@@ -6,8 +6,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use http::StatusCode;
+use ruma::api::federation::event::get_event;
 use wade_graph::{Event, EventHash, FullState, Graph, Unverified};
-use wade_keys::{Refused, verify::usable};
+use wade_keys::{
+    Refused, Route,
+    verify::{parse, usable},
+};
 use wade_rooms::{Authenticity, StateIds, View};
 
 use super::{PeerClient, Sighting};
@@ -15,6 +20,9 @@ use crate::failure::{Failure, Result};
 
 /// How many unproven events are checked again at a time.
 const BATCH: usize = 4096;
+
+/// How many doubtful events of the history one server is asked for.
+const MAX_ASKED_FOR: usize = 64;
 
 /// How many of a state's events, and of their auth events, may be left out as spoiled.
 const MAX_SPOILED: usize = 64;
@@ -71,6 +79,31 @@ impl PeerClient {
             }
         }
         Ok(())
+    }
+
+    /// Asks for the doubtful events from which the room's states descend, and judges them as new
+    /// events. That is what we would have done, had we been in the room when they were sent, so a
+    /// witness that merely lacks one no longer keeps it out. Says whether all have passed.
+    pub(crate) async fn prove_history(&self) -> Result<bool> {
+        let doubtful = self.room.history_to_prove().await?;
+        let mut copies = Vec::new();
+        for event in doubtful.iter().take(MAX_ASKED_FOR) {
+            match self.send(get_event::v1::Request::new(event.id().to_owned())).await {
+                Ok(answer) => {
+                    copies.extend(usable(parse(self.room.version(), self.room.id(), &answer.pdu)))
+                }
+                Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        let (way, mut proven) = (self.by(Route::BetterCopy).way_in(), 0);
+        for copy in self.clients.verifier.verify(&way, copies).await.into_iter().flatten() {
+            if let Some(event) = doubtful.iter().find(|event| event.hash() == copy.hash()) {
+                self.room.authenticate(event.index, Authenticity::Proven(copy.into())).await?;
+                proven += 1;
+            }
+        }
+        Ok(proven == doubtful.len())
     }
 
     /// Rejects the events of our state `ours` that this witness's state lacks and that we cannot

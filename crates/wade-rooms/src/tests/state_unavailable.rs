@@ -101,3 +101,23 @@ fn a_kick_that_was_set_aside_with_it_and_comes_back_is_not_for_a_second_sync() {
     assert!(server.view().log_entry(index).unwrap().is_some());
     assert!(server.view().live_entry(index).unwrap().is_none());
 }
+
+#[test]
+fn the_state_before_it_is_worked_out_from_a_short_history() {
+    let mut model = room();
+    let (mut server, boundary_event) = a_join_beside_a_boundary_event(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    chatter(&mut model);
+    follow(&mut server, &model, start);
+    assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
+
+    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap().unwrap()[..] {
+        server.store_outliers(&model, lacking.to_vec());
+    }
+    server.engine.derive_supplied_states().unwrap();
+    server.run();
+
+    assert!(server.engine.status().unchecked.is_empty());
+    server.assert_agrees(&model);
+}

@@ -2,17 +2,20 @@
 //!
 //! A witness can only add to a supplied state, so some differences between two servers cannot be
 //! settled by comparing them (journal/cross-checking-state.md). The history settles them all, and
-//! is used if it is short enough to fetch.
+//! is used if it is short enough to fetch. It also gives the states that no peer can tell.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::OwnedEventId;
-use wade_graph::{Event, Graph};
+use wade_graph::{Event, EventIndex, Graph};
 
 use crate::{
     Result,
     engine::{Engine, backfill::states::MOST_DERIVED},
 };
+
+/// A member can make any number of events that await a state, and must not crowd out the history.
+const MOST_AWAITING: usize = 200;
 
 impl Engine {
     /// See [`crate::Room::history_to_fetch`].
@@ -29,15 +32,30 @@ impl Engine {
         Ok(Some(lacking))
     }
 
+    /// See [`crate::Room::history_to_prove`].
+    pub(crate) fn history_to_prove(&mut self) -> Result<Vec<Arc<Event>>> {
+        let mut past = self.past_of_supplied_states()?.unwrap_or_default();
+        past.retain(|event| self.is_in_doubt(event));
+        Ok(past)
+    }
+
+    fn is_in_doubt(&self, event: &Event) -> bool {
+        self.forgeries.contains(&event.index) || self.unproven.unlisted.contains(&event.index)
+    }
+
     /// See [`crate::Room::derive_supplied_states`].
     pub(crate) fn derive_supplied_states(&mut self) -> Result<usize> {
         let mut past = self.past_of_supplied_states()?.unwrap_or_default();
         // Other servers may or may not count these, so nothing is known of what follows them.
-        past.retain(|event| {
-            !self.forgeries.contains(&event.index) && !self.unproven.unlisted.contains(&event.index)
-        });
+        past.retain(|event| !self.is_in_doubt(event));
         let mut auth = self.backfill_auth(self.log.participation(), &[])?;
         self.derive_states(&mut auth, &past, |_, _| None)?;
+        for event in self.awaiting_a_state()? {
+            if let Some(derived) = auth.state_before(event) {
+                let (stored, us) = (self.buffer.event(event)?, self.identity.server_name.clone());
+                self.supply_state(stored.id(), derived, &us)?;
+            }
+        }
         let mut corrected = 0;
         for event in self.supplied.at().clone() {
             let supplied = self.buffer.meta(event)?.supplied_state;
@@ -53,12 +71,23 @@ impl Engine {
         Ok(corrected)
     }
 
-    /// The events with supplied states and their stored ancestors, unless those are too many.
+    /// Some of the stored events before which peers are being asked for the state.
+    fn awaiting_a_state(&mut self) -> Result<Vec<EventIndex>> {
+        let join = self.join.resync().map(|resync| &resync.join);
+        let ids = join.into_iter().chain(self.pending.boundary_events.keys()).take(MOST_AWAITING);
+        let found = Vec::from_iter(ids.cloned()).into_iter().map(|id| self.buffer.find(&id));
+        found.filter_map(Result::transpose).collect()
+    }
+
+    /// The events that have or await a supplied state, and their stored ancestors, unless those are
+    /// too many.
     fn past_of_supplied_states(&mut self) -> Result<Option<Vec<Arc<Event>>>> {
         if self.log.join_boundary().depth > MOST_DERIVED as u64 {
             return Ok(None);
         }
-        let events = self.supplied.at().iter().take(MOST_DERIVED).map(|&it| self.buffer.event(it));
+        let mut events = BTreeSet::from_iter(self.awaiting_a_state()?);
+        events.extend(self.supplied.at().iter().take(MOST_DERIVED));
+        let events = events.into_iter().map(|it| self.buffer.event(it));
         let past = self.with_ancestors(events.collect::<Result<_>>()?, |_| false)?;
         Ok(Some(past).filter(|past| past.len() < MOST_DERIVED))
     }
