@@ -29,7 +29,9 @@ pushed each tip once. A peer that refuses a comparison because it has not heard 
 
 Anybody can sign an event that is rejected, so tips are bounded:
 
-- Only a server that is or was in the room can have tips: 32 each, and 512 in all. The server with the most gives way.
+- A server that is or was in the room can have 32 tips that are pending and 256 others, and there are 512 of each kind in all. The server with the most gives way.
+- Other servers have one such share between them, and only for events that their auth events allow, or that cannot be judged yet in a public room. At first they
+  had none, but a member whose join is lost or cut off looks like a stranger. That was 5 of 13 failures in 4,600 seeds with deaths.
 - A child takes its parent's entry only if both are from one server. Otherwise a flooder could cite a tip and then push out its own child.
 - Missing parents are sought for ever, ever more slowly, under the same quota. It used to be the latest 64.
 
@@ -55,6 +57,9 @@ every server held its sender's join and never added it to the graph. When no pee
 is out. At first it went on comparing heads with Wade servers for an hour. That was a patch: an outage of two hours beat it, and
 so did a room of plain servers. Now the rounds never end. They visit one peer at a time, push it our tips, and pause for half of the
 silence so far, without the usual limit. That is under 60 rounds on the first day after a start, and under 40 in the rest of a year.
+
+**The only copy of a change of state can come with a join,** whose resident then dies with the events in between. It is no tip, and the
+others may not even know that we are there. So a server that denies our join is pushed the join, our heads and the last 20 changes of state before it.
 
 ## Whether it still stands
 

@@ -11,11 +11,15 @@ const PER_SERVER: usize = 32;
 /// The list is searched for each event and saved whole, so it must stay short.
 const IN_ALL: usize = 512;
 
+/// The tips that stay tips. All of a room's heads become such when we join it again, and one server
+/// may have made most of them.
+pub(crate) type LastingTips = FairList<{ IN_ALL / 2 }>;
+
 /// Events, oldest first, each charged to a server. Cloning it costs nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FairList(Arc<Vec<(EventHash, Arc<str>)>>);
+pub(crate) struct FairList<const SHARE: usize = PER_SERVER>(Arc<Vec<(EventHash, Arc<str>)>>);
 
-impl FairList {
+impl<const SHARE: usize> FairList<SHARE> {
     pub(crate) fn iter(&self) -> impl Iterator<Item = EventHash> {
         self.0.iter().map(|&(event, _)| event)
     }
@@ -36,7 +40,7 @@ impl FairList {
         entries.iter().for_each(|(_, server)| *counts.entry(server).or_default() += 1);
         let most = *counts.values().max()?;
         let oldest = entries.iter().position(|(_, server)| counts[&**server] == most)?;
-        (most > PER_SERVER || entries.len() > IN_ALL).then(|| entries.remove(oldest).0)
+        (most > SHARE || entries.len() > IN_ALL).then(|| entries.remove(oldest).0)
     }
 
     pub(crate) fn remove(&mut self, event: EventHash) {
@@ -54,7 +58,7 @@ mod tests {
     fn a_flood_from_one_server_or_from_many_pushes_out_only_its_own_events() {
         let hash = |n: usize| EventHash(std::array::from_fn(|at| (n >> (8 * (at % 4))) as u8));
         for (servers, length) in [(1, PER_SERVER + 1), (100, IN_ALL)] {
-            let mut list = FairList::default();
+            let mut list: FairList = FairList::default();
             list.insert(hash(0), ruma::server_name!("honest"));
             for n in 1..2000 {
                 list.insert(hash(n), &ServerName::parse(format!("s{}", n % servers)).unwrap());

@@ -13,7 +13,10 @@ use wade_store::{
     rooms::{LogIndex, Mark, OutboxIndex},
 };
 
-use crate::{Destinations, JoinBoundary, fair_list::FairList};
+use crate::{
+    Destinations, JoinBoundary,
+    fair_list::{FairList, LastingTips},
+};
 
 /// Events, each with the server that supplied the state before it.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
@@ -148,11 +151,14 @@ pub struct Resync {
 
 /// Events that came as news, are not heads, and have no child that would lead a peer to them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tips(pub(crate) [FairList; 2]);
+pub struct Tips {
+    pub(crate) lasting: LastingTips,
+    pub(crate) waiting: FairList,
+}
 
 impl Tips {
     pub fn iter(&self) -> impl Iterator<Item = EventHash> {
-        self.0.iter().flat_map(FairList::iter)
+        self.lasting.iter().chain(self.waiting.iter())
     }
 }
 

@@ -1,9 +1,10 @@
-//! Giving a server events that our state has and its own lacks.
+//! Giving a server events that we have and it lacks.
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, TransactionId,
+    MilliSecondsSinceUnixEpoch, ServerName, TransactionId,
     api::federation::transactions::send_transaction_message::v1 as send,
 };
+use serde_json::value::RawValue;
 use wade_graph::EventIndex;
 use wade_rooms::View;
 
@@ -17,13 +18,38 @@ impl PeerClient {
         if events.is_empty() {
             return Ok(());
         }
+        self.push(move |view, server| {
+            view.state_access(server, None)?.map_or(Ok(Vec::new()), |it| it.copies(events))
+        })
+        .await
+    }
+
+    /// For a server that does not have our `join` in its graph. Whatever it came with may have been
+    /// lost everywhere else, and the server may not know that we are there to be asked.
+    pub async fn hand_over_join(&self, join: EventIndex) -> Result<()> {
+        self.push(move |view, server| {
+            let mut copies = Vec::new();
+            for event in view.latest_around(join)? {
+                copies.extend(view.copy_for(server, event)?.map(|copy| copy.json().to_owned()));
+            }
+            Ok(copies)
+        })
+        .await
+    }
+
+    async fn push(
+        &self,
+        copies: impl FnOnce(&View, &ServerName) -> wade_rooms::Result<Vec<Box<RawValue>>>
+        + Send
+        + 'static,
+    ) -> Result<()> {
         let (us, now) = (self.room.status().us, MilliSecondsSinceUnixEpoch::now());
         let mut request = send::Request::new(TransactionId::new(), us, now);
         let server = self.server.clone();
-        let copies = move |view: &View| {
-            view.state_access(&server, None)?.map_or(Ok(Vec::new()), |it| it.copies(events))
-        };
-        request.pdus = self.room.read(copies).await?;
+        request.pdus = self.room.read(move |view| copies(view, &server)).await?;
+        if request.pdus.is_empty() {
+            return Ok(());
+        }
         self.send(request).await.map(drop)
     }
 }

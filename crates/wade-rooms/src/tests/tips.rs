@@ -203,3 +203,45 @@ fn a_rejected_tip_reaches_a_server_that_joins_a_small_room_later() {
 
     assert_eq!(server.tips_for("late"), [rejected]);
 }
+
+#[test]
+fn the_events_of_servers_whose_joins_are_lost_or_cut_off_are_tips_within_one_share() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let members = model.add(message(MALLORY, "After a lost event"));
+    server.push(&model, &members);
+
+    for number in 0..100 {
+        let user = format!("@bob:far{number}");
+        let join = model.add(member(&user, &user, "join"));
+        if number % 2 == 0 {
+            server.store_outliers(&model, [join]);
+        }
+        let survivor = model.add(message(&user, "Saved"));
+        server.push(&model, &survivor);
+        assert!(server.tips_for("hub").contains(&survivor));
+    }
+
+    let tips = server.tips_for("hub");
+    assert!(tips.contains(&members) && tips.len() == 33);
+}
+
+#[test]
+fn a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (fork, start) = (model.heads(), model.order.len());
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let sibling = |number: u32| model.add_after(message(MALLORY, &number.to_string()), &fork, &[]);
+    let siblings = Vec::from_iter((0..100).map(sibling));
+    follow(&mut server, &model, start + 1);
+    let join = model.add_after(member(ADA, ADA, "join"), &[leave], &[]);
+
+    server.join(&model, &join);
+
+    let tips = Vec::from_iter(server.engine.status().tips.iter().map(|tip| tip.event_id()));
+    assert!(siblings.iter().all(|sibling| tips.contains(sibling)));
+}

@@ -1,9 +1,12 @@
 //! Which servers may have an event for which we know no state.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
-use wade_graph::{Event, EventHash, HistoryVisibility, Membership, Pdu, Prefix, Slot};
+use wade_graph::{
+    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
+    Slot,
+};
 
 use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View};
 
@@ -12,6 +15,8 @@ const MAX_MEMBERS: usize = 4;
 const MAX_CHANGES: usize = 16;
 /// With so few members, the IDs of a whole state are smaller than one event may be.
 const SMALL_STATE: u32 = 1000;
+/// How many heads, and how many changes of state, go with a join.
+const LATEST: usize = 20;
 
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
@@ -31,6 +36,28 @@ impl View {
             owed.extend(copy.filter(|tip| is_pending || is_rejected && is_small || was_there(tip)));
         }
         Ok(owed)
+    }
+
+    /// Our `join`, our heads, and the last changes of state before the join, in one transaction's
+    /// worth. No head need lead to those changes, since the events in between may be lost.
+    pub fn latest_around(&self, join: EventIndex) -> Result<Vec<Arc<Event>>> {
+        let mut before = BTreeSet::new();
+        if let Some(state) = self.meta(join)?.state_before().map(RoomState::known)
+            && state.tally(self, Prefix::ALL)?.entries <= SMALL_STATE
+        {
+            for entry in state.entries(self, Prefix::ALL) {
+                before.insert(entry?.event);
+            }
+        }
+        before.extend(self.auth_chain(before.clone().into_iter().chain([join]))?);
+        let mut before = before.into_iter().map(|it| self.event(it)).collect::<Result<Vec<_>>>()?;
+        before.sort_by_key(|event| event.depth());
+        let mut latest = before.split_off(before.len().saturating_sub(LATEST));
+        let heads = self.status.heads.iter().rev().take(LATEST).filter(|&&head| head != join);
+        for &index in [&join].into_iter().chain(heads) {
+            latest.push(self.event(index)?);
+        }
+        Ok(latest)
     }
 
     /// Those of a peer's `tips` that we should fetch.

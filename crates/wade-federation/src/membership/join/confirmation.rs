@@ -86,6 +86,9 @@ impl Remote {
             let test = if is_overdue { Test::KnowsTheState } else { Test::CountsIt };
             let Ok((confirmers, deniers)) = self.canvass(room, event, test).await else { continue };
 
+            let peers = deniers.iter().map(|denier| self.peer_clients.source(room, denier.clone()));
+            join_all(peers.map(async |peer| peer.hand_over_join(event).await.ok())).await;
+
             // A resident that is only cut off will pass our join on, and must be given time to.
             let is_denied = confirmers == 0 && !deniers.is_empty();
             denied_since = is_denied.then(|| denied_since.unwrap_or_else(Instant::now));

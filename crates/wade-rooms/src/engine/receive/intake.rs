@@ -87,7 +87,7 @@ impl Engine {
                 if self.is_to_be_added(&tip)? {
                     self.pending.add_tip(tip, origin, NeededAs::Parent);
                 }
-            } else if self.is_known(tip.sender().server_name())? {
+            } else {
                 self.pending.add_tip(tip, origin, NeededAs::Auth);
             }
         }
@@ -187,7 +187,7 @@ impl Engine {
         match stored {
             Some(event) if needed_as == NeededAs::Auth => {
                 self.pending.remove(id);
-                if is_news {
+                if is_news && self.may_be_a_members(&event)? {
                     self.keep_as_history(&event)?;
                 }
             }

@@ -3,7 +3,7 @@
 //! A tip may be rejected, waiting for a lost ancestor, shallower than our join, or a head from
 //! before we left. Ours may be its only copy, so repair names the tips beside the heads.
 
-use ruma::ServerName;
+use ruma::{ServerName, server_name};
 use wade_graph::{EventHash, Pdu};
 use wade_store::Batch;
 
@@ -14,11 +14,11 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
-    fair_list::FairList,
+    fair_list::{FairList, LastingTips},
 };
 
 pub(crate) struct TipTracker {
-    lasting: Saved<FairList>,
+    lasting: Saved<LastingTips>,
     /// Those that are still pending. They come and go all the time, and a restart finds them again.
     waiting: FairList,
 }
@@ -29,16 +29,7 @@ impl TipTracker {
     }
 
     pub(crate) fn list(&self) -> Tips {
-        Tips([self.lasting.clone(), self.waiting.clone()])
-    }
-
-    fn add_lasting(&mut self, event: &Pdu) {
-        self.remove(event.hash());
-        self.lasting.insert(event.hash(), event.sender().server_name());
-    }
-
-    fn add_waiting(&mut self, event: &Pdu) {
-        self.waiting.insert(event.hash(), event.sender().server_name());
+        Tips { lasting: self.lasting.clone(), waiting: self.waiting.clone() }
     }
 
     pub(crate) fn remove_waiting(&mut self, event: EventHash) {
@@ -55,10 +46,10 @@ impl TipTracker {
 
     /// A tip stands for its parents only if they are from its own server. Otherwise anybody could
     /// make us forget a tip, by citing it and then flooding their own share of the list.
-    fn replace_parents(&mut self, child: &Pdu) {
-        let server = Some(child.sender().server_name().as_str());
+    fn replace_parents(&mut self, child: &Pdu, payer: &ServerName) {
+        let server = Some(payer.as_str());
         for parent in child.prev_events().iter().filter_map(|id| EventHash::of(id)) {
-            if [&*self.lasting, &self.waiting].iter().any(|list| list.server_of(parent) == server) {
+            if [self.lasting.server_of(parent), self.waiting.server_of(parent)].contains(&server) {
                 self.remove(parent);
             }
         }
@@ -73,30 +64,57 @@ impl Part for TipTracker {
 
 impl Engine {
     pub(crate) fn add_lasting_tip(&mut self, event: &Pdu) -> Result<()> {
-        self.replace_parent_tips(event)?;
-        self.tips.add_lasting(event);
+        let payer = self.payer_of_tip(event)?;
+        self.replace_parent_tips(event, payer)?;
+        self.tips.remove(event.hash());
+        self.tips.lasting.insert(event.hash(), payer);
         Ok(())
     }
 
     /// `event` came as news and has been looked at. It is a tip if it is still pending.
     pub(super) fn add_tip_if_waiting(&mut self, event: &Pdu) -> Result<()> {
-        if self.pending.is_childless(event) && self.is_known(event.sender().server_name())? {
-            self.replace_parent_tips(event)?;
-            self.tips.add_waiting(event);
+        if self.pending.is_childless(event) && self.may_be_a_members(event)? {
+            let payer = self.payer_of_tip(event)?;
+            self.replace_parent_tips(event, payer)?;
+            self.tips.waiting.insert(event.hash(), payer);
         }
         Ok(())
     }
 
     /// Nobody fetches the parents of an event that fails its own auth events.
-    fn replace_parent_tips(&mut self, child: &Pdu) -> Result<()> {
+    fn replace_parent_tips(&mut self, child: &Pdu, payer: &ServerName) -> Result<()> {
         if self.buffer.find_meta(child.id())?.is_some_and(|(_, meta)| !meta.fails_auth_events) {
-            self.tips.replace_parents(child);
+            self.tips.replace_parents(child, payer);
         }
         Ok(())
     }
 
-    /// Whether the room knows `server`. Anybody can sign an event that is rejected or has invented
-    /// parents, so those are spread only for a server that is or was in the room.
+    /// Whose share of the list `event` takes. Names are free, so all strangers have one share.
+    fn payer_of_tip<'a>(&mut self, event: &'a Pdu) -> Result<&'a ServerName> {
+        let server = event.sender().server_name();
+        let is_in_log =
+            self.buffer.find_meta(event.id())?.is_some_and(|(_, it)| it.log_index.is_some());
+        Ok(if is_in_log || self.is_known(server)? {
+            server
+        } else {
+            server_name!("strangers.invalid")
+        })
+    }
+
+    /// Whether an event that has no verdict yet is worth spreading. The join of its sender may be
+    /// lost or cut off, so it is enough that its auth events allow it, or that anybody may join.
+    pub(super) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
+        if self.is_known(event.sender().server_name())? {
+            return Ok(true);
+        }
+        match self.buffer.find_meta(event.id())? {
+            Some((_, meta)) => Ok(!meta.fails_auth_events),
+            None => self.is_public_in(self.current.state()),
+        }
+    }
+
+    /// Whether the room knows `server`. Anybody can sign an event that is rejected, so those are
+    /// spread only for a server that is or was in the room.
     pub(crate) fn is_known(&self, server: &ServerName) -> Result<bool> {
         Ok(self.outbox.destinations().contains(server)
             || self.state().known_on(&self.buffer, server)?.entries > 0)

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::Member;
 use crate::{
     disks::{keep_only_the_key, start_with_only_the_key},
-    harness::{Puppet, Speaks, User, World, eventually},
+    harness::{Puppet, Server, Speaks, User, World, eventually},
     joining::{Pen, converge, has_membership, pdu, promote, push, scroll_back},
 };
 
@@ -96,6 +96,25 @@ async fn a_join_whose_state_nobody_knows_is_made_again() {
     scene.other.gate.hold("/state");
     scene.join_on_a_limb().await;
     scene.lose_the_resident().await;
+}
+
+#[tokio::test]
+async fn a_change_of_state_that_only_came_with_such_a_join_is_handed_to_those_who_deny_it() {
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    let Scene { world, room, hub, other, home } = &scene;
+    other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+    hub.cut_off_from(other);
+    let topic = other.user.set_topic(room, "Only here").await;
+    scene.join_on_a_limb().await;
+    converge(&home.user, &other.user, room).await;
+    let (as_home, name) = (Puppet::in_place_of(world, &home.server), hub.name().to_owned());
+
+    scene.other.server.kill();
+    [&scene.hub.gate, &scene.home.gate].into_iter().for_each(|gate| gate.release());
+
+    let request = || get_event::v1::Request::new(topic.parse().unwrap());
+    let is_held = async || (as_home.ask(&name, request()).await.status == 200).then_some(());
+    eventually("the hub holds the topic", is_held).await;
 }
 
 #[tokio::test]
@@ -297,6 +316,45 @@ async fn a_moderator_who_came_and_died_while_the_founder_was_away_counts_there_t
 
     hub.gets(room, &last_words).await;
     converge(&hub.user, &other.user, room).await;
+}
+
+/// Only a member that is no witness has ever had the key.
+#[tokio::test]
+async fn so_does_an_ordinary_member_and_all_that_was_built_on_their_events() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    hub.server.stop().await;
+    home.user.join(room, other.name()).await;
+    let last_words = home.user.say(room, "Last words").await;
+    other.gets(room, &last_words).await;
+    home.server.kill();
+    other.server.user("bob").await.join(room, other.name()).await;
+
+    hub.server.set("federation.presume_dead_after_s", 1).start().await;
+
+    hub.gets(room, &last_words).await;
+    converge(&hub.user, &other.user, room).await;
+}
+
+/// The newcomer's resident has the founder's key only from its own, and so does not pass it on.
+#[tokio::test]
+async fn so_does_a_use_of_power_that_a_witness_has_taken() {
+    let Scene { world, room, hub, other, home } = &mut Scene::new(Speaks::Wade).await;
+    hub.gate.hold("/key/");
+    hub.cut_off_from(home);
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+    let mut newcomer = Server::new(world);
+    newcomer.set("federation.presume_dead_after_s", 0).start().await;
+    let bob = newcomer.user("bob").await;
+    hub.gate.shut_out(newcomer.name());
+    bob.join(room, home.name()).await;
+    converge(&bob, &other.user, room).await;
+
+    let topic = hub.user.set_topic(room, "Last words").await;
+    other.gets(room, &topic).await;
+    hub.server.kill();
+
+    bob.sees(room, &topic).await;
 }
 
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.
