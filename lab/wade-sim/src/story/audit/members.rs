@@ -75,6 +75,13 @@ impl<'a> Room<'a> {
             {
                 world.count("removals that only a passive server holds");
             }
+            // The same goes for events that make a join lose in resolution.
+            (true, AtHome::Out)
+                if world.home_of(person).manner == Manner::Passive
+                    && record.is_out_by_lost_heads(*host, id)? =>
+            {
+                world.count("joins that lose to heads that only a passive server holds");
+            }
             (true, AtHome::Out) => {
                 bail!("saved: the room counts {id} in, and their own server does not")
             }

@@ -158,6 +158,15 @@ impl Record {
         })
     }
 
+    /// Whether `user` would be out on `host` even if it had every sound event, because of the heads
+    /// that it has and that cannot spread.
+    pub(super) fn is_out_by_lost_heads(&self, host: Host, user: &str) -> Result<bool> {
+        let is_its =
+            |it: &&Entry| it.fate == Fate::Lost && it.holders.get(&host) == Some(&Holding::Stored);
+        let lost = Vec::from_iter(self.entries().filter(is_its).map(|it| it.pdu.id()));
+        Ok(!lost.is_empty() && self.membership(&self.resolve(lost, false)?, user) != "join")
+    }
+
     /// What comes before all of `leaves` that some server still has. A message beside any one of
     /// them may be soft-failed. `None` if no server has one.
     pub(super) fn before_all(&self, leaves: &[&Pdu]) -> Option<BTreeSet<Id>> {

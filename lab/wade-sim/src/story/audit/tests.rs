@@ -162,3 +162,21 @@ fn a_removal_excuses_only_the_server_that_holds_it_and_only_if_it_cannot_spread(
     assert!(record.holds_lost_removal(0, &join));
     assert!(!record.holds_lost_removal(1, &join) && !record.holds_lost_removal(0, &again));
 }
+
+#[test]
+fn a_head_that_cannot_spread_excuses_its_holder_only_if_it_undoes_the_join() {
+    const CAROL: &str = "@carol:s0";
+    // Bob's join is that head, if `s0` passes on only its own users' events.
+    let (mut room, _) = Room::found();
+    let (passive, active) = (Hosts { passive: [0].into(), ..Hosts::default() }, Hosts::default());
+    let is_excused =
+        |room: &Room, host, hosts| room.record(hosts).is_out_by_lost_heads(host, CAROL).unwrap();
+    let public = room.events[2].clone();
+    let join = room.member(CAROL, CAROL, "join", &[&public], &[&public]);
+    assert!(!is_excused(&room, 0, &passive), "the room is still public");
+
+    room.join_rule("invite", &join);
+    assert!(is_excused(&room, 0, &passive));
+    assert!(!is_excused(&room, 1, &passive), "another server has the head");
+    assert!(!is_excused(&room, 0, &active), "the head can spread");
+}
