@@ -59,10 +59,8 @@ impl Accounts {
         }
         self.appservices.check_may_register(None, &user_id)?;
         let id = user_id.clone();
-        match self.store.read(move |store| store.profile(&id)).await? {
-            Some(_) => Err(user_in_use()),
-            None => Ok(user_id),
-        }
+        let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;
+        if namesakes.is_empty() { Ok(user_id) } else { Err(user_in_use()) }
     }
 
     /// Without a password, the account is reachable only through the session it starts with.
@@ -137,6 +135,19 @@ impl Accounts {
         UserId::parse(format!("@{}{suffix}", localpart.to_ascii_lowercase()))
             .ok()
             .filter(|id| id.as_str().len() <= ID_MAX_BYTES)
+    }
+
+    /// [`Self::identify`] for a login with a password. An imported account may have capitals in its
+    /// ID, and is meant if `name` is spelled exactly so, or if no other account has such a name.
+    pub async fn identify_with_password(&self, name: &str) -> Result<Option<OwnedUserId>> {
+        let Some(lowercase) = self.identify(name) else { return Ok(None) };
+        let id = lowercase.clone();
+        let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;
+        let mut users = Vec::from_iter(namesakes.into_iter().filter(|it| it.1).map(|it| it.0));
+        if users.len() > 1 {
+            users.retain(|user| user == name || user.localpart() == name);
+        }
+        Ok(Some(users.pop().unwrap_or(lowercase)))
     }
 
     /// `None` if the password is wrong.

@@ -68,6 +68,14 @@ impl Store {
         self.value(sql, params![user])
     }
 
+    /// The accounts whose IDs differ from `user` at most in the case of letters, and whether each
+    /// has a password.
+    pub fn namesakes(&self, user: &UserId) -> Result<Vec<(OwnedUserId, bool)>> {
+        let sql = "SELECT user_id, CASE WHEN password_hash IS NULL THEN 0 ELSE 1 END FROM accounts
+                   WHERE LOWER(user_id) = ?1";
+        self.rows(sql, params![user.as_str().to_ascii_lowercase()])
+    }
+
     /// Every account in the order of their IDs, or only that of `user`.
     pub fn account_summaries(&self, user: Option<&UserId>) -> Result<Vec<AccountSummary>> {
         let sql = "SELECT user_id, displayname, avatar_url, is_admin, is_deactivated, is_suspended,

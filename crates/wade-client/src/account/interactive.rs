@@ -128,7 +128,7 @@ impl Reauthentication {
         let UserIdentifier::Matrix(identifier) = &given.identifier else {
             return Err(MatrixError::forbidden("Authenticate with a username"));
         };
-        if self.accounts.identify(&identifier.user).as_deref() != Some(user) {
+        if self.accounts.identify(&identifier.user) != self.accounts.identify(user.as_str()) {
             return Err(MatrixError::forbidden("That is not the user who is logged in"));
         }
         self.limiters.password_checks.admit(&user.to_owned())?;

@@ -150,7 +150,7 @@ async fn check_password(
         .clone()
         .ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
     limiters.logins.admit(&address)?;
-    let user_id = accounts.identify(&name).ok_or_else(wrong_password)?;
+    let user_id = accounts.identify_with_password(&name).await?.ok_or_else(wrong_password)?;
     limiters.admit_login_to(&user_id, address)?;
     let proof = accounts.prove(&user_id, password).await?.ok_or_else(wrong_password)?;
     Ok((user_id, proof))

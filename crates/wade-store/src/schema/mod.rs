@@ -37,6 +37,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("notice_rooms.sql"),
     include_str!("outside_exits.sql"),
     include_str!("imports.sql"),
+    include_str!("accounts_by_lowercase.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {
