@@ -24,10 +24,11 @@ type DeviceRow = (OwnedUserId, OwnedDeviceId, Option<String>, Option<u64>, Optio
 type TokenRow = (String, Option<u64>, Option<String>, Option<u64>, Option<String>);
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
+    // A bridge's sender has no row among the users. It gets its account at the first start.
     let sql = format!(
         "SELECT d.user_id, d.device_id, d.display_name, d.last_seen, d.ip,
-            u.deactivated = 0 AND {WHY_SHUT_OUT} IS NULL
-         FROM devices d JOIN users u ON u.name = d.user_id WHERE {IS_COPIED}
+            COALESCE(u.deactivated, 0) = 0 AND {WHY_SHUT_OUT} IS NULL
+         FROM devices d LEFT JOIN users u ON u.name = d.user_id WHERE {IS_COPIED}
          ORDER BY d.user_id, d.device_id"
     );
     steps.copy("devices", &sql, |row: DeviceRow, batch| {

@@ -2,6 +2,7 @@
 
 mod account_data;
 mod accounts;
+mod appservices;
 mod backups;
 mod device_lists;
 mod devices;
@@ -30,6 +31,7 @@ pub(crate) fn before_rooms(steps: Steps<'_>) -> Result<()> {
     to_device::copy(steps)?;
     account_data::copy(steps)?;
     push_rules::copy(steps)?;
+    appservices::copy(steps)?;
     moderation::copy(steps)
 }
 

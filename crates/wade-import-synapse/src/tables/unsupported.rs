@@ -35,8 +35,6 @@ pub(super) fn list(steps: Steps<'_>) -> Result<()> {
             steps.leave_behind(what, reason, &format!("{sql} ORDER BY 1"))?;
         }
     }
-    let sql = "SELECT as_id || ' ' || txn_id FROM application_services_txns ORDER BY 1";
-    steps.leave_behind("transactions for bridges", "the bridge had not taken them", sql)?;
     if steps.config.delegates_logins {
         let (sql, reason) = ("SELECT 'all of them'", "the Matrix Authentication Service has them");
         steps.leave_behind("passwords and sessions", reason, sql)?;

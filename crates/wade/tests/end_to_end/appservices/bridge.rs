@@ -21,11 +21,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::harness::{Client, World, eventually, texts};
 
-pub(super) const AS_TOKEN: &str = "the_bridges_secret";
-pub(super) const HS_TOKEN: &str = "the_servers_secret";
-pub(super) const LOGIN_TYPE: &str = "m.login.application_service";
+pub(crate) const AS_TOKEN: &str = "the_bridges_secret";
+pub(crate) const HS_TOKEN: &str = "the_servers_secret";
+pub(crate) const LOGIN_TYPE: &str = "m.login.application_service";
 
-pub(super) struct Bridge {
+pub(crate) struct Bridge {
     url: String,
     record: Arc<Mutex<Record>>,
     _serving: AbortOnDropHandle<std::io::Result<()>>,
@@ -56,7 +56,7 @@ impl Record {
 }
 
 impl Bridge {
-    pub(super) async fn start(homeserver: Client) -> Self {
+    pub(crate) async fn start(homeserver: Client) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let record = Arc::<Mutex<Record>>::default();
@@ -66,7 +66,7 @@ impl Bridge {
     }
 
     /// Writes its registration file. A key in `options` replaces the usual one.
-    pub(super) fn register(&self, world: &World, options: &str) -> PathBuf {
+    pub(crate) fn register(&self, world: &World, options: &str) -> PathBuf {
         let file = world.folder(&format!("bridge-{}", rand::random::<u32>())).join("irc.yaml");
         let yaml = format!(
             "id: irc\nurl: {}\nas_token: {AS_TOKEN}\nhs_token: {HS_TOKEN}\n\
@@ -79,44 +79,44 @@ impl Bridge {
         file
     }
 
-    pub(super) fn set_failing(&self, is_failing: bool) {
+    pub(crate) fn set_failing(&self, is_failing: bool) {
         self.record.lock().unwrap().fails_from = is_failing.then_some(0);
     }
 
     /// It acknowledges only the first so many transactions.
-    pub(super) fn fail_from(&self, transactions: usize) {
+    pub(crate) fn fail_from(&self, transactions: usize) {
         self.record.lock().unwrap().fails_from = Some(transactions);
     }
 
-    pub(super) async fn fails_once_more(&self) {
+    pub(crate) async fn fails_once_more(&self) {
         let failures = || self.record.lock().unwrap().failures;
         let before = failures();
         eventually("a transaction fails", async || (failures() > before).then_some(())).await;
     }
 
-    pub(super) fn transactions(&self) -> Vec<Value> {
+    pub(crate) fn transactions(&self) -> Vec<Value> {
         let record = self.record.lock().unwrap();
         assert_eq!(record.altered, [""; 0], "a transaction must never change");
         record.transactions.iter().map(|(_, body)| body.clone()).collect()
     }
 
     /// All that it has been sent in one list of the transactions.
-    pub(super) fn all(&self, list: &str) -> Vec<Value> {
+    pub(crate) fn all(&self, list: &str) -> Vec<Value> {
         let transactions = self.transactions();
         transactions.iter().filter_map(|body| body[list].as_array()).flatten().cloned().collect()
     }
 
-    pub(super) async fn receives(&self, list: &str, is_it: impl Fn(&Value) -> bool) -> Value {
+    pub(crate) async fn receives(&self, list: &str, is_it: impl Fn(&Value) -> bool) -> Value {
         let find = async || self.all(list).into_iter().find(&is_it);
         eventually(&format!("the bridge gets what is expected in `{list}`"), find).await
     }
 
-    pub(super) async fn receives_event(&self, id: &str) -> Value {
+    pub(crate) async fn receives_event(&self, id: &str) -> Value {
         self.receives("events", |event| event["event_id"] == id).await
     }
 
     /// The texts of the messages that it has been sent.
-    pub(super) fn messages(&self) -> Vec<String> {
+    pub(crate) fn messages(&self) -> Vec<String> {
         texts(&self.all("events").into(), "/content/body")
     }
 }

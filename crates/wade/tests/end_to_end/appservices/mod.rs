@@ -1,7 +1,7 @@
 //! Application services. `interop::heisenbridge` has a real one.
 
 mod acting;
-mod bridge;
+pub(crate) mod bridge;
 mod queries;
 mod transactions;
 

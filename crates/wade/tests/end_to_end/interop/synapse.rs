@@ -28,7 +28,9 @@ const ALL_BUT_LOOPBACK: [&str; 9] = [
 pub(super) struct Synapse {
     process: Option<Process>,
     folder: PathBuf,
-    ports: [Port; 2],
+    client: Client,
+    /// `None` once another server has them.
+    ports: Option<[Port; 2]>,
     _world: World,
 }
 
@@ -88,7 +90,8 @@ impl Synapse {
         settings.as_object_mut().unwrap().extend(other.as_object().unwrap().clone());
         fs::write(folder.join("synapse.yaml"), settings.to_string()).unwrap();
 
-        let mut synapse = Self { process: None, folder, ports, _world: world.clone() };
+        let (client, ports) = (Client::new(client), Some(ports));
+        let mut synapse = Self { process: None, folder, client, ports, _world: world.clone() };
         synapse.restart().await;
         (synapse, gate)
     }
@@ -97,10 +100,10 @@ impl Synapse {
         self.process = None;
     }
 
-    /// Kills it for good, and gives the ports of its client API and its federation API.
+    /// Kills it, and gives the ports of its client API and its federation API.
     pub(super) fn hand_over_ports(&mut self) -> [Port; 2] {
         self.kill();
-        std::mem::replace(&mut self.ports, [Port::reserve(), Port::reserve()])
+        self.ports.take().unwrap()
     }
 
     /// Where its settings and its files are.
@@ -117,6 +120,6 @@ impl Synapse {
     }
 
     pub(super) fn client(&self) -> Client {
-        Client::new(self.ports[0].address())
+        self.client.clone()
     }
 }

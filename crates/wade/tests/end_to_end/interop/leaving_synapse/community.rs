@@ -5,7 +5,8 @@ use serde_json::{Value, json};
 use wade_graph::Identity;
 
 use crate::{
-    harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
+    appservices::bridge::{AS_TOKEN, Bridge, LOGIN_TYPE},
+    harness::{Client, Gate, Puppet, Server, User, World, escape, eventually, texts},
     interop::{agree_on_state, synapse::Synapse},
     media::upload,
 };
@@ -25,6 +26,8 @@ pub(super) struct Community {
     pub neighbours_gate: Gate,
     /// A third server, which is down when the first stops.
     pub puppet: Puppet,
+    /// One of its users is in the shared room.
+    pub bridge: Bridge,
     pub ada: User,
     pub bob: User,
     pub sam: User,
@@ -50,7 +53,9 @@ impl Community {
     pub(super) async fn new(world: World, database: Value) -> Self {
         let old_key = Identity::from_seed("old".try_into().unwrap(), "old".into(), &[7; 32]);
         let public = Base64::<Standard, _>::new(old_key.verify_key().as_bytes().to_vec());
+        let bridge = Bridge::start(Client::new(([127, 0, 0, 1], 1).into())).await;
         let settings = json!({
+            "app_service_config_files": [bridge.register(&world, "")],
             "database": database,
             "password_config": { "pepper": " a pinch " },
             "old_signing_keys": { "ed25519:old": { "key": public, "expired_ts": 1234 } },
@@ -75,6 +80,7 @@ impl Community {
             neighbour,
             neighbours_gate,
             puppet,
+            bridge,
             ada,
             bob,
             sam,
@@ -147,6 +153,9 @@ impl Community {
             user.join(&room, name).await;
             agree_on_state(&room, ada, user).await;
         }
+        let ghost = json!({ "type": LOGIN_TYPE, "username": "irc_gus" });
+        let ghost = ada.with_token(AS_TOKEN).post("/register", ghost).await;
+        User::from_login(ada, ghost).join(&room, name).await;
         puppet.join(&room, name).await;
         agree_on_state(&room, ada, sam).await;
 
@@ -229,6 +238,7 @@ impl Community {
     pub(super) fn stop(&mut self, world: &World) -> Server {
         let mut wade = Server::on_ports(world, self.synapse.hand_over_ports());
         wade.set("server_name", self.name());
+        wade.set("appservices.registrations", [self.bridge.register(world, "")]);
         wade
     }
 }

@@ -24,7 +24,7 @@ use super::{
     person::{Library::JsSdkWithEncryption, Person},
 };
 use crate::{
-    harness::{PASSWORD, Server, User, World, escape, eventually, texts},
+    harness::{PASSWORD, Server, World, escape, eventually, texts},
     media::download,
 };
 
@@ -140,6 +140,17 @@ async fn a_client_that_was_logged_in_carries_on_and_a_second_synapse_sees_the_sa
     agree_on_state(&rooms.local, ada, sam).await;
     bob.join(&rooms.unseen, &community.neighbours_gate.address().to_string()).await;
     agree_on_state(&rooms.unseen, bob, sam).await;
+
+    // The way back, as docs/leaving-synapse.md describes it.
+    let lost = ada.create_public_room().await;
+    wade.stop().await;
+    community.synapse.restart().await;
+    let Community { ada, sam, rooms, .. } = &community;
+    ada.sees(&rooms.shared, &sam.say(&rooms.shared, "Welcome back").await).await;
+    sam.sees(&rooms.shared, &ada.say(&rooms.shared, "From Synapse again").await).await;
+    assert!(ada.history(&rooms.shared).await.contains(&"From Wade".to_owned()));
+    agree_on_state(&rooms.shared, ada, sam).await;
+    ada.try_say(&lost, "Anybody?").await.refused(403, "M_FORBIDDEN");
 }
 
 #[tokio::test]
@@ -187,6 +198,8 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     let has_text = |text: &'static str| move |event: &Value| event["content"]["body"] == text;
     community.puppet.is_pushed(has_text("4")).await;
     community.puppet.go_down();
+    community.bridge.receives("events", has_text("4")).await;
+    community.bridge.set_failing(true);
     let send = format!("/rooms/{shared}/send/m.room.message/last");
     let last =
         bob.put(&send, json!({ "msgtype": "m.text", "body": "Last" })).await.text("event_id");
@@ -194,6 +207,7 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
         json!({ &ada.id: { &ada.device_id: { "n": 1 } }, community.puppet.user(): { "P": {} } });
     bob.put("/sendToDevice/org.example.note/1", json!({ "messages": messages })).await.ok();
     community.puppet.refuses_a_transaction().await;
+    community.bridge.receives_event(&last).await;
     let before = Portrait::of(&community).await;
 
     let mut early = Server::new(&world);
@@ -206,6 +220,15 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     cluster.sql(&url, "UPDATE schema_version SET version = version + 100").unwrap();
     assert_refuses(&mut import(&wade, &community), "has schema version 194");
     cluster.sql(&url, "UPDATE schema_version SET version = version - 100").unwrap();
+    let topic = format!("type = 'm.room.topic' AND room_id = '{shared}'");
+    let set_key =
+        |key| format!("UPDATE current_state_events SET state_key = '{key}' WHERE {topic}");
+    cluster.sql(&url, &set_key("tampered")).unwrap();
+    assert_refuses(import(&wade, &community).arg("--dry-run"), "the state differs in 1 of");
+    cluster.sql(&url, &set_key("")).unwrap();
+    // Synapse once allowed capitals.
+    let capitalize = "UPDATE users SET name = REPLACE(name, '@cleo', '@Cleo')";
+    cluster.sql(&url, capitalize).unwrap();
     let dump = || {
         // These lines have a random key.
         let dump = cluster.dump(&url).unwrap();
@@ -221,10 +244,12 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     .await;
     let report = succeeds(&mut import(&wade, &community));
     assert_only_the_ancient_room_is_left_behind(&report, &community.rooms, 3);
-    assert!(report.contains(" 3  accounts\n") && report.contains(" 3  rooms\n"), "{report}");
+    assert!(report.contains(" 4  accounts\n") && report.contains(" 3  rooms\n"), "{report}");
     assert!(dump() == untouched);
     let delivered = community.puppet.pushed().len();
     community.puppet.come_back();
+    community.bridge.set_failing(false);
+    let bridged = community.bridge.messages().len();
     wade.start().await;
 
     let path = format!("/sync?filter={filter}&since={}", escape(since));
@@ -246,6 +271,9 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     let pushed = community.puppet.is_pushed(has_text("Last")).await;
     assert_eq!(pushed.len(), delivered + 1);
     community.puppet.is_sent_edu("m.direct_to_device").await;
+    community.bridge.receives_event(&bob.say(shared, "First").await).await;
+    assert!(community.bridge.messages()[bridged..].ends_with(&["Last".into(), "First".into()]));
+    assert!(!community.bridge.messages()[bridged..].contains(&"After the split".into()));
     let history = Vec::from_iter((0..EARLY_MESSAGES).map(|number| number.to_string()));
     assert_eq!(ada.history(far).await, history);
     assert_eq!(download(ada, &community.file).await.body(), FILE);
@@ -264,7 +292,8 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
             json!({ "type": "m.login.password", "identifier": identifier, "password": password });
         wade.client().post("/login", login).await
     };
-    User::from_login(&wade.client(), log_in(ODD_PASSWORD).await);
+    assert_eq!(log_in(ODD_PASSWORD).await.text("user_id"), format!("@Cleo:{name}"));
+    wade.client().get("/register/available?username=cleo").await.refused(400, "M_USER_IN_USE");
     log_in(PASSWORD).await.refused(403, "M_FORBIDDEN");
 }
 
