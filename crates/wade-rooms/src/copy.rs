@@ -101,12 +101,6 @@ impl RoomCopy {
         self.copier.append(event, placement)
     }
 
-    /// [`Self::append`] by our own rules, if `REPLAY` is set and the event's parents are there.
-    pub fn replay(&mut self, event: &Event, reception: crate::Reception) -> Result<bool> {
-        self.commit_if_due()?;
-        self.copier.replay(event, reception)
-    }
-
     pub fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
         self.changes += edits.len();
         self.copier.engine().edit_state(state, edits)

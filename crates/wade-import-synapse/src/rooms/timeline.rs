@@ -71,9 +71,6 @@ fn append(
         Ok(position) => Reception::Live(StreamPosition(position)),
         Err(_) => Reception::Backfilled,
     };
-    if events.room.replay(&event, reception)? {
-        return Ok(());
-    }
     let replaces = event.slot().and_then(|_| replaced(row)).map(|id| events.fetch(&id));
     let replaces = replaces.transpose()?.flatten().and_then(|replaced| replaced.entry());
     let state_after = states.of(group, events)?;

@@ -47,8 +47,6 @@ pub struct Placement {
 
 pub(crate) struct Copier {
     engine: Engine,
-    /// Whether verdicts and states are worked out again wherever the parents are there.
-    replays: bool,
     deepest: u64,
     /// Whether the present participation has only backfilled events so far.
     is_all_backfilled: bool,
@@ -63,7 +61,6 @@ impl Copier {
     pub(crate) fn new(engine: Engine) -> Self {
         Self {
             engine,
-            replays: std::env::var_os("REPLAY").is_some(),
             deepest: 0,
             is_all_backfilled: true,
             frontier: Vec::new(),
@@ -99,28 +96,12 @@ impl Copier {
         let auth = engine.stored_authorizers(&event)?;
         let event = engine.store_event(event, auth, Demand::Soon)?;
         let is_rejected = verdict == Verdict::Rejected;
-        if self.replays || engine.buffer.meta(event.index)?.fails_auth_events == is_rejected {
+        if engine.buffer.meta(event.index)?.fails_auth_events == is_rejected {
             return Ok((event, None));
         }
         engine.buffer.amend(event.index, |meta| meta.fails_auth_events = is_rejected)?;
         let objection = engine.check_cited(&event, &event.auth)?.err();
         Ok((event, objection))
-    }
-
-    /// Adds a stored event as a peer's would be added. False if its state must be given instead.
-    pub(crate) fn replay(&mut self, event: &Event, reception: Reception) -> Result<bool> {
-        if !self.replays || event.prev_events().is_empty() {
-            return Ok(false);
-        }
-        let Some(basis) = self.engine.derive_now(AuthMode::Full, event)? else { return Ok(false) };
-        self.follow_gaps(event, basis.state, reception)?;
-        let row = self.engine.log.end();
-        self.engine.add_to_graph(event, basis, super::Arrival::Pushed)?;
-        self.record_departure(event, basis.state)?;
-        if let Reception::Live(position) = reception {
-            self.mark(position, row);
-        }
-        Ok(true)
     }
 
     /// Gives a stored event the next row of the log.
