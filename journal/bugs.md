@@ -89,3 +89,5 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | the same | A client that missed the absence between two participations kept old state, if its sync found the new one partial. | `so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence` | |
 | the same | A user whose join had lost to a join rule, and who left and was then let in, counted as removed, so their messages stayed hidden. | `so_it_does_if_he_has_left_of_his_own_accord_in_between` | |
 | simulator | A rejoin turned the heads into tips, of which only 32 from each server were kept. The rest were never passed on, and would have changed the state. | `a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip` | |
+| random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `so_it_is_whatever_the_forks_and_the_clocks` | |
+| the same | Under partial state, an event whose full state we knew from an earlier participation was asked about without end, since each answer was ignored. | the same | |

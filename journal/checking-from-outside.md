@@ -71,6 +71,7 @@ After faults 1 to 3 below had been mended, the same faults were played on the si
    `/etc/hosts`, and they had no DNS. On one machine whose name server never answers, the first join takes the same 12.1 s, and with `federation.hosts` the wait is gone.
 
 Seen, and within the documents: `/messages` often has one sender's messages out of order after a partition, a rejoin or a lost disk (1,344 pairs of 25,109 on the six machines).
+That [has been mended](the-order-of-history.md) since.
 Synapse acknowledges a backlog and then drops part of it: 130 of 1,122 messages in one run, all of which its own list of transactions shows that it was sent.
 
 ## Where the harness was wrong

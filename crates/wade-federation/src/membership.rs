@@ -15,7 +15,7 @@ mod unasked_backfill;
 use std::{sync::Arc, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, RoomAliasId, UserId,
+    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomAliasId, UserId,
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
@@ -31,6 +31,8 @@ use wade_resync::{
 use wade_rooms::Rooms;
 use wade_store::Store;
 
+use self::backfill::RecentFailures;
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Remote {
@@ -40,7 +42,10 @@ pub struct Remote {
     peer_clients: PeerClients,
     joins: Joins,
     backfills: RoomLocks,
-    silent: backfill::Silent,
+    /// The servers that gave no answer.
+    silent: RecentFailures<OwnedServerName>,
+    /// The rooms whose owed history could not be had in time for a user.
+    unfillable: RecentFailures<OwnedRoomId>,
     rejoin_after: Duration,
 }
 
@@ -53,8 +58,19 @@ impl Remote {
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
-        let (backfills, silent) = (RoomLocks::default(), backfill::Silent::new());
-        Self { identity, store, rooms, peer_clients, joins, backfills, silent, rejoin_after }
+        let backfills = RoomLocks::default();
+        let (silent, unfillable) = (RecentFailures::new(), RecentFailures::new());
+        Self {
+            identity,
+            store,
+            rooms,
+            peer_clients,
+            joins,
+            backfills,
+            silent,
+            unfillable,
+            rejoin_after,
+        }
     }
 
     /// Before the first question on who is in a room. By default it is that of ruling 10.

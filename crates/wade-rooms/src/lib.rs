@@ -55,7 +55,8 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, LogIndex, Mark, MembershipRecord, OutboxIndex, Outside, PackedEvent,
+    ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
+    Outside, PackedEvent,
 };
 
 #[cfg(all(fuzzing, not(test)))]
@@ -80,7 +81,7 @@ pub use self::{
     tuning::SMALL_STATE,
     unproven::Unproven,
     view::{
-        Access, CommonDescendant, Disclosed, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed,
-        Outgoing, Shown, StateAccess, StateIds, View,
+        Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
+        LogEntry, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds, View,
     },
 };

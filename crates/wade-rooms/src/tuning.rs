@@ -23,6 +23,8 @@ pub(crate) struct Tuning {
     pub(crate) long_resync: u64,
     /// How many expired rows are taken off the disk in one commit.
     pub(crate) sweep_rows: usize,
+    /// How many rows are moved before their descendants in one commit.
+    pub(crate) moved_rows: usize,
 }
 
 impl Tuning {
@@ -36,5 +38,6 @@ impl Tuning {
         sender_order_flush_every: 8192,
         long_resync: 1000,
         sweep_rows: 512,
+        moved_rows: 128,
     };
 }

@@ -8,6 +8,7 @@ mod filter;
 mod format;
 mod listing;
 mod page;
+mod scrolling;
 mod token;
 mod viewer;
 
@@ -17,6 +18,6 @@ pub(crate) use self::{
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
-    token::Token,
+    token::{Bookmark, Token},
     viewer::Viewer,
 };

@@ -8,9 +8,9 @@ use wade_rooms::{Display, LogEntry, LogIndex, Result};
 use super::{Viewer, allows_event};
 
 /// Bounds on what one request may cost. A page that meets one is short, and says where to go on.
-const MAX_SKIPPED: usize = 1000;
-const MAX_BYTES: usize = 16 << 20;
-const ROWS_PER_READ: usize = 256;
+pub(super) const MAX_SKIPPED: usize = 1000;
+pub(super) const MAX_BYTES: usize = 16 << 20;
+pub(super) const ROWS_PER_READ: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Scan<'f> {

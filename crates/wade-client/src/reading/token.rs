@@ -5,13 +5,13 @@ use std::fmt;
 use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
-use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
+use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Mark, Result, View};
 use wade_store::{
     Moment, Store, StreamPosition,
     change_index::{Cursor, MemoryPosition},
 };
 
-/// Either kind may stand wherever a request about one room takes a token.
+/// Any kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Token {
     /// Just after a commit, in every room, and after some of the changes that are only in memory.
@@ -20,6 +20,24 @@ pub(crate) enum Token {
     Place(LogIndex, Moment),
     /// Just before the last event of some depth. Only Synapse has given these out.
     Depth(u64),
+    /// Where a page of history ended.
+    Page(Bookmark, Moment),
+}
+
+/// A position in the order of `/messages`, with what the next page needs of its [`wade_rooms::Scroll`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Bookmark {
+    pub at: HistoryIndex,
+    pub first_row: LogIndex,
+    pub synced_from: LogIndex,
+    pub as_of: StreamPosition,
+}
+
+impl Bookmark {
+    /// In a scroll that began at no token, and so leaves nothing out.
+    pub(crate) fn new(at: HistoryIndex, as_of: StreamPosition) -> Self {
+        Self { at, first_row: LogIndex::MIN, synced_from: LogIndex::MAX, as_of }
+    }
 }
 
 impl Token {
@@ -30,7 +48,7 @@ impl Token {
         let token = Self::read(text)
             .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
-        if let Self::Stream(moment, _) | Self::Place(_, moment) = token
+        if let Self::Stream(moment, _) | Self::Place(_, moment) | Self::Page(_, moment) = token
             && !store.has_seen(moment)
         {
             let why = "The server was restored to a time before this token: sync again without it";
@@ -44,6 +62,7 @@ impl Token {
         let numbers: Vec<u64> =
             numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;
         let moment = |position, run| Moment { position: StreamPosition(position), run };
+        let row = |number| LogIndex(number).min(LogIndex::MAX);
         match (kind, &numbers[..]) {
             ("s", &[position, run]) => {
                 Some(Self::Stream(moment(position, run), MemoryPosition::default()))
@@ -52,8 +71,15 @@ impl Token {
                 let memory = MemoryPosition { run: memory_run, serial };
                 Some(Self::Stream(moment(position, run), memory))
             }
-            ("t", &[place, position, run]) => {
-                Some(Self::Place(LogIndex(place).min(LogIndex::MAX), moment(position, run)))
+            ("t", &[place, position, run]) => Some(Self::Place(row(place), moment(position, run))),
+            ("p", &[anchor, depth, at, first_row, synced_from, as_of, position, run]) => {
+                let bookmark = Bookmark {
+                    at: HistoryIndex { anchor: row(anchor), depth, row: row(at) },
+                    first_row: row(first_row),
+                    synced_from: row(synced_from),
+                    as_of: StreamPosition(as_of),
+                };
+                Some(Self::Page(bookmark, moment(position, run)))
             }
             _ => None,
         }
@@ -81,7 +107,7 @@ impl Token {
     pub(crate) fn cursor(self) -> Result<Cursor, MatrixError> {
         match self {
             Self::Stream(Moment { position, .. }, memory) => Ok(Cursor { position, memory }),
-            Self::Place(..) | Self::Depth(_) => {
+            Self::Place(..) | Self::Page(..) | Self::Depth(_) => {
                 Err(MatrixError::invalid_param("That token is not from a sync"))
             }
         }
@@ -92,6 +118,7 @@ impl Token {
         let log_end = match self {
             Self::Stream(moment, _) => return view.mark(moment.position),
             Self::Place(place, _) => place,
+            Self::Page(bookmark, _) => bookmark.at.anchor,
             Self::Depth(depth) => place_of_depth(view, depth)?,
         };
         let state = next_entry(view, log_end)?.map_or(view.status().state, |entry| entry.state);
@@ -134,6 +161,13 @@ impl fmt::Display for Token {
                 write!(f, "t{}_{}_{run}", place.0, position.0)
             }
             Self::Depth(depth) => write!(f, "t{depth}--1"),
+            Self::Page(
+                Bookmark { at, first_row, synced_from, as_of },
+                Moment { position, run },
+            ) => {
+                write!(f, "p{}_{}_{}_", at.anchor.0, at.depth, at.row.0)?;
+                write!(f, "{}_{}_{}_{}_{run}", first_row.0, synced_from.0, as_of.0, position.0)
+            }
         }
     }
 }

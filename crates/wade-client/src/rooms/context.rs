@@ -13,11 +13,11 @@ use wade_graph::{EventHash, EventIndex, Prefix, RoomState};
 use wade_http::{JsonStream, Result};
 use wade_index::{Indexer, Reader};
 use wade_limits::reading::{BACKFILLS, PAGE_EVENTS};
-use wade_rooms::{Display, Error, LogEntry, LogIndex, Room, Rooms, View};
+use wade_rooms::{Display, Error, HistoryIndex, LogEntry, LogIndex, Room, Rooms, Scroll, View};
 
 use super::{StateWait, no_such_event, not_in_room, require_access};
 use crate::{
-    reading::{ClientEvent, Context, Listing, Scan, Token, Viewer, stream},
+    reading::{Bookmark, ClientEvent, Context, Listing, Token, Viewer, stream},
     session::Session,
 };
 
@@ -25,8 +25,8 @@ use crate::{
 pub(super) struct Surroundings {
     pub before: Vec<LogEntry>,
     pub after: Vec<LogEntry>,
-    start: LogIndex,
-    end: LogIndex,
+    start: Bookmark,
+    end: Bookmark,
 }
 
 #[derive(Serialize)]
@@ -45,17 +45,21 @@ impl Surroundings {
         [before, after]: [usize; 2],
         filter: &RoomEventFilter,
     ) -> Result<Self> {
+        let as_of = viewer.view.store().latest_moment()?.position;
+        let rows = LogIndex::MIN..viewer.log_end()?;
+        let scroll = Scroll { rows, synced_from: LogIndex::MAX, as_of };
         let side = |range, direction, limit| {
-            let scan = Scan { direction, display: Display::Quiet, filter, limit };
-            viewer.page(range, scan).map(|page| page.entries)
+            viewer.scroll(&scroll, range, direction, filter, limit).map(|page| page.entries)
         };
-        let floor = LogIndex::floor_of(place.participation());
-        let ceiling = LogIndex::floor_of(place.participation() + 1).min(viewer.log_end()?);
-        let before = side(floor..place, Direction::Backward, before)?;
-        let after = side(place.next()..ceiling, Direction::Forward, after)?;
-        let [start, last] =
-            [&before, &after].map(|side| side.last().map_or(place, |it| it.log_index));
-        Ok(Self { before, after, start, end: last.next() })
+        let at = viewer.view.history_index(place, as_of)?;
+        let floor =
+            |offset| HistoryIndex::before(LogIndex::floor_of(at.anchor.participation() + offset));
+        let before = side(floor(0)..at, Direction::Backward, before)?;
+        let after = side(at.next()..floor(1), Direction::Forward, after)?;
+        let [start, last] = [&before, &after].map(|side| side.last().map_or(at, |&(it, _)| it));
+        let [start, end] = [start, last.next()].map(|at| Bookmark::new(at, as_of));
+        let [before, after] = [before, after].map(|side| side.into_iter().map(|it| it.1).collect());
+        Ok(Self { before, after, start, end })
     }
 
     pub(super) fn present(self, viewer: &Viewer) -> Result<Presented> {
@@ -64,8 +68,8 @@ impl Surroundings {
         };
         let now = viewer.view.store().latest_moment()?;
         Ok(Presented {
-            start: Token::Place(self.start, now),
-            end: Token::Place(self.end, now),
+            start: Token::Page(self.start, now),
+            end: Token::Page(self.end, now),
             events_before: present(self.before)?,
             events_after: present(self.after)?,
         })
@@ -101,7 +105,7 @@ pub(crate) async fn context(
         let entry = viewer.find(hash)?.ok_or_else(no_such_event)?;
         let around =
             Surroundings::of(&viewer, entry.log_index, [limit / 2, limit - limit / 2], &filter)?;
-        let state = state_at(&viewer, around.end)?;
+        let state = state_at(&viewer, around.end.at.anchor)?;
         let events = if is_lazy {
             let mut events =
                 viewer.senders([&entry].into_iter().chain(&around.before).chain(&around.after))?;

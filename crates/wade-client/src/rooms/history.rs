@@ -11,12 +11,12 @@ use wade_federation::Remote;
 use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
-use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
+use wade_rooms::{HistoryIndex, HistoryPage, LogIndex, Room, Rooms, Scroll};
 use wade_store::{Moment, Store};
 
 use super::{StateWait, no_such_event, not_in_room};
 use crate::{
-    reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
+    reading::{Bookmark, ClientEvent, Context, Listing, Token, Viewer, stream},
     session::Session,
 };
 
@@ -71,21 +71,16 @@ pub(crate) async fn messages(
     let from = Token::parse(request.from.as_deref(), &store)?;
     let (to, direction) = (Token::parse(request.to.as_deref(), &store)?, request.dir);
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
-    let (viewer, range) = room
-        .read(move |view| -> Result<_> {
-            let viewer = Viewer::new(view, session)?;
-            let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
-            let place = |token: Option<Token>| token.map(|token| token.place(view)).transpose();
-            let (start, end) = match direction {
-                Direction::Forward => (place(from)?, place(to)?),
-                Direction::Backward => (place(to)?, place(from)?),
-            };
-            Ok((viewer, start.unwrap_or(LogIndex::MIN)..end.unwrap_or(reach).min(reach)))
-        })
-        .await?;
-    let first = near_end(&range, direction);
+    let viewer = room.read(move |view| Viewer::new(view, session)).await?;
+    if direction == Direction::Backward && !matches!(from, Some(Token::Page(..))) {
+        remote.backfill_what_is_owed(&room).await;
+    }
+    let (pager, range) = {
+        let room = room.clone();
+        store.read(move |_| Pager::new(room, viewer, request, from, to)).await?
+    };
+    let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
-    let pager = Arc::new(Pager { room: room.clone(), viewer, request });
     let page = match direction {
         Direction::Forward => pager.page(range, pager.limit()).await?,
         Direction::Backward => pager.page_back(&remote, range).await?,
@@ -93,13 +88,13 @@ pub(crate) async fn messages(
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(from.unwrap_or(Token::Place(first, now)), page, now)
+        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, now)
     };
     Ok(stream(store.read(render).await?))
 }
 
 /// Where a scan of `range` begins.
-fn near_end(range: &Range<LogIndex>, direction: Direction) -> LogIndex {
+fn near_end(range: &Range<HistoryIndex>, direction: Direction) -> HistoryIndex {
     match direction {
         Direction::Forward => range.start,
         Direction::Backward => range.end,
@@ -110,19 +105,57 @@ struct Pager {
     room: Room,
     viewer: Viewer,
     request: messages::Request,
+    scroll: Scroll,
 }
 
 impl Pager {
+    /// Also gives the range between the tokens. A token from a sync divides events by when they came,
+    /// so one that came after it and belongs before it is on both sides, unless a sync has it.
+    fn new(
+        room: Room,
+        viewer: Viewer,
+        request: messages::Request,
+        from: Option<Token>,
+        to: Option<Token>,
+    ) -> Result<(Self, Range<HistoryIndex>)> {
+        let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
+        let (start, end) = match request.dir {
+            Direction::Forward => (from, to),
+            Direction::Backward => (to, from),
+        };
+        let everything = HistoryIndex::before(LogIndex::MIN);
+        let (start, first_row) = match start {
+            None => (everything, LogIndex::MIN),
+            Some(Token::Page(bookmark, _)) => (bookmark.at, bookmark.first_row),
+            Some(token) => (everything, token.place(&viewer.view)?),
+        };
+        let (end, synced_from) = match end {
+            None => (HistoryIndex::before(reach), LogIndex::MAX),
+            Some(Token::Page(bookmark, _)) => (bookmark.at, bookmark.synced_from),
+            Some(token) => token.place(&viewer.view).map(|it| (HistoryIndex::before(it), it))?,
+        };
+        let as_of = match from {
+            Some(Token::Page(bookmark, _)) => bookmark.as_of,
+            _ => viewer.view.store().latest_moment()?.position,
+        };
+        let scroll = Scroll { rows: first_row..reach, synced_from, as_of };
+        Ok((Self { room, viewer, request, scroll }, start..end.min(HistoryIndex::before(reach))))
+    }
+
     fn limit(&self) -> usize {
         let limit = self.request.filter.limit.into_iter().fold(self.request.limit, Ord::min);
         limit.try_into().unwrap_or(MAX_LIMIT).min(MAX_LIMIT)
     }
 
-    async fn page(self: &Arc<Self>, range: Range<LogIndex>, limit: usize) -> Result<Page> {
+    async fn page(
+        self: &Arc<Self>,
+        range: Range<HistoryIndex>,
+        limit: usize,
+    ) -> Result<HistoryPage> {
         let pager = self.clone();
         let read = self.room.read(move |_| {
-            let (direction, filter) = (pager.request.dir, &pager.request.filter);
-            pager.viewer.page(range, Scan { direction, display: Display::Quiet, filter, limit })
+            let Self { viewer, request, scroll, .. } = &*pager;
+            viewer.scroll(scroll, range, request.dir, &request.filter, limit)
         });
         Ok(read.await?)
     }
@@ -131,15 +164,17 @@ impl Pager {
     async fn page_back(
         self: &Arc<Self>,
         remote: &Remote,
-        mut rest: Range<LogIndex>,
-    ) -> Result<Page> {
+        mut rest: Range<HistoryIndex>,
+    ) -> Result<HistoryPage> {
         let (mut entries, mut backfills, mut passed_gap) = (Vec::new(), 0, None);
         while !rest.is_empty() {
-            let participation = rest.end.previous().participation();
+            let participation = participation_before(rest.end);
             let gap = self.room.read(move |view| view.gap(participation)).await?;
-            let gap = gap.filter(|_| passed_gap != Some(participation));
+            let gap = gap.filter(|gap| {
+                passed_gap != Some(participation) && gap.oldest > self.scroll.rows.start
+            });
             let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
-            let floor = floor.clamp(rest.start, rest.end);
+            let floor = HistoryIndex::before(floor).clamp(rest.start, rest.end);
             let page = self.page(floor..rest.end, self.limit() - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
@@ -156,28 +191,43 @@ impl Pager {
                 }
                 // The room's creation may lie beyond it.
                 passed_gap = Some(participation);
-                continue;
             }
-            rest.end = LogIndex::floor_of(participation);
         }
-        Ok(Page { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
+        Ok(HistoryPage { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
     }
 
-    fn render(&self, start: Token, Page { entries, rest }: Page, now: Moment) -> Result<Messages> {
+    fn render(&self, start: Token, page: HistoryPage, now: Moment) -> Result<Messages> {
         let (viewer, direction) = (&self.viewer, self.request.dir);
-        let past = |last: &LogEntry| match direction {
-            Direction::Forward => last.log_index.next(),
-            Direction::Backward => last.log_index,
+        let past = |&(last, _): &(HistoryIndex, _)| match direction {
+            Direction::Forward => last.next(),
+            Direction::Backward => last,
         };
-        let end = rest.map(|rest| near_end(&rest, direction)).or(entries.last().map(past));
+        let end =
+            page.rest.map(|rest| near_end(&rest, direction)).or(page.entries.last().map(past));
+        let entries = Vec::from_iter(page.entries.into_iter().map(|(_, entry)| entry));
         let is_lazy = !self.request.filter.lazy_load_options.is_disabled();
         let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
         let events = entries.into_iter().map(|entry| entry.event);
         Ok(Messages {
             start,
-            end: end.map(|end| Token::Place(end, now)),
+            end: end.map(|at| Token::Page(self.bookmark(at), now)),
             chunk: viewer.present_bundled(events, Context::Alone)?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
         })
     }
+
+    /// It keeps what `from` has left out, and not what `to` has: the next request may have another.
+    fn bookmark(&self, at: HistoryIndex) -> Bookmark {
+        let Scroll { ref rows, synced_from, as_of } = self.scroll;
+        match self.request.dir {
+            Direction::Forward => Bookmark { first_row: rows.start, ..Bookmark::new(at, as_of) },
+            Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, as_of) },
+        }
+    }
+}
+
+/// The participation of what comes just before `end`.
+fn participation_before(end: HistoryIndex) -> u32 {
+    let is_within_anchor = end > HistoryIndex::before(end.anchor);
+    if is_within_anchor { end.anchor } else { end.anchor.previous() }.participation()
 }

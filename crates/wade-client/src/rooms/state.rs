@@ -139,6 +139,9 @@ fn mark_with_members(view: &View, at: Token) -> wade_rooms::Result<Option<Mark>>
         (Token::Place(place, moment), Some(mark)) if mark.state.known() == State::EMPTY => {
             Token::Place(place.next().next(), moment).mark(view)
         }
+        (Token::Page(bookmark, moment), _) => {
+            mark_with_members(view, Token::Place(bookmark.at.anchor, moment))
+        }
         (_, mark) => Ok(mark),
     }
 }

@@ -1,6 +1,6 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{hash::Hash, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use quick_cache::sync::Cache;
@@ -30,28 +30,34 @@ const SHORT_HISTORY: u64 = 1000;
 /// A page can have a hundred authors.
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
-const ASKED_LAST_FOR: Duration = Duration::from_mins(5);
-const MAX_SILENT: usize = 256;
+const FAILURES_LAST: Duration = Duration::from_mins(5);
+const MAX_FAILURES: usize = 256;
 
-/// The servers that have lately given no answer. Or each page would wait for a dead resident anew.
+/// The servers or rooms with which backfill has lately failed. Or each page would wait for them anew.
 #[derive(Clone)]
-pub(super) struct Silent(Arc<Cache<OwnedServerName, Instant>>);
+pub(super) struct RecentFailures<K>(Arc<Cache<K, Instant>>);
 
-impl Silent {
+impl<K: Eq + Hash> RecentFailures<K> {
     pub(super) fn new() -> Self {
-        Self(Cache::new(MAX_SILENT).into())
+        Self(Cache::new(MAX_FAILURES).into())
     }
 
+    pub(super) fn insert(&self, key: K) {
+        self.0.insert(key, Instant::now());
+    }
+
+    pub(super) fn includes(&self, key: &K) -> bool {
+        self.0.get(key).is_some_and(|since| since.elapsed() < FAILURES_LAST)
+    }
+}
+
+impl RecentFailures<OwnedServerName> {
     fn note(&self, failure: &Failure) {
         if let Failure::Peer(server, error) = failure
             && error.refusal().is_none()
         {
-            self.0.insert(server.clone(), Instant::now());
+            self.insert(server.clone());
         }
-    }
-
-    fn includes(&self, server: &OwnedServerName) -> bool {
-        self.0.get(server).is_some_and(|since| since.elapsed() < ASKED_LAST_FOR)
     }
 }
 

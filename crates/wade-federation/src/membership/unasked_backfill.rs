@@ -17,7 +17,23 @@ use super::Remote;
 /// in.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_mins(10));
 
+/// How long a user who begins to scroll waits for it.
+const PATIENCE: Duration = Duration::from_secs(1);
+
 impl Remote {
+    /// Fetches now what would be fetched unasked, for a user who begins to scroll. Events that we
+    /// already show may turn out to belong further back, and they keep the order with which they begin.
+    pub async fn backfill_what_is_owed(&self, room: &Room) {
+        if room.status().to_backfill.is_empty() || self.unfillable.includes(&room.id().to_owned()) {
+            return;
+        }
+        let work = async { while self.walk_on(room).await.unwrap_or(false) {} };
+        _ = time::timeout(PATIENCE, work).await;
+        if !room.status().to_backfill.is_empty() {
+            self.unfillable.insert(room.id().to_owned());
+        }
+    }
+
     pub(crate) async fn backfill_unasked(self) {
         loop {
             for room in self.rooms.awaiting_backfill().await {

@@ -129,7 +129,7 @@ impl Copier {
             _ => Display::Quiet,
         };
         engine.current.set(before);
-        if engine.append(event.index, display)? == Display::Live {
+        if engine.append(event, display)? == Display::Live {
             engine.record_shown(event, row)?;
         }
         if !counts {
@@ -264,6 +264,7 @@ impl Copier {
     /// Writes out events and states, but nothing that would make the room appear.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.engine.flush_sender_order_if_due();
+        self.engine.history_order.skip_import();
         self.engine.buffer.commit().map(drop)
     }
 
@@ -276,6 +277,7 @@ impl Copier {
         let engine = &mut self.engine;
         let (room, state) = (engine.cache().clone(), engine.current.state());
         engine.log.end_import();
+        engine.history_order.skip_import();
         engine.reauth.cancel();
         engine.checkpoint_if_due(engine.log.floor(), None);
         engine.push_out_backlog(undelivered, owed)?;

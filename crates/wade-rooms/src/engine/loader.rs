@@ -109,6 +109,7 @@ impl Loader {
     /// Writes out events and states, but nothing that would make the room appear.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.engine.flush_sender_order_if_due();
+        self.engine.history_order.skip_import();
         self.engine.buffer.commit().map(drop)
     }
 
@@ -119,6 +120,7 @@ impl Loader {
         let state = engine.resolve_now(&engine.heads.merge())?;
         engine.current.set(state);
         engine.log.end_import();
+        engine.history_order.skip_import();
         engine.reauth.cancel();
         engine.checkpoint_if_due(engine.log.floor(), None);
         engine.replace_destinations(engine.servers_in(state)?, |_| true);

@@ -3,7 +3,7 @@
 //! Each participation, from our join until we join again, has a stretch of its own.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventIndex, Graph, Pdu, RoomState};
+use wade_graph::{Event, EventIndex, Graph, Pdu, RoomState};
 use wade_store::{
     Batch, StreamPosition,
     rooms::{Display, LogIndex, LogRow, Mark},
@@ -105,17 +105,20 @@ impl Engine {
     }
 
     /// Adds a row to the log, and says how it is shown: no event is shown twice.
-    pub(crate) fn append(&mut self, event: EventIndex, display: Display) -> Result<Display> {
-        let earlier = self.row_of(event)?;
+    pub(crate) fn append(&mut self, event: &Event, display: Display) -> Result<Display> {
+        let earlier = self.row_of(event.index)?;
         let display = match earlier.map(|row| row.display) {
             None => display,
             Some(Display::Hidden) => display.min(Display::Quiet),
             Some(Display::Quiet | Display::Live) => Display::Hidden,
         };
-        let log_index = self.append_row(event, display);
-        let is_shown_early = self.early_row(event)?.is_some();
+        let log_index = self.append_row(event.index, display);
+        let is_shown_early = self.early_row(event.index)?.is_some();
         if is_shown_early || earlier.is_none_or(|row| row.display == Display::Hidden) {
-            self.buffer.amend(event, |meta| meta.log_index = Some(log_index))?;
+            self.buffer.amend(event.index, |meta| meta.log_index = Some(log_index))?;
+        }
+        if earlier.is_none_or(|row| row.display == Display::Hidden) {
+            self.order_new_row(event, earlier.map(|row| row.log_index))?;
         }
         Ok(display)
     }
@@ -162,6 +165,8 @@ impl Engine {
             && !self.is_refused_by_policy(event.id())?
         {
             self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
+            let withdrawn = self.buffer.meta(event.index)?.shown_early;
+            self.order_new_row(&event, withdrawn)?;
         }
         Ok(())
     }

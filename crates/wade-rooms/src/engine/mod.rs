@@ -11,6 +11,7 @@ mod backfill;
 mod buffer;
 mod copying;
 mod expiry;
+mod history_order;
 mod loader;
 mod log;
 mod partial_state;
@@ -22,10 +23,12 @@ mod send;
 use std::{sync::Arc, time::Instant};
 
 use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
+use wade_store::rooms::LogIndex;
 
 use self::{
     backfill::history::Gaps,
     buffer::WriteBuffer,
+    history_order::HistoryOrder,
     log::Log,
     partial_state::{
         bridges::Bridges, join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
@@ -67,6 +70,7 @@ pub(crate) struct Engine {
     identity: Arc<Identity>,
     buffer: WriteBuffer,
     log: Log,
+    history_order: HistoryOrder,
     horizon: Saved<Horizon>,
 
     // Receiving.
@@ -146,6 +150,7 @@ impl Engine {
             confirmation: Saved::load(&cache, "join confirmation")?,
             catching_up: Saved::load(&cache, "catching up")?,
             horizon: Saved::load(&cache, "horizon")?,
+            history_order: HistoryOrder::load(&cache)?,
             log,
             identity,
             buffer: WriteBuffer::load(cache)?,
@@ -168,11 +173,13 @@ impl Engine {
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
+            history_order,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
+            history_order,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -197,6 +204,7 @@ impl Engine {
         self.pending.ready() > 0
             || may_resume
             || self.reauth.has_work()
+            || self.history_order.has_work()
             || self.needs_background_merge()
     }
 
@@ -215,6 +223,7 @@ impl Engine {
     /// Returns once everything is on disk.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.flush_sender_order_if_due();
+        self.move_rows(self.cache().tuning.moved_rows, LogIndex::MIN)?;
         self.follow_removals()?;
         self.refresh_acl()?;
         self.refresh_policy()?;

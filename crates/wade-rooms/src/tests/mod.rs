@@ -11,6 +11,7 @@ mod early_messages;
 mod expiry;
 mod forks;
 mod gaps;
+mod history_order;
 mod hostile;
 mod import;
 mod late_boundary_events;

@@ -39,6 +39,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     sender_order_flush_every: 16,
     long_resync: 32,
     sweep_rows: 7,
+    moved_rows: 7,
 };
 
 /// A time by which every debt for a resolution has been paid off.
@@ -256,7 +257,10 @@ impl Server {
         self.urgency = Urgency::UntilIdle;
         self.run();
         self.fetch_all(model);
+        let mut asked = Vec::new();
         while let Some((boundary_event, _)) = self.engine.status().boundary_events.get_min() {
+            asked.push(model.number(boundary_event));
+            assert!(asked.len() < 10 * model.order.len(), "it asks for ever: {:?}", asked.last());
             self.supply_state(model, boundary_event);
             self.fetch_all(model);
         }

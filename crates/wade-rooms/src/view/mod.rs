@@ -3,6 +3,7 @@
 mod chains;
 mod disclosure;
 mod heads;
+mod history;
 mod join_state;
 mod moderators;
 mod peer_state;
@@ -32,6 +33,7 @@ pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
+    history::{HistoryPage, Scroll},
     peer_state::{Lacking, StateIds},
     redaction::Shown,
     supplied::CommonDescendant,

@@ -6,6 +6,7 @@ mod events;
 mod expiry;
 mod log;
 mod memberships;
+mod moved_rows;
 mod outbox;
 mod pending;
 mod purge;
@@ -24,6 +25,7 @@ pub use self::{
     events::{EventRecord, Found},
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
+    moved_rows::HistoryIndex,
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
     purge::Purge,

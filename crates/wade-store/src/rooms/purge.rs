@@ -67,6 +67,7 @@ const BY_NUMBER: &[Rows] = &[
     rows!("indexed_stretches" ("room, participation") where "room = ?1"),
     rows!("log" ("room, number") where "room = ?1"),
     rows!("log_blocks" ("room, number") where "room = ?1"),
+    rows!("moved_rows" ("room, log_index, anchor") where "room = ?1"),
     rows!("pending" ("room, name") where "room = ?1"),
     rows!("relations" ("room, parent, log_index") where "room = ?1"),
     rows!("room_notes" ("room, name") where "room = ?1"),

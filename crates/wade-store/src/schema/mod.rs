@@ -38,6 +38,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("outside_exits.sql"),
     include_str!("imports.sql"),
     include_str!("accounts_by_lowercase.sql"),
+    include_str!("moved_rows.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -149,7 +149,7 @@ impl Engine {
         self.add_to_frontier(self.log.participation(), event.prev_events(), in_force)
     }
 
-    /// Has backfill show `event` itself, which is in the graph and hidden as history.
+    /// Has backfill go as far as `event` itself, which is in the graph, and show it if it is hidden.
     pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
         let in_force = self.levels_in(self.current.state())?;
         self.add_to_frontier(self.log.participation(), &[event.id().to_owned()], in_force)
@@ -214,6 +214,8 @@ impl Engine {
         }
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
+        let unread_before = gap.oldest;
+        let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
         self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
@@ -225,7 +227,7 @@ impl Engine {
         };
         while let Some(event) = newest(&gap, &events) {
             let is_done = self.is_shown_as_history(event.id(), participation)?;
-            if !is_done && gap.previous.is_after(&event) {
+            if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
                 let in_force = levels.at(&self.buffer, &event)?;
                 self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
             } else if !is_done && !self.came_as_news(&event, participation)? {
@@ -277,7 +279,18 @@ impl Engine {
         levels.keep_only(&gap.frontier);
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
+        self.move_rows(MOST_UNASKED as usize, unread_before)?;
         Ok(outcome)
+    }
+
+    /// How far back the gap before `participation` has been filled. A deeper event cannot be added
+    /// there any more, since it would come before its ancestors.
+    fn depth_reached(&mut self, participation: u32) -> Result<u64> {
+        let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, _)| gap.oldest) else {
+            return Ok(0);
+        };
+        let Some(row) = self.buffer.log_row(oldest)? else { return Ok(u64::MAX) };
+        Ok(self.buffer.event(row.event)?.depth())
     }
 
     /// Whether an earlier participation or an earlier backfill has shown it, and all before it. That
@@ -285,8 +298,9 @@ impl Engine {
     fn is_shown_as_history(&mut self, id: &EventId, participation: u32) -> Result<bool> {
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };
         let row = self.row_of(index)?.filter(|row| row.display != Display::Hidden);
-        Ok(meta.log_index.is_some()
-            && row.is_some_and(|row| row.log_index < LogIndex::start_of(participation)))
+        let is_earlier = |row: LogIndex| row < LogIndex::start_of(participation);
+        Ok(meta.log_index.is_some_and(is_earlier)
+            && row.is_some_and(|row| is_earlier(row.log_index)))
     }
 
     /// A side branch may have been walked first, past the point where it left the join's branch.
@@ -333,7 +347,10 @@ impl Engine {
             gap.oldest = gap.oldest.previous();
             gap.oldest
         };
+        let replaced = self.row_of(event.index)?.map(|row| row.log_index);
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
+        self.order_new_row(event, replaced)?;
+        self.history_order.put_parents_before(event, log_index);
         let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
         tracing::debug!(%id, shown, has_state, "added an event to history");
         if display != Display::Hidden {

@@ -49,6 +49,7 @@ impl Engine {
             }
         }
         self.buffer.batch.trim_index(cache.number, end);
+        self.buffer.batch.forget_moves_before(cache.number, end);
         self.commit_edits(edits)?;
         Ok(Swept { next: Some(end).filter(|_| rows.len() == most), first_owed })
     }

@@ -36,7 +36,7 @@ impl Engine {
             self.reinstate(event.index)?;
         }
         let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
-        let display = self.append(event.index, display)?;
+        let display = self.append(event, display)?;
         if display == Display::Live {
             self.record_shown(event, log_index)?;
         }
@@ -47,7 +47,9 @@ impl Engine {
         {
             self.widen_gap(event)?;
         }
-        if event.state_key().is_none() && self.precedes_join(event) {
+        // If it is shown, only backfill can tell whether it belongs before our join.
+        let may_be_out_of_place = display != Display::Hidden && self.is_boundary_event(event);
+        if may_be_out_of_place || event.state_key().is_none() && self.precedes_join(event) {
             self.leave_to_backfill(event)?;
         }
         if self.claims_power_to_redact(event)? {

@@ -110,6 +110,7 @@ impl Engine {
         }
         self.record_skip(message);
         self.append_row(message.index, Display::Live);
+        self.order_new_row(message, None)?;
         self.record_shown(message, log_index)?;
         // Even if it was fetched, a restart must not forget to authorize it.
         self.pending.keep_on_disk(message.id());

@@ -309,7 +309,9 @@ impl Engine {
         } else if !deserves_work {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
         } else if meta.supplied_state.is_some()
-            || self.is_boundary_event(event) && self.may_assume_state()
+            // An earlier participation may have left us the state there, and no peer can add to that.
+            || self.is_boundary_event(event)
+                && (self.may_assume_state() || meta.under_full_state.is_some())
         {
             self.bridge(event);
             self.add_with_assumed_state(event, origin, arrival)?;

@@ -84,6 +84,7 @@ impl Engine {
     /// `event` is about to be added to the graph without its parents.
     pub(crate) fn record_skip(&mut self, event: &Pdu) {
         let (latest, depth) = (self.log.end(), event.depth());
+        self.history_order.put_parents_before(event, latest);
         *self.sender_order.skips = Some(match *self.sender_order.skips {
             Some(skips) => Skips { latest, deepest: skips.deepest.max(depth), ..skips },
             None => Skips { latest, deepest: depth, flushed_until: latest },

@@ -4,5 +4,6 @@ mod aliases;
 mod creating;
 mod history;
 mod membership;
+mod order;
 mod sending;
 mod upgrades;

@@ -1,0 +1,271 @@
+//! `/messages` has no event before its ancestors, however we came and went and whatever came late.
+
+use std::collections::{BTreeSet, HashMap};
+
+use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use ruma::{OwnedEventId, api::Direction};
+use serde_json::json;
+use wade_graph::{Body, RoomVersion, Verified};
+
+use super::{
+    cases::{Case, for_seeds},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+    model::{FOUNDER, Model, draft, member, message},
+    server::Server,
+};
+use crate::{Arrival, Display, History, HistoryIndex, LogIndex, Scroll};
+
+const SENDERS: [&str; 3] = [FOUNDER, "@bea:north", "@dov:south"];
+
+#[test]
+fn after_any_rejoins_history_is_in_its_real_order() {
+    for_seeds(100, |case| {
+        let (mut server, model) = comes_and_goes(case, Talk::InTurn);
+
+        assert_in_real_order(&model, &scroll_back(&mut server, &model, &mut case.rng()));
+    });
+}
+
+/// Only scrolling may show that a branch belongs before rows that the user has passed. That user sees
+/// each event once all the same, and from then on the order is right.
+#[test]
+fn so_it_is_whatever_the_forks_and_the_clocks() {
+    for_seeds(200, |case| {
+        let talk = [Talk::AtOnce, Talk::WithWrongClocks][case.seed as usize % 2];
+        let (mut server, model) = comes_and_goes(case, talk);
+
+        let mut first_time = scroll_back(&mut server, &model, &mut case.rng());
+        let mut second_time = scroll_back(&mut server, &model, &mut case.rng());
+
+        assert_in_real_order(&model, &second_time);
+        assert_eq!(second_time, read(&server, everything(&server), Direction::Forward));
+        first_time.sort();
+        second_time.sort();
+        assert_eq!(first_time, second_time);
+    });
+}
+
+#[test]
+fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let first = model.add(message(FOUNDER, "First"));
+    let second = model.add(message(FOUNDER, "Second"));
+    let third = model.add(message(MALLORY, "Third"));
+    let fourth = model.add(message(FOUNDER, "Fourth"));
+    server.push(&model, &third);
+    server.push(&model, &fourth);
+    server.supply_state(&model, &third);
+    server.push(&model, &first);
+    let begun = everything(&server);
+
+    server.offer(model[&second].event.clone(), Arrival::Fetched).unwrap();
+
+    let (before, after) = ([&third, &fourth, &first], [&first, &second, &third, &fourth]);
+    let last =
+        |scroll, count| read(&server, scroll, Direction::Backward).into_iter().take(count).rev();
+    assert_eq!(Vec::from_iter(last(begun, 3)), before.map(Clone::clone));
+    assert_eq!(Vec::from_iter(last(everything(&server), 4)), after.map(Clone::clone));
+}
+
+#[test]
+fn a_branch_that_turns_up_after_its_ancestors_were_fetched_comes_after_them() {
+    let mut model = room();
+    chatter(&mut model);
+    let (fork, clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let rng = &mut Case::chosen(0, &[]).rng();
+    scroll_back(&mut server, &model, rng);
+    model.clock = clock;
+    let parent = [model.add_after(message(MALLORY, "Long ago"), &fork, &[])];
+    let child = model.add_after(message(MALLORY, "And then"), &parent, &[]);
+    server.push(&model, &child);
+    server.resync(&model);
+
+    assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Talk {
+    /// Each event follows all before it, except for those of Ada's server.
+    InTurn,
+    AtOnce,
+    WithWrongClocks,
+}
+
+/// Others talk, while Ada leaves, is kicked and returns through residents that may
+/// be behind. Her server hears events in any order or not at all, also while it is out.
+fn comes_and_goes(case: &Case, manner: Talk) -> (Server, Model) {
+    let mut model = Model::new(RoomVersion::V11, case.seed);
+    SENDERS[1..].iter().for_each(|user| drop(model.add(member(user, user, "join"))));
+    let start = model.order.len() - 1;
+    for mut rng in case.steps(15) {
+        talk(&mut model, &mut rng, start, manner);
+    }
+    let join = model.add(member(ADA, ADA, "join"));
+    let mut server = Server::new(&case.store, "newcomer", &model);
+    server.join(&model, &join);
+    for mut rng in case.steps(120) {
+        let (rng, status) = (&mut rng, server.engine.status());
+        let recent = model.order[start.max(model.order.len().saturating_sub(12))..].to_vec();
+        match rng.random_range(0..20) {
+            0..7 => talk(&mut model, rng, start, manner),
+            7..11 => server.push(&model, recent.choose(rng).unwrap()),
+            11 => server.wait_for(std::time::Duration::from_secs(5)),
+            12 => {
+                if let Some(&id) = Vec::from_iter(status.missing.keys()).choose(rng) {
+                    server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+                }
+            }
+            13 => server.resync(&model),
+            14 => drop(server.send(&mut model, message(ADA, "Hello"))),
+            15 => drop(server.send(&mut model, member(ADA, ADA, "leave"))),
+            16 | 17 if status.local_members == 0 => {
+                let heads = model.heads();
+                let count = rng.random_range(1..=heads.len().min(10));
+                let heard = Vec::from_iter(heads.sample(rng, count).cloned());
+                let join = model.add_after(member(ADA, ADA, "join"), &heard, &[]);
+                server.join(&model, &join);
+            }
+            18 if rng.random_bool(0.3) => server.restart(),
+            19 => {
+                let participation = rng.random_range(1..=status.log_end.participation());
+                backfill(&mut server, &model, participation, rng);
+            }
+            _ => {}
+        }
+        adopt_own_events(&server, &mut model);
+    }
+    while model.heads().len() > 1 {
+        let heads = model.heads();
+        model.add_after(message(FOUNDER, "All together"), &heads[..heads.len().min(10)], &[]);
+    }
+    server.push(&model, &model.heads()[0]);
+    server.resync(&model);
+    adopt_own_events(&server, &mut model);
+    if server.engine.status().local_members == 0 {
+        let join = model.add(member(ADA, ADA, "join"));
+        server.join(&model, &join);
+        server.resync(&model);
+        adopt_own_events(&server, &mut model);
+    }
+    (server, model)
+}
+
+/// The server signs a leave by itself when one is undone.
+fn adopt_own_events(server: &Server, model: &mut Model) {
+    let rows = LogIndex::MIN..LogIndex::MAX;
+    let latest = server.view().log(rows, Direction::Backward, Display::Hidden, 5).unwrap();
+    for entry in latest.into_iter().rev() {
+        model.adopt(Verified::from_storage(entry.event.pdu.clone(), Body::Intact));
+    }
+}
+
+fn talk(model: &mut Model, rng: &mut StdRng, start: usize, manner: Talk) {
+    let reach = if rng.random_bool(0.1) { 40 } else { 3 };
+    let recent = &model.order[start.max(model.order.len().saturating_sub(reach))..];
+    let count = rng.random_range(1..=3);
+    let parents = match manner {
+        Talk::InTurn => model.heads(),
+        _ => recent.sample(rng, count).cloned().collect(),
+    };
+    let (sender, clock) = (*SENDERS.choose(rng).unwrap(), model.clock);
+    let said = match rng.random_range(0..12) {
+        0 => member(FOUNDER, ADA, "leave"),
+        1 => draft(sender, "m.room.name", Some(""), json!({"name": clock.to_string()})),
+        _ => message(sender, &clock.to_string()),
+    };
+    if manner == Talk::WithWrongClocks && rng.random_bool(0.3) {
+        model.clock = (clock + rng.random_range(0..600)).saturating_sub(300);
+    }
+    model.add_after(said, &parents, &[]);
+    model.clock = clock + 10;
+}
+
+/// Has a peer answer with a short page, the deepest events first. Says whether the gap was open.
+fn backfill(server: &mut Server, model: &Model, participation: u32, rng: &mut StdRng) -> bool {
+    let Some(gap) = server.view().gap(participation).unwrap() else { return false };
+    let with_depth = |id: &OwnedEventId| (model[id].event.depth(), id.clone());
+    let mut next = BTreeSet::from_iter(gap.frontier.iter().map(with_depth));
+    let mut history = History::default();
+    for _ in 0..rng.random_range(1..20) {
+        let Some((_, id)) = next.pop_last() else { break };
+        next.extend(model[&id].event.prev_events().iter().map(with_depth));
+        history.events.push(id);
+    }
+    server.store_outliers(model, history.events.clone());
+    while let Some((id, _)) = server.engine.backfill(participation, &history).unwrap().needs_state {
+        server.supply_state(model, &id);
+    }
+    server.run();
+    true
+}
+
+/// Does what `/messages` does for a user who scrolls to the start. Gives the oldest event first.
+fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<OwnedEventId> {
+    while let Some(&participation) = server.engine.status().to_backfill.first() {
+        backfill(server, model, participation, rng);
+    }
+    let (scroll, mut seen) = (everything(server), Vec::new());
+    let mut end = HistoryIndex::before(LogIndex::MAX);
+    for participation in (1..=server.engine.status().log_end.participation()).rev() {
+        loop {
+            let gap = server.view().gap(participation).unwrap();
+            let floor = gap.map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
+            let start = HistoryIndex::before(floor);
+            seen.extend(read_within(server, &scroll, start..end, Direction::Backward));
+            end = start;
+            if !backfill(server, model, participation, rng) {
+                break;
+            }
+        }
+    }
+    seen.reverse();
+    seen
+}
+
+fn everything(server: &Server) -> Scroll {
+    let (as_of, end) = (server.view().store().position(), server.engine.status().log_end);
+    Scroll { rows: LogIndex::MIN..end, synced_from: end, as_of }
+}
+
+fn read(server: &Server, scroll: Scroll, direction: Direction) -> Vec<OwnedEventId> {
+    let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
+    read_within(server, &scroll, all, direction)
+}
+
+fn read_within(
+    server: &Server,
+    scroll: &Scroll,
+    range: std::ops::Range<HistoryIndex>,
+    direction: Direction,
+) -> Vec<OwnedEventId> {
+    let (view, mut rest, mut ids) = (server.view(), Some(range), Vec::new());
+    while let Some(range) = rest {
+        let page = view.history(scroll, range, direction, 5).unwrap();
+        ids.extend(page.entries.iter().map(|(_, entry)| entry.event.id().to_owned()));
+        rest = page.rest;
+    }
+    ids
+}
+
+/// Each event comes once and after its ancestors, and none of the others' messages is missing.
+#[track_caller]
+fn assert_in_real_order(model: &Model, shown: &[OwnedEventId]) {
+    let numbers = Vec::from_iter(shown.iter().map(|id| model.number(id)));
+    let places = HashMap::<_, _>::from_iter(shown.iter().zip(0..));
+    assert_eq!(places.len(), shown.len(), "an event comes twice in {numbers:?}");
+    let mut latest_ancestor: HashMap<&OwnedEventId, Option<usize>> = HashMap::new();
+    for (number, id) in model.order.iter().enumerate() {
+        let event = &model[id].event;
+        let before = event.prev_events().iter().filter_map(|id| latest_ancestor[id]).max();
+        let place = places.get(id).copied();
+        let is_owed = event.state_key().is_none() && event.sender() != ADA;
+        assert!(place.is_some() || !is_owed, "{number} is missing from {numbers:?}");
+        assert!(place.is_none() || place > before, "{number} is before an ancestor in {numbers:?}");
+        latest_ancestor.insert(id, place.max(before));
+    }
+}

@@ -1,0 +1,101 @@
+//! Reading the log in the order of `/messages`, in which no event comes before its ancestors.
+
+use std::ops::Range;
+
+use ruma::api::Direction;
+use wade_store::{
+    StreamPosition,
+    rooms::{Display, HistoryIndex, LogIndex, LogRow},
+};
+
+use super::{LogEntry, View};
+use crate::Result;
+
+/// What stays the same while a user pages through a room.
+#[derive(Clone, Debug)]
+pub struct Scroll {
+    /// The rows to be shown, wherever they have been moved.
+    pub rows: Range<LogIndex>,
+    /// From this row on, the live ones are left out: the user has them from a sync.
+    pub synced_from: LogIndex,
+    /// Later moves are ignored, so that no row is passed twice or not at all.
+    pub as_of: StreamPosition,
+}
+
+pub struct HistoryPage {
+    pub entries: Vec<(HistoryIndex, LogEntry)>,
+    /// What was not looked at, if anything. There may be more though the entries are few.
+    pub rest: Option<Range<HistoryIndex>>,
+}
+
+impl View {
+    /// Up to `limit` entries from one end of `range`. What has expired is left out.
+    pub fn history(
+        &self,
+        scroll: &Scroll,
+        range: Range<HistoryIndex>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<HistoryPage> {
+        let (store, room, as_of) = (self.store(), self.number(), scroll.as_of);
+        let rows = scroll.rows.start.max(self.status.horizon.shown_from)..scroll.rows.end;
+        let in_log = rows.start.max(range.start.anchor)..rows.end.min(range.end.anchor);
+        let in_log = store.log(room, in_log, direction, Display::Quiet, limit)?;
+        let moved_in = store.moved_into(room, range.clone(), rows, as_of, direction, limit)?;
+
+        // Each list is complete for its first `limit`, and so is their union.
+        let mut nearest = Vec::from_iter(moved_in.into_iter().map(|index| (index, None)));
+        nearest.extend(in_log.iter().map(|row| (HistoryIndex::of(row.log_index), Some(*row))));
+        nearest.sort_by_key(|&(index, _)| index);
+        if direction == Direction::Backward {
+            nearest.reverse();
+        }
+        nearest.truncate(limit);
+        let rest =
+            nearest.last().filter(|_| nearest.len() == limit).map(|&(last, _)| match direction {
+                Direction::Forward => last.next()..range.end,
+                Direction::Backward => range.start..last,
+            });
+
+        let moved_out = self.moved_among(&in_log, as_of)?;
+        let mut shown = Vec::new();
+        for (index, row) in nearest {
+            let row = match row {
+                Some(row) => {
+                    Some(row).filter(|row| moved_out.binary_search(&row.log_index).is_err())
+                }
+                None => store.log_row(room, index.row)?.filter(|row| scroll.shows(row)),
+            };
+            shown.extend(row.map(|row| (index, row)));
+        }
+        self.preload(shown.iter().map(|(_, row)| row.event))?;
+        let entries = shown.into_iter().map(|(index, row)| Ok((index, self.entry(row)?)));
+        Ok(HistoryPage { entries: entries.collect::<Result<_>>()?, rest })
+    }
+
+    /// Where `row` was as of a commit.
+    pub fn history_index(&self, row: LogIndex, as_of: StreamPosition) -> Result<HistoryIndex> {
+        let moved = self.store().moved_from(self.number(), row..row.next(), as_of)?.pop();
+        Ok(moved.unwrap_or(HistoryIndex::of(row)))
+    }
+
+    /// Those of `rows` that had been moved, sorted.
+    fn moved_among(&self, rows: &[LogRow], as_of: StreamPosition) -> Result<Vec<LogIndex>> {
+        let indexes = || rows.iter().map(|row| row.log_index);
+        let Some((first, last)) = indexes().min().zip(indexes().max()) else {
+            return Ok(Vec::new());
+        };
+        let moved = self.store().moved_from(self.number(), first..last.next(), as_of)?;
+        Ok(moved.into_iter().map(|index| index.row).collect())
+    }
+}
+
+impl Scroll {
+    fn shows(&self, row: &LogRow) -> bool {
+        match row.display {
+            Display::Hidden => false,
+            Display::Quiet => true,
+            Display::Live => row.log_index < self.synced_from,
+        }
+    }
+}

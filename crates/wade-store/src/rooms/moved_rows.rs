@@ -1,0 +1,112 @@
+//! The order of a room's history, where it differs from that of the log.
+
+use std::ops::Range;
+
+use ruma::api::Direction;
+
+use super::{LogIndex, RoomNumber};
+use crate::{Batch, Result, Store, StreamPosition, value::params};
+
+/// A position in the order of `/messages`. That is the log's order, except that a row can be *moved*
+/// to just before an earlier one, its anchor. Rows with the same anchor are sorted by depth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HistoryIndex {
+    pub anchor: LogIndex,
+    pub depth: u64,
+    pub row: LogIndex,
+}
+
+impl HistoryIndex {
+    /// No event is this deep, so a row comes after all that were moved before it.
+    const UNMOVED: u64 = i64::MAX as u64;
+
+    /// Before `row`, and before all that were moved to it.
+    pub fn before(row: LogIndex) -> Self {
+        Self { anchor: row, depth: 0, row: LogIndex::MIN }
+    }
+
+    /// Where `row` is if it has not been moved.
+    pub fn of(row: LogIndex) -> Self {
+        Self { anchor: row, depth: Self::UNMOVED, row }
+    }
+
+    pub fn next(self) -> Self {
+        match self.depth {
+            Self::UNMOVED => Self::before(self.anchor.next()),
+            _ => Self { row: self.row.next(), ..self },
+        }
+    }
+}
+
+macro_rules! moved_within {
+    ($order:literal) => {
+        concat!(
+            "SELECT anchor, depth, log_index FROM moved_rows AS moved WHERE room = ?1
+             AND (anchor, depth, log_index) >= (?2, ?3, ?4) AND (anchor, depth, log_index) < (?5, ?6, ?7)
+             AND log_index >= ?8 AND log_index < ?9 AND position <= ?10
+             AND NOT EXISTS (SELECT 1 FROM moved_rows WHERE room = ?1 AND log_index = moved.log_index
+                 AND anchor < moved.anchor AND position <= ?10)
+             ORDER BY ",
+            $order,
+            " LIMIT ?11"
+        )
+    };
+}
+
+impl Store {
+    /// Where those of `rows` that had been moved by `as_of` were then, in the order of the log.
+    pub fn moved_from(
+        &self,
+        room: RoomNumber,
+        rows: Range<LogIndex>,
+        as_of: StreamPosition,
+    ) -> Result<Vec<HistoryIndex>> {
+        let sql = "SELECT MIN(anchor), MIN(depth), log_index FROM moved_rows
+                   WHERE room = ?1 AND log_index >= ?2 AND log_index < ?3 AND position <= ?4
+                   GROUP BY log_index ORDER BY log_index";
+        Ok(indexes(self.rows(sql, params![room, rows.start, rows.end, as_of])?))
+    }
+
+    /// Up to `limit` of `rows` that had been moved into `range` by `as_of`, from one end of it.
+    pub fn moved_into(
+        &self,
+        room: RoomNumber,
+        Range { start, end }: Range<HistoryIndex>,
+        rows: Range<LogIndex>,
+        as_of: StreamPosition,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<HistoryIndex>> {
+        let sql = match direction {
+            Direction::Forward => moved_within!("anchor, depth, log_index"),
+            Direction::Backward => moved_within!("anchor DESC, depth DESC, log_index DESC"),
+        };
+        let params = [
+            params![room, start.anchor, start.depth, start.row, end.anchor, end.depth, end.row],
+            params![rows.start, rows.end, as_of, limit as u64],
+        ];
+        Ok(indexes(self.rows(sql, params.concat())?))
+    }
+}
+
+fn indexes(rows: Vec<(LogIndex, u64, LogIndex)>) -> Vec<HistoryIndex> {
+    rows.into_iter().map(|(anchor, depth, row)| HistoryIndex { anchor, depth, row }).collect()
+}
+
+const INSERT: &str = "INSERT INTO moved_rows VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING";
+
+impl Batch {
+    /// Moves a row for those who read as of this commit or a later one.
+    pub fn move_row(&mut self, room: RoomNumber, to: HistoryIndex) {
+        self.push_at_position(INSERT, params![room, to.row, to.anchor, to.depth]);
+    }
+
+    /// Moves a row for every reader, as if it had always been there.
+    pub fn move_row_retroactively(&mut self, room: RoomNumber, to: HistoryIndex) {
+        self.push(INSERT, params![room, to.row, to.anchor, to.depth, StreamPosition(0)]);
+    }
+
+    pub fn forget_moves_before(&mut self, room: RoomNumber, end: LogIndex) {
+        self.push("DELETE FROM moved_rows WHERE room = ?1 AND log_index < ?2", params![room, end]);
+    }
+}

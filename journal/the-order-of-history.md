@@ -1,0 +1,44 @@
+# `/messages` has no event before its ancestors
+
+## The problem
+
+`/messages` used to read the log, which has events in the order in which we took them in. That is the real order only while parents come
+first. They do not after a [message is shown early](showing-messages-early.md), behind a bridge, after a rejoin, or when backfill finds a branch
+after its ancestors. We had mended three such cases one by one. A [check from outside](checking-from-outside.md) then found 1,344 of 25,109 pairs of
+one sender's messages out of order, after partitions, rejoins and lost disks.
+
+## Options
+
+Only the last was built.
+
+| | |
+|---|---|
+| Sort by depth, as Synapse does | It costs an index entry for every event. Depth is a claim, and one liar pulls everybody's down, which would mix today's messages with last year's. A busy room's sync is not in that order either, so `prev_batch` would not divide it. |
+| Give each late event its place once, and never move it | An event may come before we can know that it is late: the path to its descendant is still missing. |
+| Renumber the log | Sync tokens, receipts, search and visibility all rest on its numbers. |
+| **Record the exceptions** | A room in which nothing came late has no record, and pays one look-up in memory for each event. |
+
+## The choice
+
+A row that has a descendant before it is *moved* to just before that descendant, and so in turn are the ancestors that then come too late. The rule
+knows nothing of why an event was late. It needs only the parents that each row lacked when it was written, and 1,024 of those are remembered.
+Rows that are moved before the same one are sorted by depth, so a false depth misplaces an event only among those.
+
+**A user who is scrolling keeps the order with which they began,** or a row that moved past them would come twice. So each move has its stream position,
+and the token has the position at which the scroll began. A move among rows that backfill has just reached applies to everybody, since nobody has read those.
+History that is owed to us, and would be fetched unasked within 30 s, is fetched before a scroll begins.
+
+**A token from a sync still divides events by when they came.** Otherwise a client that fills a gap between two syncs would miss a message that
+belongs before the gap. But an event that no sync shows is also found by scrolling back from any later token, which used to miss it.
+
+## What failed
+
+Scrolling back after a rejoin hands old events to the gap before the earlier participation. If that gap had been filled further back already, they came before
+their ancestors. They now stay in the later gap.
+
+The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
+
+## Whether it still stands
+
+Yes. In about one in a hundred of that test's rooms, which fork all the time and are joined about four times, only scrolling shows that a row which the user has
+passed belongs further back. That user sees each event once, and the next scroll has the right order.
