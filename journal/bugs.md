@@ -91,3 +91,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator | A rejoin turned the heads into tips, of which only 32 from each server were kept. The rest were never passed on, and would have changed the state. | `a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip` | |
 | random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `so_it_is_whatever_the_forks_and_the_clocks` | |
 | the same | Under partial state, an event whose full state we knew from an earlier participation was asked about without end, since each answer was ignored. | the same | |
+| an audit on real machines | After an old or an empty disk, peers kept devices that were lost with it, since we announced only changes that we knew of. | `end_to_end/encryption/lost_disks.rs` | |

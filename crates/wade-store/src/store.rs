@@ -39,6 +39,8 @@ pub struct Store {
     pub(crate) committer: Arc<Committer>,
     /// A few events are cited by nearly all others.
     pub(crate) hashes: Arc<Cache<(RoomNumber, EventIndex), EventHash>>,
+    /// See [`Self::suspect_loss`].
+    loss: Arc<watch::Sender<bool>>,
     limits: Limits,
     commits: Arc<Semaphore>,
     reads: Arc<Semaphore>,
@@ -61,6 +63,7 @@ impl Store {
         Ok(Self {
             committer: Arc::new(Committer::new(database.clone(), position, run)?),
             hashes: Arc::new(Cache::new(HASHES_KEPT)),
+            loss: Arc::default(),
             limits: Limits::SERVING,
             database,
             damage,
@@ -103,6 +106,16 @@ impl Store {
     /// False if the moment came after the copy from which this database was restored.
     pub fn has_seen(&self, moment: Moment) -> bool {
         self.moment(moment.position) == moment
+    }
+
+    /// Records, until the process ends, a sign that this database lacks something which the server once had.
+    pub fn suspect_loss(&self) {
+        self.loss.send_if_modified(|is_suspected| !std::mem::replace(is_suspected, true));
+    }
+
+    /// Waits until [`Self::suspect_loss`] has been called.
+    pub async fn suspected_loss(&self) {
+        self.loss.subscribe().wait_for(|&is_suspected| is_suspected).await.ok();
     }
 
     pub(crate) fn refuse_if_damaged(&self) -> Result<()> {

@@ -51,6 +51,7 @@ impl Token {
         if let Self::Stream(moment, _) | Self::Place(_, moment) | Self::Page(_, moment) = token
             && !store.has_seen(moment)
         {
+            store.suspect_loss();
             let why = "The server was restored to a time before this token: sync again without it";
             return Err(MatrixError::bad_request("M_UNKNOWN_POS", why));
         }

@@ -3,6 +3,9 @@
 //! It keeps no list of work. What is owed follows from the stored versions: of each list, of its
 //! last announcement, and of what each server was told. So it can look again at any time, and does
 //! after a change, a restart, a server's entry into a room, and the end of partial state.
+//!
+//! Those versions can be lost with a disk. So at the first sign of such a loss every list is announced
+//! again, and from then on so are the lists of the members that each room turns out to have.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -45,12 +48,19 @@ pub(super) struct Announcer {
 struct Seen {
     destinations: Destinations,
     is_partial: bool,
+    local_members: u32,
 }
 
 impl Seen {
     fn of(room: &Room) -> Self {
         let status = room.status();
-        Self { destinations: status.destinations, is_partial: status.state.is_partial() }
+        let (is_partial, local_members) = (status.state.is_partial(), status.local_members);
+        Self { destinations: status.destinations, is_partial, local_members }
+    }
+
+    /// Whether the room may have members of ours, or servers to tell of them, that it had not `before`.
+    fn may_have_more_of_ours(&self, before: &Self) -> bool {
+        self.local_members > before.local_members || before.is_partial && !self.is_partial
     }
 }
 
@@ -74,6 +84,7 @@ impl Announcer {
             self.announce(user, Occasion::StaleReader).await?;
         }
         changed.notify_one();
+        let mut has_renewed = false;
         loop {
             tokio::select! {
                 biased;
@@ -82,10 +93,19 @@ impl Announcer {
                         self.announce(user, Occasion::Change).await?;
                     }
                 }
+                () = self.store.suspected_loss(), if !has_renewed => {
+                    self.renew_all().await?;
+                    has_renewed = true;
+                    changed.notify_one();
+                }
                 rooms = self.rooms.awaiting_device_lists() => for room in rooms {
                     let now = Seen::of(&room);
-                    if let Some(before) = seen.insert(room.id().to_owned(), now.clone()) {
-                        self.follow_room(&room, &before, &now).await?;
+                    let before = seen.insert(room.id().to_owned(), now.clone());
+                    if let Some(before) = &before {
+                        self.follow_room(&room, before, &now).await?;
+                    }
+                    if has_renewed && before.is_none_or(|before| now.may_have_more_of_ours(&before)) {
+                        self.announce_members(&room).await?;
                     }
                 }
             }
@@ -101,6 +121,31 @@ impl Announcer {
             for user in room.read(move |view| changed_since_joining(&store, view)).await? {
                 self.announce(user, Occasion::FullState).await?;
             }
+        }
+        Ok(())
+    }
+
+    async fn renew_all(&self) -> Result<()> {
+        tracing::warn!("the database may have lost changes to devices, so all are announced again");
+        let mut batch = Batch::default();
+        batch.renew_device_lists();
+        self.store.commit(batch).await?;
+        for room in self.rooms.all() {
+            self.announce_members(&room).await?;
+        }
+        Ok(())
+    }
+
+    /// Tells those of a room's servers that have not been told of our members' lists. A member whose
+    /// account was lost has no list here, and peers must hear that too.
+    async fn announce_members(&self, room: &Room) -> Result<()> {
+        let store = self.store.clone();
+        let (untold, batch) = room.read(move |view| untold_members(&store, view)).await?;
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        for user in untold {
+            self.announce(user, Occasion::Change).await?;
         }
         Ok(())
     }
@@ -167,17 +212,48 @@ impl Announcer {
     }
 }
 
+/// Our members of a tracked room, if it has a server that has not heard of their lists as they are.
+/// The batch gives a list to those who have none.
+fn untold_members(store: &Store, view: &View) -> Result<(Vec<OwnedUserId>, Batch)> {
+    let (status, mut untold, mut batch) = (view.status(), Vec::new(), Batch::default());
+    if !is_tracked(view, status.state)? {
+        return Ok((untold, batch));
+    }
+    for user in our_members(view)? {
+        let (version, readers) =
+            (store.device_list_version(&user)?.version, store.device_list_readers(&user)?);
+        let is_told = |server| readers.get(server).is_some_and(|it| it.version >= version.max(1));
+        if !status.destinations.servers().all(is_told) {
+            if version == 0 {
+                // An announcement must name a device, and this one is said to be deleted.
+                batch.change_device_list(&user, Some("LOST".into()));
+            }
+            untold.push(user);
+        }
+    }
+    Ok((untold, batch))
+}
+
+fn our_members(view: &View) -> Result<Vec<OwnedUserId>> {
+    let mut users = Vec::new();
+    for member in view.status().state.known().entries(view, Prefix::server(&view.status().us)) {
+        let member = member?;
+        if member.membership == Some(Membership::Join) {
+            users.extend(view.event(member.event)?.target().map(UserId::to_owned));
+        }
+    }
+    Ok(users)
+}
+
 /// Our users in a room whose devices have changed since they joined it.
 fn changed_since_joining(store: &Store, view: &View) -> Result<Vec<OwnedUserId>> {
     let mut users = Vec::new();
-    for member in view.status().state.known().entries(view, Prefix::server(&view.status().us)) {
-        let event = view.event(member?.event)?;
-        let Some(user) = event.target() else { continue };
-        if let Some(record) = view.membership(user)?
+    for user in our_members(view)? {
+        if let Some(record) = view.membership(&user)?
             && record.membership == Membership::Join
-            && record.position < store.device_list_version(user)?.position
+            && record.position < store.device_list_version(&user)?.position
         {
-            users.push(user.to_owned());
+            users.push(user);
         }
     }
     Ok(users)

@@ -15,18 +15,24 @@ pub use self::{
 };
 use crate::{Batch, value::params};
 
-const MORE_CHANGES_THAN_ANY_USER_MAKES: u32 = 100_000;
+/// More changes than any user makes. It is drawn by lot, or a second loss could end at the same version.
+const VERSIONS_SKIPPED: std::ops::Range<u32> = 100_000..1_000_000_000;
 
 impl Batch {
     /// For a database that has been put back to an earlier copy. One-time keys may have been handed
-    /// out since, so all are discarded, and devices upload new ones. Other servers may hold later
-    /// versions of the device lists, so each list is announced again under a far higher one.
+    /// out since, so all are discarded, and devices upload new ones.
     pub fn distrust_restored_keys(&mut self) {
         self.push("DELETE FROM one_time_keys", params![]);
         self.push("UPDATE fallback_keys SET is_used = 1", params![]);
+        self.renew_device_lists();
+    }
+
+    /// Other servers may hold versions of the device lists that we have lost. This has each list
+    /// announced again under a far higher one, so that they fetch it afresh.
+    pub fn renew_device_lists(&mut self) {
         self.push(
             "UPDATE device_lists SET version = version + ?1, signing_version = version + ?1",
-            params![MORE_CHANGES_THAN_ANY_USER_MAKES],
+            params![rand::random_range(VERSIONS_SKIPPED)],
         );
     }
 }

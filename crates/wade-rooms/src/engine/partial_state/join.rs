@@ -188,6 +188,7 @@ impl Engine {
         if was_refuted || was_partial {
             self.request_recent_history()?;
         }
+        self.check_for_lost_room(state)?;
         self.reauthorize_from(self.log.floor());
         self.resume_resync()?;
         self.assume_state_at_last_events(state, &resident)?;
@@ -322,9 +323,9 @@ impl Engine {
             }
         }
 
-        let at_join =
-            self.buffer.meta(join.index)?.under_full_state.map_or(State::EMPTY, |j| j.after);
-        self.complete_destinations(at_join)?;
+        let at_join = self.buffer.meta(join.index)?.under_full_state;
+        self.complete_destinations(at_join.map_or(State::EMPTY, |it| it.after))?;
+        self.check_for_lost_room(at_join.map_or(State::EMPTY, |it| it.before))?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())

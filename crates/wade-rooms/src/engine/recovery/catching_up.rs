@@ -4,7 +4,7 @@
 //! peer has shown us an event of ours that we do not have, that cannot be ensured until we have
 //! caught up with the room. However long that takes, only the operator can overrule it.
 
-use wade_graph::{Draft, Pdu};
+use wade_graph::{Draft, PartialState, Pdu, RoomState, State};
 
 use crate::{CatchingUp, Error, Result, engine::Engine};
 
@@ -22,10 +22,24 @@ impl Engine {
                 let room = event.room_id();
                 tracing::warn!(%room, "we have lost events, and sign none until we have caught up");
             }
+            self.cache().store.suspect_loss();
             let catching_up = self.catching_up.get_or_insert_default();
             catching_up.own_events_found += 1;
             catching_up.latest_found =
                 catching_up.latest_found.max(Some((event.depth(), event.hash())));
+        }
+        Ok(())
+    }
+
+    /// Notices if `state`, which is from before our first join, counts users of ours in. We were then
+    /// in the room before, and refused what came while we had no record of it.
+    pub(crate) fn check_for_lost_room(&mut self, state: State) -> Result<()> {
+        let state = RoomState::Partial(PartialState::new(state));
+        if self.log.participation() == 1
+            && state.known_on(&self.buffer, &self.identity.server_name)?.joined > 0
+        {
+            self.cache().store.suspect_loss();
+            self.request_recent_history()?;
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use std::{
 use crate::harness::{Server, World};
 
 /// Copies the data folder and the database, as a snapshot of the machine would. Nothing tells the server of it.
-async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
+pub(crate) async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
     let copy = world.folder("copy");
     server.kill();
     copy_files(&server.data_dir(), &copy);
@@ -28,7 +28,7 @@ async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
     copy
 }
 
-async fn go_back_to(copy: &Path, server: &mut Server) {
+pub(crate) async fn go_back_to(copy: &Path, server: &mut Server) {
     server.kill();
     fs::remove_dir_all(server.data_dir()).unwrap();
     fs::create_dir(server.data_dir()).unwrap();

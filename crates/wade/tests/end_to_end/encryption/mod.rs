@@ -4,6 +4,7 @@ mod backups;
 mod cross_signing;
 mod device_lists;
 mod keys;
+mod lost_disks;
 mod to_device;
 
 use ruma::{

@@ -1,0 +1,87 @@
+//! Peers do not keep devices that were lost with a disk.
+
+use serde_json::json;
+
+use super::{Syncs, encrypted_room, key_of, query, upload_device_keys};
+use crate::{
+    disks::{copy_disk, go_back_to, keep_only_the_key},
+    harness::{Server, User, World, eventually},
+    joining::converge,
+};
+
+/// Ada's server holds a copy of the keys of Bob and Cleo, who are on another.
+struct Scene {
+    world: World,
+    hub: Server,
+    home: Server,
+    room: String,
+    ada: User,
+    bob: User,
+    cleo: User,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let (hub, home) = tokio::join!(world.wade(), world.wade());
+        let (ada, bob, cleo) = tokio::join!(hub.user("ada"), home.user("bob"), home.user("cleo"));
+        let room = encrypted_room(&ada).await;
+        for user in [&bob, &cleo] {
+            upload_device_keys(user, "old").await;
+            user.join(&room, hub.name()).await;
+            converge(user, &ada, &room).await;
+            assert_eq!(key_of(&ada, user).await.as_deref(), Some("old"));
+        }
+        Self { world, hub, home, room, ada, bob, cleo }
+    }
+
+    async fn ada_learns(&self, about: &User, key: Option<&str>) {
+        let knows = async || (key_of(&self.ada, about).await.as_deref() == key).then_some(());
+        eventually(&format!("Ada has {key:?} for {}", about.id), knows).await;
+    }
+}
+
+#[tokio::test]
+async fn after_an_old_disk_peers_drop_a_lost_device_at_the_first_sign_of_the_loss() {
+    for is_an_event_lost in [true, false] {
+        let mut scene = Scene::new().await;
+        let copy = copy_disk(&scene.world, &mut scene.home).await;
+        let phone = scene.cleo.on_another_device().await;
+        upload_device_keys(&phone, "lost").await;
+        scene.ada_learns(&phone, Some("lost")).await;
+        let token = scene.bob.token_now().await;
+        if is_an_event_lost {
+            scene.ada.sees(&scene.room, &scene.bob.say(&scene.room, "Lost").await).await;
+        }
+        let mut syncs = Syncs::from_now(&scene.ada).await;
+
+        go_back_to(&copy, &mut scene.home).await;
+        if !is_an_event_lost {
+            scene.bob.get(&format!("/sync?since={token}")).await.refused(400, "M_UNKNOWN_POS");
+        }
+
+        syncs.until_listed("changed", &scene.cleo.id).await;
+        scene.ada_learns(&phone, None).await;
+        assert_eq!(key_of(&scene.ada, &scene.cleo).await.as_deref(), Some("old"));
+    }
+}
+
+#[tokio::test]
+async fn after_an_empty_disk_peers_learn_of_new_devices_and_of_users_who_have_none() {
+    let mut scene = Scene::new().await;
+    let dora = scene.home.user("dora").await;
+    upload_device_keys(&dora, "old").await;
+    dora.join(&scene.room, scene.hub.name()).await;
+    converge(&dora, &scene.ada, &scene.room).await;
+    scene.ada_learns(&dora, Some("old")).await;
+    keep_only_the_key(scene.home.set("federation.rejoin_after_s", u16::MAX)).await;
+    let (bob, cleo) = tokio::join!(scene.home.user("bob"), scene.home.user("cleo"));
+    upload_device_keys(&cleo, "new").await;
+
+    bob.join(&scene.room, scene.hub.name()).await;
+
+    scene.ada_learns(&cleo, Some("new")).await;
+    scene.ada_learns(&scene.cleo, None).await;
+    scene.ada_learns(&dora, None).await;
+    assert_eq!(query(&scene.ada, &dora).await["failures"], json!({}));
+}
