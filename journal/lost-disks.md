@@ -97,6 +97,10 @@ the test a user's sync read "Three One Two". Ruling 13 now forbids signing while
 or once a peer shows an event of ours that we lack. After an ordinary start we still go on, or every restart during a
 partition would silence our users.
 
+**A restored room with no other server signed at once,** though one may have joined after the backup. Asking every server that we know would tell
+them all of our private rooms, and waiting for the operator would silence a server that never federates. So such a room waits six minutes, which is longer
+than a Wade peer leaves between two comparisons of heads. A plain peer is heard from only if somebody speaks there.
+
 **Rejoining could be abused** (`fd69384`). An invite erased the record of a leave, so a room's only witness could replay
 the old join. A server that denied our join could stall until the list of members was stale, and could make itself the
 first witness. A *reminder* is a server's own user's join, pushed back to it. Two at once had a user leave and then put

@@ -70,6 +70,7 @@ impl Repair {
         peer_clients: PeerClients,
         inbox: Inbox,
         catch_up_wait: Duration,
+        restored_wait: Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
         let shared = Arc::new(Shared {
@@ -79,7 +80,7 @@ impl Repair {
             asking: Semaphore::new(MAX_ASKING),
             pulling: RoomLocks::default(),
         });
-        let catch_up = CatchUp::new(shared.clone(), store);
+        let catch_up = CatchUp::new(shared.clone(), store, restored_wait);
         if !catch_up_wait.is_zero() {
             rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }

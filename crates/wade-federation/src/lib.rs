@@ -69,6 +69,8 @@ pub struct Settings {
     pub extension_mode: ExtensionMode,
     /// How long, after a start, the first request for a room waits for peers to name their heads.
     pub catch_up_wait: Duration,
+    /// How long, after a restore, a room that had no other server waits for one that has joined since.
+    pub restored_wait: Duration,
     /// Whether rooms go on comparing heads with peers. It needs no extension.
     pub repair: bool,
     /// A state with more members than this is given to Wade servers in chunks.
@@ -108,6 +110,7 @@ impl Federation {
             well_known,
             extension_mode,
             catch_up_wait,
+            restored_wait,
             rejoin_after,
             relay_above,
             ..
@@ -163,6 +166,7 @@ impl Federation {
             peer_clients.clone(),
             inbox.clone(),
             catch_up_wait,
+            restored_wait,
         );
         spawn_service(
             "fetching",

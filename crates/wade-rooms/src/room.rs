@@ -561,13 +561,9 @@ impl Room {
         self.writer.call(move |engine| engine.add_uncounted_head(head, &witness)).await
     }
 
-    /// Has a shared room sign nothing until it has caught up, since its disk is known to be old.
+    /// Has a room that may be shared sign nothing until it has caught up, since its disk is known to be old.
     pub async fn begin_catching_up(&self) -> Result<()> {
-        let begin = |engine: &mut Engine| {
-            engine.begin_catching_up();
-            Ok(())
-        };
-        self.writer.call(begin).await
+        self.writer.call(Engine::begin_catching_up).await
     }
 
     /// Lets the room sign again, unless more of our lost events have come back since `as_of`.

@@ -20,6 +20,9 @@ pub(crate) async fn restored(settings: &Settings) -> Result<()> {
         room.begin_catching_up().await?;
     }
     println!("No event will be signed in a shared room until it has caught up with other servers");
+    println!(
+        "Other rooms wait for `federation.restored_wait_s`, in case a server has joined since"
+    );
     Ok(())
 }
 

@@ -7,7 +7,7 @@
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
-//! takes.
+//! takes. If it knows of nobody to ask, it gives any server that joined in the lost time a while to call.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ use tokio::{
 };
 use wade_protocol::heads;
 use wade_resync::failure::Failure;
-use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms};
+use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms, Status};
 use wade_store::Store;
 use wade_tasks::spawn;
 
@@ -57,11 +57,13 @@ pub(super) struct CatchUp {
     shared: Arc<Shared>,
     store: Store,
     turns: Arc<Semaphore>,
+    /// How long a room that is behind, and seems to have no other server, waits for one to call.
+    wait_for_callers: Duration,
 }
 
 impl CatchUp {
-    pub(super) fn new(shared: Arc<Shared>, store: Store) -> Self {
-        Self { shared, store, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)) }
+    pub(super) fn new(shared: Arc<Shared>, store: Store, wait_for_callers: Duration) -> Self {
+        Self { shared, store, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)), wait_for_callers }
     }
 
     /// Holds back the first request for `room`. Peers have `timeout` to name their heads.
@@ -115,7 +117,13 @@ impl CatchUp {
     }
 
     async fn until_caught_up(self, room: Room) -> Room {
-        let (began, mut was_level_with_some) = (Instant::now(), false);
+        let mut was_level_with_some = false;
+        let has_news = |status: &Status| {
+            status.destinations.servers().next().is_some()
+                || status.catching_up != Some(CatchingUp::default())
+        };
+        _ = time::timeout(self.wait_for_callers, room.until(has_news)).await;
+        let began = Instant::now();
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
             // The peers that our old state lists may not be those that have the event, and its

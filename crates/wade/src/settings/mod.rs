@@ -257,6 +257,7 @@ impl Federation {
             network: None,
         };
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
+        let restored_wait_s: u32 = source.take("federation.restored_wait_s")?.unwrap_or(360);
         let rejoin_after_s: Option<NonZeroU16> = source.take("federation.rejoin_after_s")?;
         let dead_after_s: u32 = source.take("federation.presume_dead_after_s")?.unwrap_or(600);
         let conduct = wade_federation::Settings {
@@ -265,6 +266,7 @@ impl Federation {
             presume_dead_after: Duration::from_secs(dead_after_s.into()),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),
+            restored_wait: Duration::from_secs(restored_wait_s.into()),
             repair: source.take("federation.repair")?.unwrap_or(true),
             chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
             rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),

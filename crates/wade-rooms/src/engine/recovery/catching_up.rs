@@ -4,6 +4,7 @@
 //! peer has shown us an event of ours that we do not have, that cannot be ensured until we have
 //! caught up with the room. However long that takes, only the operator can overrule it.
 
+use ruma::events::StateEventType;
 use wade_graph::{Draft, PartialState, Pdu, RoomState, State};
 
 use crate::{CatchingUp, Error, Result, engine::Engine};
@@ -50,10 +51,15 @@ impl Engine {
         if is_ours && self.catching_up.is_some() { Err(Error::CatchingUp) } else { Ok(()) }
     }
 
-    pub(crate) fn begin_catching_up(&mut self) {
-        if self.announced.local_members() > 0 && self.outbox.destinations().has_any() {
+    /// A room that has no other server is included, since one may have joined in the lost time.
+    pub(crate) fn begin_catching_up(&mut self) -> Result<()> {
+        let create = self.state().event(&self.buffer, StateEventType::RoomCreate)?;
+        let content = create.and_then(|it| it.content_as::<serde_json::Value>());
+        let may_federate = content.is_none_or(|content| content["m.federate"] != false);
+        if self.announced.local_members() > 0 && may_federate {
             self.catching_up.get_or_insert_default();
         }
+        Ok(())
     }
 
     /// Does nothing if more of our events have come back since the status was `as_of`.

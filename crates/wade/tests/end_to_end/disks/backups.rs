@@ -45,7 +45,7 @@ async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
     assert!(complaint(stranger.env("WADE_SERVER_NAME", "a.test").arg(&folder)).contains("belongs"));
     assert!(server.command("restore").arg(&folder).output().unwrap().status.success());
 
-    server.start().await;
+    server.set("federation.restored_wait_s", 0).start().await;
     let kept = ada.history(&room).await;
     assert!(!kept.is_empty() && said.starts_with(&kept), "{kept:?}");
     assert_eq!(fs::read(server.data_dir().join("signing.key")).unwrap(), key.unwrap());

@@ -104,12 +104,39 @@ async fn the_operator_can_let_a_restored_server_sign_though_no_peer_answers() {
 }
 
 #[tokio::test]
-async fn a_restored_room_without_other_servers_has_nobody_to_wait_for() {
+async fn a_restored_room_without_other_servers_waits_only_a_while_and_only_if_it_may_federate() {
     let mut scene = Scene::new(Speaks::Wade).await;
     let own = scene.bob.create_public_room().await;
+    let closed = serde_json::json!({ "creation_content": { "m.federate": false } });
+    let closed = scene.bob.create_room(closed).await;
     scene.restore().await;
 
-    scene.bob.say(&own, "Just me").await;
+    scene.bob.say(&closed, "Just me").await;
+    scene.bob.try_say(&own, "Just me?").await.refused(503, BEHIND);
+
+    scene.home.set("federation.restored_wait_s", 1).crash_and_restart().await;
+    let say = async || (scene.bob.try_say(&own, "Just me").await.status == 200).then_some(());
+    eventually("Bob may speak", say).await;
+}
+
+#[tokio::test]
+async fn a_restored_room_that_looks_local_waits_for_a_server_that_joined_after_the_backup() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    scene.room = scene.bob.create_public_room().await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    scene.ada.join(&scene.room, scene.home.name()).await;
+    scene.ada.state(&scene.room).await;
+    scene.say_one_and_two().await;
+    scene.hub.kill();
+    go_back_to(&copy, &mut scene.home).await;
+    scene.home.kill();
+    assert!(scene.home.command("restored").output().unwrap().status.success());
+    scene.home.start().await;
+
+    scene.is_refused().await;
+
+    scene.hub.start().await;
+    scene.goes_on_in_order().await;
 }
 
 #[tokio::test]
