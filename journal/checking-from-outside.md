@@ -66,7 +66,7 @@ After faults 1 to 3 below had been mended, the same faults were played on the si
    After an empty disk they kept all the old devices and keys of users who had registered again and uploaded new ones.
 5. **A restored room that looks local** (ruling 13). If no other server had joined when the backup was made, the server signs at once.
 6. **A moderator's empty disk** (`saved`). Nobody can bear out a reminder, so the room is never joined again unasked. disks.md implied
-   that, but no limit covers it.
+   that, but no limit covers it. We later found that it is joined again, but only after the four minutes that silent witnesses are given.
 7. **A silent name server** (`join`). The first joins on the six machines took 12 to 19 s, with no fault in force. Their names were in
    `/etc/hosts`, and they had no DNS. On one machine whose name server never answers, the first join takes the same 12.1 s, and with `federation.hosts` the wait is gone.
 

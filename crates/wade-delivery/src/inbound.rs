@@ -16,7 +16,7 @@ use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Body, Membership, Unverified, Verified};
+use wade_graph::{Body, Membership, RoomVersion, Unverified, Verified};
 use wade_keys::{
     Refused, Route, WayIn,
     verify::{parse, usable},
@@ -62,6 +62,17 @@ fn by_room(pdus: Vec<Box<RawValue>>) -> BTreeMap<OwnedRoomId, Vec<Box<RawValue>>
         }
     }
     rooms
+}
+
+/// The IDs that `pdus` may have in a room whose version we do not know. The rules that decide a
+/// message's ID changed only in version 11.
+fn possible_ids(room: &RoomId, pdus: &[Box<RawValue>]) -> Vec<OwnedEventId> {
+    let versions: &[_] = match room.server_name() {
+        Some(_) => &[RoomVersion::V10, RoomVersion::V11],
+        None => &[RoomVersion::V12],
+    };
+    let ids = |pdu| versions.iter().filter_map(move |&version| parse(version, room, pdu).ok());
+    pdus.iter().flat_map(|pdu| ids(pdu)).map(|event| event.id().to_owned()).collect()
 }
 
 impl Inbox {
@@ -155,7 +166,12 @@ impl Inbox {
         // We go on resolving a room that we are out of, since a ban can be undone.
         match self.rooms.get(&id) {
             Some(room) => report.extend(self.take_inside(route, &room, pdus, origin).await?),
-            None => self.reminders.find_in(&pdus, &id, origin),
+            None => {
+                self.reminders.find_in(&pdus, &id, origin);
+                for event in possible_ids(&id, &pdus) {
+                    report.entry(event).or_insert(Err("This server does not know the room".into()));
+                }
+            }
         }
         Ok(report)
     }
@@ -202,7 +218,11 @@ impl Inbox {
             verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }
         if !verified.is_empty() {
-            room.receive_transaction(verified, origin.clone()).await?;
+            let too_old = room.receive_transaction(verified, origin.clone()).await?;
+            // On any other route the report is for ourselves, and says whether the peer is of use.
+            for id in too_old.into_iter().filter(|_| route == Route::Transaction) {
+                report.insert(id, Err("This server no longer keeps messages of that age".into()));
+            }
         }
         // Last, so that a full queue keeps out only these, though the whole transaction is refused.
         self.key_queue.queue_for_keys(room, &keyless, origin).await?;

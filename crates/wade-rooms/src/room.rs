@@ -287,20 +287,24 @@ impl Room {
     }
 
     /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
-    /// a moment in order to share a commit with the others.
+    /// a moment in order to share a commit with the others. Gives the events that are too old to keep.
     pub async fn receive_transaction(
         &self,
         events: Vec<Verified>,
         origin: OwnedServerName,
-    ) -> Result<()> {
+    ) -> Result<Vec<OwnedEventId>> {
         let urgency = match events.len() {
             ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
             _ => Urgency::AtOnce,
         };
         let events = self.read_ahead(events).await?;
         let (events, refused) = self.screen(events).await?;
-        let receive = move |engine: &mut Engine| engine.receive(events, &origin, Arrival::Pushed);
-        self.writer.call_with(urgency, |engine| engine.receive_screened(refused, receive)).await
+        let take = move |engine: &mut Engine| {
+            let too_old = engine.too_old_among(&events)?;
+            engine.receive_screened(refused, |it| it.receive(events, &origin, Arrival::Pushed))?;
+            Ok(too_old)
+        };
+        self.writer.call_with(urgency, take).await
     }
 
     /// Stores events as outliers, in any order, and gives back those whose auth events are neither

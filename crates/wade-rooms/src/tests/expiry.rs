@@ -187,6 +187,8 @@ fn what_has_expired_is_not_taken_in_or_fetched_again() {
     let after = server.engine.status();
     assert_eq!((after.log_end, after.heads, after.pending), (before.log_end, before.heads, 0));
     assert_eq!(server.content(&old[94]), "{}");
+    let events = [&old[0], &old[99]].map(|id| model[id].event.clone());
+    assert_eq!(server.engine.too_old_among(&events).unwrap(), old[..1]);
 
     // A server that was cut off for all that time has built on the fiftieth.
     let late = model.add_after(topic(FOUNDER, "From afar"), &old[50..=50], &[]);

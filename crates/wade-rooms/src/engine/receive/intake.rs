@@ -132,13 +132,28 @@ impl Engine {
                 return Ok(false);
             }
         }
-        // State events never expire, so one that we do not have is new, however old it looks.
-        let is_wanted = event.state_key().is_some() || self.pending.needed_as(event.id()).is_some();
-        if !is_wanted && self.has_expired(event)? {
+        if self.is_too_old(event)? {
             return Ok(false);
         }
         self.check_for_lost_event(event)?;
         Ok(true)
+    }
+
+    fn is_too_old(&mut self, event: &Pdu) -> Result<bool> {
+        // State events never expire, so one that we do not have is new, however old it looks.
+        let is_wanted = event.state_key().is_some() || self.pending.needed_as(event.id()).is_some();
+        Ok(!is_wanted && self.has_expired(event)?)
+    }
+
+    /// Those of `events` that we do not have, and would not take because their like have expired.
+    pub(crate) fn too_old_among(&mut self, events: &[Verified]) -> Result<Vec<OwnedEventId>> {
+        let mut refused = Vec::new();
+        for event in events {
+            if self.is_too_old(event)? && self.buffer.find(event.id())?.is_none() {
+                refused.push(event.id().to_owned());
+            }
+        }
+        Ok(refused)
     }
 
     fn take_fetched(&mut self, mut events: Vec<Verified>, origin: &ServerName) -> Result<()> {

@@ -3,7 +3,7 @@ use serde_json::json;
 use super::keep_only_the_key;
 use crate::{
     harness::{Puppet, Speaks, World, eventually},
-    joining::{Pen, converge, pdu, push},
+    joining::{Pen, converge, pdu, public_room, push},
 };
 
 #[tokio::test]
@@ -111,6 +111,47 @@ async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_his
     converge(&bob, &ada, &room).await;
     bob.sees(&room, &ada.say(&room, "After").await).await;
     assert_eq!(bob.history(&room).await, ["Before", "One", "Two", "After"]);
+}
+
+#[tokio::test]
+async fn a_server_without_a_record_of_the_room_refuses_its_events_and_fetches_them_once_it_is_back()
+{
+    let world = World::new();
+    let ((hub, gate), mut home, far) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&far, &hub, &ada, &room).await;
+    home.user("bob").await.join(&room, hub.name()).await;
+    keep_only_the_key(home.set("federation.rejoin_after_s", u16::MAX)).await;
+    let message = pen.message("Meanwhile", &ada.say(&room, "Hello").await);
+
+    let answer = push(&far, &home, &[pdu(&message)]).await.ok();
+
+    assert!(answer["pdus"][message.id().as_str()]["error"].is_string(), "{answer}");
+    push(&far, &hub, &[pdu(&message)]).await.ok();
+    ada.say(&room, "And then").await;
+    let bob = home.user("bob").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    // Even a page that needs no history shows that some is owed.
+    bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+    gate.is_asked("/backfill/").await;
+}
+
+#[tokio::test]
+async fn a_room_whose_only_moderator_lost_the_disk_is_joined_again_unasked() {
+    let world = World::new();
+    let (mut home, other) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&home), other.user("bob"));
+    bob.join(&room, home.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    keep_only_the_key(home.set("federation.rejoin_after_s", 2)).await;
+
+    let ada = home.user("ada").await;
+    ada.sync_until("the room is back", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
+    ada.sees(&room, &bob.say(&room, "Welcome back").await).await;
+    bob.sees(&room, &ada.set_topic(&room, "Still mine").await).await;
 }
 
 #[tokio::test]
