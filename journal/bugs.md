@@ -92,3 +92,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `so_it_is_whatever_the_forks_and_the_clocks` | |
 | the same | Under partial state, an event whose full state we knew from an earlier participation was asked about without end, since each answer was ignored. | the same | |
 | an audit on real machines | After an old or an empty disk, peers kept devices that were lost with it, since we announced only changes that we knew of. | `end_to_end/encryption/lost_disks.rs` | |
+| simulator, with history for the invited | The join feed brought history without content that its resident was not allowed, and nothing sought it. | `history_that_the_join_feed_brought_without_its_content_gets_it` | |

@@ -126,7 +126,11 @@ async fn pour(
         room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {
+            let events = history.events.clone();
             room.backfill(participation, history).await?;
+            // The resident may lack content that our user may read, as one who was invited.
+            let lacking = room.read(move |view| view.lacking_content(&events)).await?;
+            join_all(lacking.iter().map(|event| source.note_redacted_copy(event.hash()))).await;
         }
     }
     tracing::info!(room = %room.id(), %resident, events, "the feed has ended");

@@ -211,3 +211,29 @@ async fn a_redacted_copy_that_has_waited_for_its_key_is_not_the_one_that_stays()
     eventually("the content is there", async || (body().await == "Mark my words").then_some(()))
         .await;
 }
+
+#[tokio::test]
+async fn history_that_the_join_feed_brought_without_its_content_gets_it() {
+    let world = World::new();
+    let ((hub, gate), author, home) = tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    let words = cleo.say(&room, "Mark my words").await;
+    ada.sees(&room, &words).await;
+    ada.say(&room, "I will").await;
+    gate.falsify("/org.riverbendcommons.feed", |page| {
+        let events = page["support"].as_array_mut().unwrap().iter_mut();
+        let hers = events.filter(|event| event["content"]["body"] == "Mark my words");
+        hers.for_each(|event| event["content"] = json!({}));
+    });
+
+    bob.join(&room, hub.name()).await;
+
+    let is_whole = async || {
+        let event = bob.event(&room, &escape(&words)).await;
+        (event.body["content"]["body"] == "Mark my words").then_some(())
+    };
+    eventually("the words are there", is_whole).await;
+}
