@@ -69,7 +69,9 @@ The other rows are from quiet machines. Seeds 30, 42 and 47 also showed forged e
 Every failure that remains is on a server that has lost its disk and joined again.
 
 - **Joining a second user again is only half a cure** (seeds 72, 122 and 123). It waits for the resident, which may be paused, and the join is a change of
-  state, so it waits for its parents: 7 s in a partition, and 87 s on a plain server whose peers kept citing old parents. It would be better to put
-  the user's old member event straight into the state that our own events cite, which needs no new event and waits for nothing. That is not built.
-- **A user who is not a member, or who bans one whom the resident omitted, waits for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone.
+  state, so it waits for its parents: 7 s in a partition, and 87 s on a plain server whose peers kept citing old parents. So now the user's old member event
+  goes straight into the state that our own events cite, and we sign the new join ourselves, on our own heads. Only the wait for the resident's answer is left.
+- **A user who is not a member waits for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone.
+- **So did a ban of an omitted member.** A Wade resident is now [asked for that one member](../docs/extensions.md). A ban that cited no member event would be valid
+  too, and would need no resident. But resolution could then order an earlier kick of the same user after it, which would undo it.
 - **A join over a link of 400 ms** took 3.8 s (112). It needs nine round trips.

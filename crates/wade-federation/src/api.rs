@@ -20,6 +20,7 @@ mod key_hints;
 mod keys;
 mod large_answer;
 mod media;
+mod member;
 mod membership;
 mod offer;
 mod openid;
@@ -159,6 +160,7 @@ impl Api {
                 .serve(chunk::chunk)
                 .serve(feed::feed)
                 .serve(servers::servers)
+                .serve(member::member)
                 .serve(gossip::stream),
             ExtensionMode::Plain => routes,
         }

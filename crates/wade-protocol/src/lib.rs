@@ -12,6 +12,7 @@ pub mod feed;
 pub mod gossip;
 pub mod heads;
 pub mod manifest;
+pub mod member;
 pub mod missed;
 pub mod servers;
 pub mod states;

@@ -501,6 +501,12 @@ impl Room {
         self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
     }
 
+    /// Takes the resident's word that the stored `event` is the membership of `user`, so that our own
+    /// events can cite it. It does nothing if they have one to cite already, as under full state.
+    pub async fn confirm_member(&self, user: OwnedUserId, event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.confirm_member(&user, &event)).await
+    }
+
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
     /// meanwhile. If the `search` has failed, we ask for the state before the event's children instead.
     pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<()> {

@@ -158,7 +158,7 @@ impl Memberships {
         reason: Option<String>,
     ) -> Result<()> {
         let room = self.state_wait.find_joined(&self.rooms, id, sender).await?;
-        let entry = self.state_wait.lookup(&room, Slot::member(target)).await?;
+        let entry = self.state_wait.member(&room, &self.remote, target).await?;
         let current = entry.and_then(|entry| entry.membership).unwrap_or(Membership::Leave);
         if !from.contains(&current) {
             let why = format!("The user's membership is `{}`", current.as_str());
@@ -179,11 +179,13 @@ impl Memberships {
         let target = draft.state_key.as_deref().and_then(|key| <&UserId>::try_from(key).ok());
         let target = target.ok_or_else(|| MatrixError::bad_json("That is not a user ID"))?;
         let is_invite = draft.content.get("membership").and_then(|m| m.as_str()) == Some("invite");
+        // The event must cite the target's membership, which may have been omitted.
+        if target != draft.sender {
+            self.state_wait.member(room, &self.remote, target).await?;
+        }
         if !is_invite || target.server_name() == draft.sender.server_name() {
             return self.state_wait.set_state(room, draft).await;
         }
-        // The invite must cite the target's membership, which may have been omitted.
-        self.state_wait.lookup(room, Slot::member(target)).await?;
         Ok(self.remote.invite(room, draft).await?)
     }
 

@@ -39,6 +39,31 @@ impl StateWait {
         }
     }
 
+    /// The member event that a change to the membership of `target` would replace. It is waited for only
+    /// if the partial state lacks it and the resident does not name it.
+    pub(super) async fn member(
+        self,
+        room: &Room,
+        remote: &Remote,
+        target: &UserId,
+    ) -> Result<Option<Entry>> {
+        let slot = Slot::member(target);
+        if room.status().state.is_partial() {
+            tokio::select! {
+                _ = timeout(self.0.min(RECOVERY), room.full_state()) => {}
+                () = remote.confirm_member(room, target) => {}
+            }
+            let known = move |view: &View| -> wade_rooms::Result<_> {
+                let current = view.status().state.known().get(view, slot)?;
+                Ok(current.or(view.confirmed_in(slot)?))
+            };
+            if let Some(entry) = room.read(known).await? {
+                return Ok(Some(entry));
+            }
+        }
+        self.lookup(room, slot).await
+    }
+
     /// The room, once it can tell whether `user` is in it.
     pub(super) async fn find(self, rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
         let room = find(rooms, id).await?;

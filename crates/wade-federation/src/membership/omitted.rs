@@ -1,17 +1,28 @@
-//! Users of ours who are among the members that a resident omitted.
+//! Members that a resident omitted, and whose member events our own events must cite (ruling 5).
 //!
-//! After a lost disk one user joins again, and the others are still members without our knowing.
-//! A Wade resident sends their member events with the join. Through a plain one they could not
-//! speak until the state is full, so one who tries to is looked up, and joins again if they count.
+//! One is a user whom our moderator removes, for whom a Wade resident can be asked.
+//!
+//! The other is a user of ours. After a lost disk one user joins again, and the others are still members
+//! without our knowing. A Wade resident sends their member events with the join. Through a plain one, a
+//! user who tries to speak is looked up, and if they count we sign their join again, so that the partial
+//! state has them.
 
 use futures_util::future::join_all;
-use ruma::{OwnedEventId, ServerName, UserId, api::federation::event::get_event::v1 as get_event};
-use wade_graph::{Membership, Pdu};
+use ruma::{
+    OwnedEventId, OwnedServerName, ServerName, UserId,
+    api::federation::event::get_event::v1 as get_event,
+};
+use wade_graph::{Draft, Membership, Pdu, Slot};
 use wade_keys::verify::{parse, usable};
-use wade_resync::peer_client::TEMPLATE_LIMITS;
+use wade_protocol::{Extension, member};
+use wade_resync::{
+    failure::{Failure, Result},
+    peer_client::TEMPLATE_LIMITS,
+};
 use wade_rooms::{Room, View};
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
+use crate::restricted::AUTHORISER;
 
 impl Remote {
     /// Makes `user` known as a member of a `room` with partial state, if its resident counts a join
@@ -20,9 +31,58 @@ impl Remote {
         let status = room.status();
         let Some(resident) = status.resync.map(|resync| resync.resident) else { return };
         let Some(join) = self.join_counted_by(&resident, room, user).await else { return };
-        if let Err(error) = self.join(room.id(), user, &status.via, content_of(&join)).await {
+        let mut content = content_of(&join);
+        content.remove(AUTHORISER);
+        let repeat = async {
+            self.confirm(room, &resident, user, join.id().to_owned()).await?;
+            let draft = Draft::membership(user, user, Membership::Join, content.clone());
+            Ok::<_, Failure>(room.send(draft, None).await?)
+        };
+        // The old join's auth chain may need a key that nobody has, and a handshake does not.
+        if repeat.await.is_err()
+            && let Err(error) = self.join(room.id(), user, &status.via, content).await
+        {
             tracing::info!(room = %room.id(), %user, "an omitted member could not join again: {error}");
         }
+    }
+
+    /// Asks a Wade resident for the member event of `user`, unless our events have one to cite. If this
+    /// fails, full state will tell.
+    pub async fn confirm_member(&self, room: &Room, user: &UserId) {
+        let Some(resident) = room.status().resync.map(|resync| resync.resident) else { return };
+        let ask = async {
+            let slot = Slot::member(user);
+            let known = room.read(move |view| view.confirmed_in(slot)).await?;
+            if known.is_some() || !self.peer_clients.keys.shares(&resident, Extension::StateDigests)
+            {
+                return Ok(());
+            }
+            let request = member::Request::new(room.id().to_owned(), user.to_owned());
+            let answer =
+                self.peer_clients.transport.send_within(&resident, request, TEMPLATE_LIMITS);
+            match answer.await.map_err(Failure::at(&resident))?.event_id {
+                Some(event) => self.confirm(room, &resident, user, event).await,
+                None => Ok(()),
+            }
+        };
+        if let Err(failure) = ask.await {
+            tracing::debug!(room = %room.id(), %user, "a member was not confirmed: {failure}");
+        }
+    }
+
+    async fn confirm(
+        &self,
+        room: &Room,
+        resident: &OwnedServerName,
+        user: &UserId,
+        event: OwnedEventId,
+    ) -> Result<()> {
+        let id = event.clone();
+        if !room.read(move |view| view.has_intact(&id)).await? {
+            let source = self.peer_clients.source(room, resident.clone());
+            source.hold(source.fetch(vec![event.clone()]).await?).await?;
+        }
+        Ok(room.confirm_member(user.to_owned(), event).await?)
     }
 
     async fn join_counted_by(

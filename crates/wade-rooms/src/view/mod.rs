@@ -115,8 +115,14 @@ impl View {
 
     /// What the current state has in `slot`, if another server put it there under partial state.
     pub fn provisional_in(&self, slot: Slot) -> Result<Option<Entry>> {
-        let confirmed = self.status.confirmed_state.get(self, slot)?;
+        let confirmed = self.confirmed_in(slot)?;
         Ok(self.status.state.known().get(self, slot)?.filter(|&entry| Some(entry) != confirmed))
+    }
+
+    /// What our own events would cite for `slot`. Under partial state that is only what the resident has
+    /// confirmed, or what our own users have put there.
+    pub fn confirmed_in(&self, slot: Slot) -> Result<Option<Entry>> {
+        self.status.confirmed_state.get(self, slot)
     }
 
     /// How far the room had come at `position`. `None` if it was not here yet.

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{EventId, OwnedServerName, ServerName};
+use ruma::{EventId, OwnedServerName, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
 use wade_store::{Batch, rooms::Provenance};
@@ -363,6 +363,22 @@ impl Engine {
         if self.join.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
             && self.author(event) == Author::Ours
             && let (Some(partial), Some(entry)) = (&mut *self.join.partial, event.entry())
+        {
+            partial.confirmed = partial.confirmed.with(&mut self.buffer, entry)?;
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::confirm_member`].
+    pub(crate) fn confirm_member(&mut self, user: &UserId, id: &EventId) -> Result<()> {
+        let (index, meta) =
+            self.buffer.find_meta(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
+        let entry = self.buffer.event(index)?.entry().filter(|it| it.slot == Slot::member(user));
+        let entry = entry.filter(|_| !self.mode().rejects(&meta) && !self.unproven.contains(index));
+        let entry =
+            entry.ok_or_else(|| Error::invalid("that is no valid member event of the user"))?;
+        if let Some(partial) = &mut *self.join.partial
+            && partial.confirmed.get(&self.buffer, entry.slot)?.is_none()
         {
             partial.confirmed = partial.confirmed.with(&mut self.buffer, entry)?;
         }

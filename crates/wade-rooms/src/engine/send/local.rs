@@ -249,15 +249,21 @@ impl Engine {
         Ok(draft.sign(self.version, Some(&self.cache().id), &citations, &self.identity)?)
     }
 
-    /// An event must not cite less than it should merely because we do not know of it.
+    /// An event must not cite less than it should merely because we do not know of it. What a partial
+    /// state has omitted, the resident may have confirmed since.
     fn auth_events_in(&self, state: RoomState, slots: &[Slot]) -> Result<AuthEvents> {
         let event = |&slot| match state.lookup(&self.buffer, slot) {
             Ok(Lookup::Found(entry)) => Some(self.buffer.event(entry.event)),
             Ok(Lookup::Absent) => None,
-            Ok(Lookup::Unknown) => Some(Err(Error::PartialState)),
+            Ok(Lookup::Unknown) => Some(self.confirmed_in(slot)),
             Err(error) => Some(Err(error)),
         };
         slots.iter().filter_map(event).collect()
+    }
+
+    fn confirmed_in(&self, slot: Slot) -> Result<Arc<Event>> {
+        let confirmed = self.join.confirmed_state().unwrap_or(State::EMPTY);
+        confirmed.event(&self.buffer, slot)?.ok_or(Error::PartialState)
     }
 
     /// Whoever asks may have chosen the parents, so a costly merge of them is not waited for. The

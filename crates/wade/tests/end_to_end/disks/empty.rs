@@ -83,6 +83,7 @@ async fn through_a_plain_resident_they_do_too_and_a_user_who_had_left_stays_out(
     let (bob, cleo, dora) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("dora"));
     gate.hold("/state");
     bob.join(&room, hub.name()).await;
+    gate.hold("/send_join/");
 
     ada.sees(&room, &cleo.say(&room, "Still here").await).await;
     dora.try_say(&room, "And me?").await.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");

@@ -26,7 +26,7 @@ use ruma::{
 };
 use serde_json::{Value, json};
 use wade_graph::Verified;
-use wade_protocol::{chunk, delegation, feed, gossip, heads, missed, servers, states};
+use wade_protocol::{chunk, delegation, feed, gossip, heads, member, missed, servers, states};
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
@@ -358,6 +358,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /org.riverbendcommons.servers" => {
             (Refused, peer.ask(us, servers::Request::new(room)).await)
         }
+        "GET /org.riverbendcommons.member" => {
+            (Refused, peer.ask(us, member::Request::new(room, peer.user())).await)
+        }
         "POST /org.riverbendcommons.states" => {
             let landmark = json!({ "event": id, "digest": "A".repeat(43) });
             let landmark = serde_json::from_value(landmark).unwrap();
@@ -469,6 +472,7 @@ async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_wou
     let (hub, gate) = world.gated_wade().await;
     let (ada, room) = public_room(&hub).await;
     gate.hold("/state");
+    gate.hold("/org.riverbendcommons.member/");
     let scene = scene(&world, &hub, &ada, &room).await;
     let routes = routes_about_rooms(&scene.newcomer);
     assert!(

@@ -191,6 +191,13 @@ impl Scene {
                 last,
             ),
             way("GET /unstable/org.riverbendcommons.servers/{}", &[room], "", None, "servers"),
+            way(
+                "GET /unstable/org.riverbendcommons.member/{}/{}",
+                &[room, "@nobody:nowhere"],
+                "",
+                None,
+                "event_id",
+            ),
             way("POST /unstable/org.riverbendcommons.states/{}", &[room], "", Some(states), last),
             way(
                 "POST /unstable/org.riverbendcommons.feed/{}",
