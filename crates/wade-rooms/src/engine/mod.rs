@@ -61,7 +61,10 @@ pub(crate) use self::{
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
-    send::{local::create_event, merge::moderators_in, removals::has_left_by_itself},
+    send::{
+        entry_times::entry_time_field, local::create_event, merge::moderators_in,
+        removals::has_left_by_itself,
+    },
 };
 use crate::{CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache};
 

@@ -48,6 +48,29 @@ fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
 }
 
 #[test]
+fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
+    let mut model = room();
+    let joined = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (trunk, early) = (model.heads(), model.clock);
+    (0..5).for_each(|_| drop(model.add(message(MALLORY, "Lost"))));
+    let secret = model.add(message(MALLORY, "Secret"));
+    let now = std::mem::replace(&mut model.clock, early) + 100;
+    let join = model.add_after(member("@eve:late", "@eve:late", "join"), &trunk, &[]);
+    server.push(&model, &join);
+    server.engine.record_entry_times(ruma::MilliSecondsSinceUnixEpoch(now.into()));
+    model.clock = now;
+    let later = model.add_after(message(MALLORY, "Welcome"), slice::from_ref(&secret), &[]);
+
+    [&secret, &later].into_iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.serves("hub", &secret) && !server.serves("late", &secret));
+    assert!(server.serves("late", &later));
+}
+
+#[test]
 fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_shared_before_it() {
     let setting = |it| {
         draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": it}))

@@ -8,7 +8,7 @@ use wade_graph::{
     Slot,
 };
 
-use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View};
+use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_time_field};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;
@@ -85,8 +85,28 @@ impl View {
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
         });
-        Ok(is_shared
-            || self.joins_of(server)?.iter().any(|it| JoinBoundary::at(event).is_after(it)))
+        Ok(is_shared || self.has_joined_before(server, event)?)
+    }
+
+    /// A join can claim to be older than it is. So either our own clock must agree, or the state at a
+    /// parent of `event` must have the join.
+    fn has_joined_before(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
+        let mut joins = self.joins_of(server)?;
+        joins.retain(|join| JoinBoundary::at(event).is_after(join));
+        let entered = self.store().room_field(self.number(), &entry_time_field(server))?;
+        if joins.is_empty() || entered <= Some(event.origin_server_ts()) {
+            return Ok(!joins.is_empty());
+        }
+        for parent in event.prev_events() {
+            let Some(parent) = self.find(parent)? else { continue };
+            let Some((_, after)) = self.meta(parent.index)?.full_states() else { continue };
+            for join in joins.iter().filter_map(|join| join.entry()) {
+                if after.state().get(self, join.slot)? == Some(join) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The joins since which some of the server's members have been joined without a break.

@@ -2,6 +2,7 @@
 
 pub(super) mod announce;
 pub(super) mod departures;
+pub(super) mod entry_times;
 pub(super) mod local;
 pub(super) mod merge;
 pub(super) mod outbox;

@@ -29,6 +29,8 @@ pub(crate) struct Outbox {
     destinations: Destinations,
     /// The last join that we made through another server while in the room, and that server.
     taken: Option<(EventHash, OwnedServerName)>,
+    /// The servers that have become destinations in this turn.
+    newcomers: Vec<OwnedServerName>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,7 +42,12 @@ struct Extent {
 impl Outbox {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let destinations = cache.store.destinations(cache.number)?.into_iter().collect();
-        Ok(Self { extent: Saved::load(cache, "outbox")?, destinations, taken: None })
+        Ok(Self {
+            extent: Saved::load(cache, "outbox")?,
+            destinations,
+            taken: None,
+            newcomers: Vec::new(),
+        })
     }
 
     pub(crate) fn end(&self) -> OutboxIndex {
@@ -59,6 +66,14 @@ impl Outbox {
     /// Notes that `resident` has taken our `join`, and so need not be pushed it.
     pub(crate) fn note_taken(&mut self, join: EventHash, resident: OwnedServerName) {
         self.taken = Some((join, resident));
+    }
+
+    fn note_newcomer(&mut self, server: &ServerName) {
+        self.newcomers.extend(self.destinations.contains(server).then(|| server.to_owned()));
+    }
+
+    pub(crate) fn take_newcomers(&mut self) -> Vec<OwnedServerName> {
+        std::mem::take(&mut self.newcomers)
     }
 
     pub(crate) fn begin_participation(&mut self) {
@@ -99,6 +114,7 @@ impl Engine {
                 let is_owed_all = self.join.is_partial() && self.history_is_shared()?;
                 let start = if is_owed_all { self.outbox.floor() } else { self.outbox.end() };
                 self.entitle(server, Span { start, end: None });
+                self.outbox.note_newcomer(server);
             } else if !is_in && !new.is_partial() && self.outbox.destinations.contains(server) {
                 self.strike_off(server);
                 self.removals.begin(server, self.log.end());
@@ -159,6 +175,10 @@ impl Engine {
         for new in servers.iter().filter(|server| !before.contains(server)) {
             let start = if was_here(new) { self.outbox.floor() } else { self.outbox.end() };
             self.entitle(new, Span { start, end: None });
+            // Those that were here before our first join were here before all that we are sent.
+            if self.log.participation() > 1 || !was_here(new) {
+                self.outbox.note_newcomer(new);
+            }
         }
     }
 
