@@ -43,7 +43,7 @@ use wade_store::Store;
 pub use self::{
     bulk_query::BulkQuery, disputes::Dispute, import::ImportedKeys, need::KeyNeed, notary::KeyQuery,
 };
-pub(crate) use self::{held::Provenance, owners::Asker};
+pub(crate) use self::{held::Provenance, owners::Asker, vouching::Bringer};
 use self::{
     held::{HeldKeys, SecondHand},
     notary::Notary,

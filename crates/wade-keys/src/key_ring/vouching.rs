@@ -30,11 +30,17 @@ const OTHERS_ASKED: usize = 8;
 /// Longer than any query is given.
 const TIMEOUT: Duration = Duration::from_mins(1);
 
+/// The server that has given us an event.
+pub(crate) enum Bringer<'a> {
+    Member(&'a OwnedServerName),
+    Outsider(&'a OwnedServerName),
+}
+
 pub(super) struct Vouching {
     presume_dead_after: Duration,
-    /// Both are by the member that brought the event.
-    queries: RateLimiter<OwnedServerName>,
-    kept: RateLimiter<OwnedServerName>,
+    /// Both are by the member that brought the event. Names are free, so all outsiders are `None`.
+    queries: RateLimiter<Option<OwnedServerName>>,
+    kept: RateLimiter<Option<OwnedServerName>>,
 }
 
 impl Vouching {
@@ -58,11 +64,15 @@ impl KeyRing {
         &self,
         server: &ServerName,
         witnesses: &Witnesses,
-        bringer: &'a OwnedServerName,
+        bringer: Bringer<'a>,
         members: impl Iterator<Item = &'a OwnedServerName>,
     ) {
         let (room, Vouching { queries, kept, .. }) = (&witnesses.room, &self.0.vouching);
-        if kept.check(bringer, 1).is_err() || queries.admit(bringer).is_err() {
+        let (bringer, payer) = match bringer {
+            Bringer::Member(server) => (server, Some(server.clone())),
+            Bringer::Outsider(server) => (server, None),
+        };
+        if kept.check(&payer, 1).is_err() || queries.admit(&payer).is_err() {
             return;
         }
         let others = members.filter(|&it| it != bringer && it != server && !witnesses.includes(it));
@@ -84,7 +94,7 @@ impl KeyRing {
         let is_news = !of_members.is_empty()
             || witnesses.includes(bringer) && !self.have_members_been_heard(room, server);
         let is_unknown = self.0.ring.read(server, |held| Some(held.is_unknown_in(room)));
-        if is_news && is_unknown != Some(false) && kept.admit(bringer).is_ok() {
+        if is_news && is_unknown != Some(false) && kept.admit(&payer).is_ok() {
             let vouched = Vouched::by(of_members);
             tracing::info!(%room, %server, keys = vouched.count(), "no notary or witness knows this dead server");
             self.0.ring.update(server, |held| held.take_members_word(room, vouched));

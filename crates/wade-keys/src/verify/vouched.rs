@@ -16,7 +16,10 @@ use wade_rooms::{Result, View};
 use wade_tasks::spawn;
 
 use super::{Outcome, Refused, Verifier};
-use crate::{KeyRing, WayIn, key_ring::Asker};
+use crate::{
+    KeyRing, WayIn,
+    key_ring::{Asker, Bringer},
+};
 
 impl Verifier {
     /// The last resort for the events whose keys could not be found. If members have yet to be asked,
@@ -43,14 +46,8 @@ impl Verifier {
             });
         }
         keyless.retain(|server| self.keys.is_for_members_to_know(&way.room_id, server));
-        for server in keyless.into_iter().filter(|_| way.asker() == Asker::Rooms) {
-            let (keys, way) = (self.keys.clone(), way.clone());
-            spawn(async move {
-                let Some(room) = &way.room else { return };
-                let (witnesses, status) = (way.witnesses().await, room.status());
-                let members = status.destinations.servers().filter(|it| status.acl.allows(it));
-                keys.ask_members(&server, &witnesses, &way.origin, members).await;
-            });
+        for server in keyless {
+            spawn(ask_members(self.keys.clone(), way.clone(), server));
         }
         taken
     }
@@ -102,6 +99,20 @@ impl Verifier {
         };
         room.read(judge).await.unwrap_or(false)
     }
+}
+
+/// In a public room anybody could be a member, and a true one looks like an outsider while its join
+/// waits for the dead server's events.
+async fn ask_members(keys: KeyRing, way: WayIn, server: OwnedServerName) {
+    let Some(room) = &way.room else { return };
+    let bringer = match way.asker() {
+        Asker::Rooms => Bringer::Member(&way.origin),
+        _ if room.read(View::is_public).await.unwrap_or(false) => Bringer::Outsider(&way.origin),
+        _ => return,
+    };
+    let (witnesses, status) = (way.witnesses().await, room.status());
+    let members = status.destinations.servers().filter(|it| status.acl.allows(it));
+    keys.ask_members(&server, &witnesses, bringer, members).await;
 }
 
 /// Whether the vouched keys of `server` verify what our state has from it: the sender's own member

@@ -118,14 +118,17 @@ impl StateRequest {
 
     async fn supply(&self, states: Vec<(OwnedEventId, FullState)>) -> Result<()> {
         let (source, resync) = (&self.request.server, &self.room.status().resync);
-        let check = |(event, mut state): (OwnedEventId, FullState)| async move {
+        let check = |(event, supplied): (OwnedEventId, FullState)| async move {
+            let mut state = supplied;
             let is_at_join = resync
                 .as_ref()
                 .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
             if is_at_join || self.is_first && event == self.request.event {
                 state = self.join_check.correct(&event, state, source).await?;
             }
-            Ok::<_, Failure>(SuppliedState { before: event, state, source: source.clone() })
+            // A corrected state is no one server's word, so its source is to be heard on it too.
+            let source = if state == supplied { source.clone() } else { self.room.status().us };
+            Ok::<_, Failure>(SuppliedState { before: event, state, source })
         };
         let checked = stream::iter(states).map(check).buffer_unordered(CHECKED_AT_ONCE);
         Ok(self.room.supply_states(checked.try_collect().await?).await?)

@@ -62,8 +62,10 @@ pub(crate) use self::{
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
     send::{
-        entry_times::entry_time_field, local::create_event, merge::moderators_in,
-        removals::has_left_by_itself,
+        entry_times::entry_time_field,
+        local::create_event,
+        merge::moderators_in,
+        removals::{has_left_by_itself, is_public_in},
     },
 };
 use crate::{CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache};

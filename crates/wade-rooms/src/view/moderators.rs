@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use ruma::{OwnedServerName, OwnedUserId, events::StateEventType};
 use wade_graph::{AuthEvents, Membership, Slot};
 
-use crate::{Result, View, engine::moderators_in};
+use crate::{
+    Result, View,
+    engine::{is_public_in, moderators_in},
+};
 
 impl View {
     /// Whether one of our own users may ban.
@@ -21,6 +24,11 @@ impl View {
     pub fn privileged_servers(&self) -> Result<BTreeSet<OwnedServerName>> {
         let users = self.confirmed_levels()?.privileged(self.version());
         Ok(users.iter().map(|user| user.server_name().to_owned()).collect())
+    }
+
+    /// Whether anybody may join, by a rule that is not provisional.
+    pub fn is_public(&self) -> Result<bool> {
+        is_public_in(self, self.status.confirmed_state)
     }
 
     /// The events that say who has how much power, without any that is provisional.

@@ -318,10 +318,14 @@ impl Engine {
     }
 
     pub(crate) fn is_public_in(&self, state: State) -> Result<bool> {
-        let rules = state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
-        let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
-        Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
+        is_public_in(&self.buffer, state)
     }
+}
+
+pub(crate) fn is_public_in<G: Graph>(graph: &G, state: State) -> Result<bool, G::Error> {
+    let rules = state.event(graph, Slot::of(StateEventType::RoomJoinRules))?;
+    let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
+    Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
 }
 
 /// Whether `state` has members on `server`, and each of them left of their own accord.

@@ -342,6 +342,37 @@ async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_know
     lies.is_asked("/state_ids/").await;
 }
 
+/// The hub has the key. To us that could be the lie, until the history shows that the room built on the event.
+#[tokio::test]
+async fn nor_for_good_if_it_has_no_key_to_give_and_the_history_is_short() {
+    let world = World::new();
+    let (hub, (witness, lies), mut doomed, newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
+    let (ada, mallory, dan, bob) = tokio::join!(
+        hub.user("ada"),
+        witness.user("mallory"),
+        doomed.user("dan"),
+        newcomer.user("bob")
+    );
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for user in [&dan, &mallory] {
+        user.join(&room, hub.name()).await;
+    }
+    mallory.sees(&room, &promote(&ada, &room, &mallory.id).await).await;
+    converge(&mallory, &ada, &room).await;
+    doomed.kill();
+    let hidden = json!([ada.state(&room).await[&("m.room.member".into(), dan.id.clone())]]);
+    lies.falsify("/state_ids/", move |answer| {
+        *answer = json!({ "org.riverbendcommons.difference": { "removed": hidden, "added": [] } });
+    });
+    vouch_for(&lies, &[]);
+
+    bob.join(&room, hub.name()).await;
+
+    newcomer.logs("nobody can prove it, and this witness does not have it").await;
+    converge(&bob, &ada, &room).await;
+}
+
 #[tokio::test]
 async fn a_resident_that_is_the_only_witness_cannot_join_another_of_our_users_to_its_room() {
     let world = World::new();

@@ -197,6 +197,24 @@ async fn a_member_cannot_vouch_for_a_key_that_does_not_fit_the_servers_events_in
 }
 
 #[tokio::test]
+async fn an_outsider_is_heard_only_in_a_room_that_it_could_have_joined() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, ada, mallory, dan, rogues_gate, .. } = &scene;
+    let join = scene.forge_join().await;
+    ada.act(room, "kick", mallory).await.ok();
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    for _ in 0..4 {
+        scene.push(hub, &[&join]).await;
+    }
+    assert!(rogues_gate.requests().iter().all(|line| !line.contains("/query")));
+
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "public" })).await;
+    scene.push(hub, &[&scene.forge_join().await]).await;
+
+    has_membership(ada, room, dan, "join").await;
+}
+
+#[tokio::test]
 async fn no_member_is_asked_about_a_server_that_has_only_been_down_for_a_moment() {
     let mut scene = Scene::new().await;
     scene.hub.stop().await;
