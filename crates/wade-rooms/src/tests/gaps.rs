@@ -9,6 +9,7 @@ use wade_store::{Limits, Store};
 
 use super::{
     cases::for_seeds,
+    latecomers::{ADA, ada_joins, room},
     model::{FOUNDER, Model, member, message, topic},
     random,
     server::Server,
@@ -278,4 +279,20 @@ fn a_backlog_is_looked_at_once_however_many_parents_each_of_its_events_has() {
     server.engine.advance_while(|| steps.replace(steps.get() + 1) <= most).unwrap();
 
     assert_eq!(server.engine.status().pending, 0);
+}
+
+#[test]
+fn our_next_event_does_not_cite_our_last_one_once_a_gap_after_that_is_filled() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.send(&mut model, message(ADA, "Before the gap")).unwrap();
+    let [hole, bridge] = ["Missed", "Across"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &bridge);
+    server.supply_state(&model, &bridge);
+    server.push(&model, &hole);
+
+    let next = server.send(&mut model, message(ADA, "After it")).unwrap();
+
+    assert_eq!(model[&next].event.prev_events(), [bridge]);
 }

@@ -297,7 +297,9 @@ impl Engine {
                 Predecessors::of(&mut self.buffer, AuthMode::Full, &event, row.log_index)?;
             reauth.behind.extend(&predecessors.not_in_graph);
             reauth.heads.supersede(&predecessors);
-            if !reauth.behind.contains(&event.hash()) {
+            if reauth.behind.contains(&event.hash()) {
+                reauth.heads.pass_over(&predecessors);
+            } else {
                 let after = Basis::firm(auth_result.after);
                 reauth.heads.add(row.event, after, self.author(&event), &predecessors);
             }

@@ -162,7 +162,9 @@ impl Engine {
 
     fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let predecessors = self.supersede_predecessors(event)?;
-        if !self.heads.behind().contains(&event.hash()) {
+        if self.heads.behind().contains(&event.hash()) {
+            self.heads.pass_over(&predecessors);
+        } else {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);
         }

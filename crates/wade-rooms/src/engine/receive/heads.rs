@@ -213,6 +213,18 @@ impl Heads {
         }
     }
 
+    /// For an event that fills a gap, and so is no head. Some head descends from it, and takes over
+    /// from the events of our own that it follows. To go on citing those would merge the present with
+    /// its own past, which can undo changes of state.
+    pub(crate) fn pass_over(&mut self, predecessors: &Predecessors) {
+        let are_citable = self.states.len() <= USUAL_PARENTS
+            && self.states.values().all(|&(_, provenance)| provenance == Provenance::Join);
+        if are_citable && predecessors.in_graph.iter().any(|index| self.own.contains(index)) {
+            self.own.retain(|index| !predecessors.in_graph.contains(index));
+            self.own.extend(self.states.keys());
+        }
+    }
+
     pub(crate) fn uncounted(&self) -> impl Iterator<Item = EventIndex> {
         self.uncounted.iter().copied()
     }
