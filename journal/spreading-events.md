@@ -63,4 +63,5 @@ others may not even know that we are there. So a server that denies our join is 
 
 ## Whether it still stands
 
-Yes. An event whose only copy came in the answer to a join that never completed is no tip, and does not spread.
+Yes. An event whose only copy came in the answer to a join that never completed becomes a tip when a later join has full state. Finding it means reading
+every stored event, so that is done only while there are fewer than 2,000.

@@ -268,3 +268,35 @@ fn a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip() {
     let tips = Vec::from_iter(server.engine.status().tips.iter().map(|tip| tip.event_id()));
     assert!(siblings.iter().all(|sibling| tips.contains(sibling)));
 }
+
+#[test]
+fn what_came_with_a_join_that_failed_is_a_tip_once_another_has_succeeded() {
+    let mut model = room();
+    model.add(message(MALLORY, "Lost with the first resident"));
+    let leftover = model.add(topic(FOUNDER, "In its answer"));
+    let branch = model.order.split_off(model.order.len() - 2);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.store_outliers(&model, branch[1..].to_vec());
+
+    server.resync(&model);
+
+    assert_eq!(
+        Vec::from_iter(server.engine.status().tips.iter().map(|it| it.event_id())),
+        [leftover]
+    );
+}
+
+#[test]
+fn a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answered() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let first = server.engine.status().unconfirmed.unwrap();
+    server.engine.refute_join(first);
+    let again = model.add(member(ADA, ADA, "join"));
+
+    server.push(&model, &again);
+    server.join(&model, &again);
+
+    assert_eq!(server.engine.status().resync.unwrap().join, again);
+}

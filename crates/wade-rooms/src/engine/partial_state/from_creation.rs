@@ -39,7 +39,8 @@ impl Engine {
         Ok(past)
     }
 
-    fn is_in_doubt(&self, event: &Event) -> bool {
+    /// Whether `event` is taken for a forgery, or is held on nobody's word.
+    pub(super) fn is_in_doubt(&self, event: &Event) -> bool {
         self.forgeries.contains(&event.index) || self.unproven.unlisted.contains(&event.index)
     }
 

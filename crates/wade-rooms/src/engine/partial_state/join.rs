@@ -324,8 +324,11 @@ impl Engine {
         }
 
         let at_join = self.buffer.meta(join.index)?.under_full_state;
-        self.complete_destinations(at_join.map_or(State::EMPTY, |it| it.after))?;
-        self.check_for_lost_room(at_join.map_or(State::EMPTY, |it| it.before))?;
+        let (before, after) =
+            at_join.map_or((State::EMPTY, State::EMPTY), |it| (it.before, it.after));
+        self.complete_destinations(after)?;
+        self.check_for_lost_room(before)?;
+        self.add_leftovers_to_tips(after)?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, ServerName};
-use wade_graph::{Body, Event, Graph, Pdu, Verified};
+use wade_graph::{Body, Event, Graph, Membership, Pdu, Verified};
 
 use super::{
     authorize::{AuthMode, Basis},
@@ -131,6 +131,13 @@ impl Engine {
             if is_in_graph || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(false);
             }
+        } else if self.confirmation.is_refuted()
+            && event.membership() == Some(Membership::Join)
+            && event.sender().server_name() == self.identity.server_name
+        {
+            // We are joining again, and this has overtaken the resident's answer. It must begin a
+            // new participation, and not continue the one that nobody counts.
+            return Ok(false);
         }
         if self.is_too_old(event)? {
             return Ok(false);
