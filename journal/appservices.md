@@ -37,4 +37,9 @@ A backlog goes room by room. Merging the rooms' logs by time would need a look-u
 
 ## Whether it still stands
 
-Yes. A transaction costs two commits, one to save it and one to remove it.
+Yes. A transaction costs two commits, one to save it and one to remove it. These are single runs on SQLite, on four cores of a machine with a load of 55, so they are only hints.
+
+| the bridge's users in the room | from a send to the bridge, median | a backlog of 20,000 messages | the first message after a restart |
+|---|---|---|---|
+| 1 | 18 ms | 1.8 s | 25 ms |
+| 20,001 | 18 ms | 2.0 s | 542 ms |
