@@ -112,7 +112,11 @@ impl<'a> Events<'a> {
                 Ok(Err(missing)) => wanted.extend([next].into_iter().chain(missing)),
                 Err(Error::Unfit { reason, detail }) => {
                     self.lost.extend((row.is_none() || !is_first).then(|| next.clone()));
-                    self.note(Note::LeftBehind { id: next, reason, detail });
+                    // A state event fails in the timeline, and again when the next state names it.
+                    if !matches!(self.notes.last(), Some(Note::LeftBehind { id, .. }) if *id == next)
+                    {
+                        self.note(Note::LeftBehind { id: next, reason, detail });
+                    }
                 }
                 Err(error) => return Err(error),
             }

@@ -12,7 +12,7 @@ use super::{
     model::{FOUNDER, Model, identity, member, message, topic},
     random,
 };
-use crate::{Display, History, Placement, Reception, RoomCopy};
+use crate::{Display, History, OutboxIndex, Placement, Reception, RoomCopy};
 
 /// Copies the events for which `reception` gives one, and stores the other state events as outliers.
 fn copy(store: &Store, model: &Model, reception: impl Fn(usize) -> Option<Reception>) -> RoomCopy {
@@ -141,4 +141,48 @@ fn a_copy_that_was_interrupted_after_a_commit_is_erased_and_begun_again() {
     server.assert_agrees(&model);
     assert_eq!(server.shown(Display::Live), model.order);
     assert_eq!(server.view().mark(StreamPosition(1000)).unwrap(), None);
+}
+
+#[test]
+fn the_other_servers_verdict_stands_and_our_objection_is_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (mut model, _)) = (reserved_store(&folder), room_with_messages(1));
+    let mut room = copy(&store, &model, live);
+    let state_after = room.set_heads(&model.heads()).unwrap();
+    let (allowed, forbidden) = (message("@ann:north", "Hello"), message("@eve:west", "Hello"));
+
+    for (draft, verdict) in [(allowed, Verdict::Rejected), (forbidden, Verdict::Accepted)] {
+        let id = model.add(draft);
+        let event = Unverified::of_stored(RoomVersion::V11, &model[&id].event).unwrap();
+        let (event, objection) = room.store(event, verdict).unwrap();
+        assert_eq!(objection.is_some(), verdict == Verdict::Accepted);
+        let reception = live(model.order.len()).unwrap();
+        room.append(&event, Placement { reception, state_after, replaces: None }).unwrap();
+    }
+    finish(room, &model);
+
+    let mut expected = model.order.clone();
+    expected.remove(expected.len() - 2);
+    assert_eq!(open(&store, &model).shown(Display::Live), expected);
+}
+
+#[test]
+fn a_server_is_owed_only_the_undelivered_events_at_which_it_was_in_the_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, (mut model, _)) = (reserved_store(&folder), room_with_messages(0));
+    let mut ours = vec![model.add(message(FOUNDER, "Before Bea"))];
+    model.add(member("@bea:south", "@bea:south", "join"));
+    ours.push(model.add(member(FOUNDER, "@ann:north", "ban")));
+    ours.push(model.add(message(FOUNDER, "After Ann")));
+    let mut room = copy(&store, &model, live);
+    room.set_heads(&model.heads()).unwrap();
+    let ours = Vec::from_iter(ours.iter().map(|id| room.find(id).unwrap().unwrap().index));
+    let (north, south) = (server_name!("north"), server_name!("south"));
+
+    room.finish(&ours, &[(north.to_owned(), 0), (south.to_owned(), 0)].into()).unwrap();
+
+    let destinations = open(&store, &model).engine.status().destinations;
+    let owed = |server| destinations.owed(server, OutboxIndex(0)..OutboxIndex(9));
+    assert_eq!(owed(north), Some(OutboxIndex(0)..OutboxIndex(2)));
+    assert_eq!(owed(south), Some(OutboxIndex(1)..OutboxIndex(9)));
 }

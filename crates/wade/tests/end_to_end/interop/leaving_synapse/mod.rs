@@ -141,6 +141,17 @@ async fn a_client_that_was_logged_in_carries_on_and_a_second_synapse_sees_the_sa
     bob.join(&rooms.unseen, &community.neighbours_gate.address().to_string()).await;
     agree_on_state(&rooms.unseen, bob, sam).await;
 
+    let newcomer = world.wade().await;
+    let wanda = newcomer.user("wanda").await;
+    wanda.join(&rooms.local, &community.name()).await;
+    agree_on_state(&rooms.local, ada, &wanda).await;
+    assert_eq!(wanda.history(&rooms.local).await, ada.history(&rooms.local).await);
+    ada.leave(&rooms.far).await;
+    sam.say(&rooms.far, "While Ada was out").await;
+    ada.join(&rooms.far, &community.neighbours_gate.address().to_string()).await;
+    agree_on_state(&rooms.far, ada, sam).await;
+    assert_eq!(ada.history(&rooms.far).await, sam.history(&rooms.far).await);
+
     // The way back, as docs/leaving-synapse.md describes it.
     let lost = ada.create_public_room().await;
     wade.stop().await;
