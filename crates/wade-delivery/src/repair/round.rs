@@ -129,7 +129,14 @@ impl Round {
             for join in view.members_on(&peer, MAX_REMINDED)? {
                 events.extend(view.copy_for(&peer, join)?);
             }
-            for &head in view.status().heads.iter().rev().take(MAX_PDUS as usize - MAX_REMINDED) {
+            // Nobody pulls from a server that is out, so it has no other way to pass its heads on.
+            let status = view.status();
+            let most = if status.local_members == 0 {
+                usize::MAX
+            } else {
+                MAX_PDUS as usize - MAX_REMINDED
+            };
+            for &head in status.heads.iter().rev().take(most) {
                 events.extend(view.copy_for(&peer, view.event(head)?)?);
             }
             Ok(events)
@@ -241,7 +248,7 @@ impl Round {
         let peer = self.peer.clone();
         let list = move |view: &View| -> Result<_> {
             let (heads, mut copies) = (view.removal(&peer)?.map(|it| it.heads), Vec::new());
-            for head in heads.into_iter().flatten().rev().take(MAX_PDUS as usize) {
+            for head in heads.into_iter().flatten().rev() {
                 copies.extend(view.copy_for(&peer, view.event(head)?)?);
             }
             Ok(copies)
@@ -287,9 +294,13 @@ impl Round {
     }
 
     async fn send(&self, events: &[Disclosed]) -> Result<()> {
-        if events.is_empty() {
-            return Ok(());
+        for some in events.chunks(MAX_PDUS as usize) {
+            self.send_transaction(some).await?;
         }
+        Ok(())
+    }
+
+    async fn send_transaction(&self, events: &[Disclosed]) -> Result<()> {
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
         tracing::debug!(%room, %peer, count, "pushing events that a peer has missed");
         let pdus = events.iter().map(|event| event.json());

@@ -136,6 +136,22 @@ fn unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule()
     assert_eq!(due(&server), Some(vec![merge]));
 }
 
+/// Her old leave is all that the state says of her server.
+#[test]
+fn or_if_we_had_counted_that_join_before_it_lost() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
+    model.add(member(MALLORY, MALLORY, "join"));
+    let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    model.add_after(closing, &leave, &[]);
+    model.add(message(FOUNDER, "Closed"));
+
+    follow(&mut server, &model, start);
+
+    assert_eq!(due(&server), Some(model.heads()));
+}
+
 /// The resident that let it in had not heard of the ban, and we never counted it.
 #[test]
 fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_unless_a_closed_room_has_long_moved_on()

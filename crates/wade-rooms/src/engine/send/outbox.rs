@@ -91,12 +91,11 @@ impl Engine {
     /// Follows a change of the members.
     pub(super) fn adjust_destinations(
         &mut self,
-        mut changes: Vec<Change>,
+        changes: Vec<Change>,
         new: RoomState,
     ) -> Result<()> {
-        changes.dedup_by_key(|change| change.slot.server());
-        for change in changes {
-            let Some(entry) = change.new.or(change.old) else { continue };
+        for of_server in changes.chunk_by(|one, next| one.slot.server() == next.slot.server()) {
+            let Some(entry) = of_server[0].new.or(of_server[0].old) else { continue };
             let event = self.buffer.event(entry.event)?;
             // Not `target`: a ban may name no valid user, and still stand here for its whole server.
             let server = event.state_key().and_then(|user| user.split_once(':'));
@@ -118,9 +117,26 @@ impl Engine {
             } else if !is_in && !new.is_partial() && self.outbox.destinations.contains(server) {
                 self.strike_off(server);
                 self.removals.begin(server, self.log.end());
+                if self.drop_a_member_unasked(of_server)? {
+                    self.removals.mark_unaware(server);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Whether `changes` end a join by anything but a leave that follows it. Resolution can drop the
+    /// join, or bring back an older leave, and the user's server knows of neither.
+    fn drop_a_member_unasked(&self, changes: &[Change]) -> Result<bool> {
+        for change in changes {
+            if let Some(join) = change.old.filter(|old| old.membership == Some(Membership::Join)) {
+                let exit = change.new.map(|new| self.buffer.event(new.event)).transpose()?;
+                if exit.is_none_or(|exit| !exit.auth.contains(&join.event)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// See [`crate::Room::add_listed_servers`]. They are owed what those on the resident's list are.

@@ -114,7 +114,8 @@ impl Removals {
         }
     }
 
-    fn mark_unaware(&mut self, server: &ServerName) {
+    /// `server` is to be shown why it is out, even if the state says that it left by itself.
+    pub(crate) fn mark_unaware(&mut self, server: &ServerName) {
         if let Some(waiting) = self.waiting.get_mut(server) {
             waiting.is_unaware = true;
         }
