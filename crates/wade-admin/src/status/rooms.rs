@@ -84,7 +84,11 @@ impl Corrections {
         let withdrawn = view.mark(view.status().position)?.map_or(0, |mark| mark.withdrawals);
         let mut latest = Vec::new();
         if withdrawn > 0 {
-            for id in view.store().latest_withdrawals(view.number(), WITHDRAWALS_LISTED)? {
+            for id in view.store().latest_withdrawals(
+                view.number(),
+                view.status().position,
+                WITHDRAWALS_LISTED,
+            )? {
                 latest.extend(view.find(&id)?.map(|event| Withdrawn {
                     event_id: id,
                     sender: event.sender().to_owned(),

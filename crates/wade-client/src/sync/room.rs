@@ -21,6 +21,8 @@ use crate::reading::{Context, Listing, Token, Viewer, allows_event};
 /// A state of up to this many events is read now, beside other rooms'. A larger one is read while
 /// the answer is written, so that it does not push everything else out of the cache.
 const MAX_PRELOADED: usize = 256;
+/// Of the events that were withdrawn while a user was away, how many are named when they return.
+const MAX_UNTOLD: u64 = 1000;
 
 /// The stretch of a room's life that an entry covers.
 pub(super) struct Window<'a> {
@@ -85,6 +87,8 @@ fn mark_at_since(view: &View, ask: &Ask) -> Result<Option<Mark>> {
 /// A room that the user is in, between the token and now.
 pub(super) struct Joined<'a> {
     window: Window<'a>,
+    /// Where the user left, if the client has not followed the room since.
+    departure: Option<Mark>,
     now: Moment,
 }
 
@@ -105,7 +109,8 @@ impl<'a> Joined<'a> {
         let viewer = Viewer::joined(view, ask.session.clone(), ignored);
         let window =
             Window { ask, viewer, at_since, start, end, shown_outside: shown_outside(ask, record) };
-        Ok(Some(Self { window, now }))
+        let departure = record.departure.filter(|_| start.followed().is_none());
+        Ok(Some(Self { window, departure, now }))
     }
 
     /// Whether the client does not follow the room yet, and so needs all that there is of it.
@@ -119,7 +124,7 @@ impl<'a> Joined<'a> {
 
     /// `None` if there is nothing to say.
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
-        let Self { window: ref window @ Window { ask, at_since, end, .. }, now } = self;
+        let Self { window: ref window @ Window { ask, at_since, end, .. }, departure, now } = self;
         if at_since == Some(end) && !ask.full_state && extras.is_empty() {
             return Ok(None);
         }
@@ -132,6 +137,13 @@ impl<'a> Joined<'a> {
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
         let withdrawn_since = ask.position().filter(|_| has_withdrawals);
         let mut entry = window.entry(timeline, state, withdrawn_since, now)?;
+        if let (Some(since), Some(at_since), Some(left)) = (ask.position(), at_since, departure) {
+            // No notice reaches a client while the room is an invite, a knock or held back.
+            let untold = at_since.withdrawals.saturating_sub(left.withdrawals).min(MAX_UNTOLD);
+            let view = &window.viewer.view;
+            let untold = view.store().latest_withdrawals(view.number(), since, untold as u32)?;
+            entry.withdrawn.events.extend(untold);
+        }
         let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
         (entry.summary, entry.extras) = (summary, extras);

@@ -159,11 +159,16 @@ impl Store {
         self.values(sql, params![room, since, until])
     }
 
-    /// The newest first.
-    pub fn latest_withdrawals(&self, room: RoomNumber, limit: u32) -> Result<Vec<OwnedEventId>> {
-        let sql =
-            "SELECT event_id FROM withdrawals WHERE room = ?1 ORDER BY position DESC LIMIT ?2";
-        self.values(sql, params![room, limit])
+    /// The last that were withdrawn up to `until`, the newest first.
+    pub fn latest_withdrawals(
+        &self,
+        room: RoomNumber,
+        until: StreamPosition,
+        limit: u32,
+    ) -> Result<Vec<OwnedEventId>> {
+        let sql = "SELECT event_id FROM withdrawals WHERE room = ?1 AND position <= ?2
+                   ORDER BY position DESC LIMIT ?3";
+        self.values(sql, params![room, until, limit])
     }
 }
 

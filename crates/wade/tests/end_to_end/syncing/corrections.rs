@@ -243,3 +243,30 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
     assert!(!history.to_string().contains("Spam"));
 }
+
+#[tokio::test]
+async fn a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    let dan = newcomer.user("dan").await;
+    for user in [&bob, &dan] {
+        user.join(&room, hub.name()).await;
+    }
+    let parent = bob.say(&room, "Hello").await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &parent).await;
+    until_held(&dan, &room, &topic).await;
+    let mut follower = Follower::lazy(&dan, &room);
+    follower.sync().await;
+    dan.leave(&room).await;
+    bob.act(&room, "invite", &dan).await.ok();
+
+    gate.release();
+    bob.state(&room).await;
+    follower.sync().await;
+    dan.join(&room, hub.name()).await;
+    follower.sync().await;
+
+    assert!(follower.shown.contains(&topic) && follower.withdrawn.contains(&topic));
+}
