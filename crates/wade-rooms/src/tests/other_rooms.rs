@@ -227,6 +227,24 @@ fn a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_part
     assert!(cited.contains(&at_join) && !cited.contains(&own));
 }
 
+/// The resident has yet to check the state in which those levels were set.
+#[test]
+fn nor_on_newer_levels_than_the_resident_put_into_our_join() {
+    let mut model = room();
+    let trusted = model.order.last().unwrap().clone();
+    let doubted = model.add(model.levels(FOUNDER, json!({MALLORY: 60})));
+    let join =
+        model.add_after(member(ADA, ADA, "join"), &model.heads(), std::slice::from_ref(&trusted));
+    let store = wade_store::Store::new(wade_store::Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = super::server::Server::new(&store, "newcomer", &model);
+    server.join(&model, &join);
+
+    let hello = server.send(&mut model, message(ADA, "Hello")).unwrap();
+
+    let cited = model[&hello].event.auth_events();
+    assert!(cited.contains(&trusted) && !cited.contains(&doubted));
+}
+
 #[test]
 fn scrolling_back_goes_on_past_messages_that_were_shown_early_before_a_rejoin() {
     let mut model = room();

@@ -33,8 +33,15 @@ impl Engine {
             }
             Some(_) => false,
         };
+        // A resident that doubts its own levels has put older ones into our join's template.
+        let join = self.buffer.log_row(self.log.start())?.filter(|_| draft.slot().is_none());
+        let join = join.map(|row| self.buffer.event(row.event)).transpose()?;
+        let by_join = AuthEvents::load(&self.buffer, join.as_ref().map_or(&[][..], |it| &it.auth))?;
         let as_at_join = |event: &Arc<Event>| {
             let slot = event.slot().filter(|slot| may_cite_older && [levels, rules].contains(slot));
+            if let Some(cited) = slot.and_then(|slot| by_join.in_slot(slot)) {
+                return Ok(cited.clone());
+            }
             let older = slot.map(|slot| at_join.event(&self.buffer, slot)).transpose()?;
             Ok(older.flatten().unwrap_or_else(|| event.clone()))
         };
