@@ -590,6 +590,16 @@ impl Room {
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }
 
+    /// Extends a participation's history with events that are held already, and says whether it has grown.
+    pub async fn backfill_from_store(&self, participation: u32) -> Result<bool> {
+        self.writer.call(move |engine| engine.backfill_from_store(participation)).await
+    }
+
+    /// For a frontier that no server knows. Adds older state events to it, and says whether there were any.
+    pub async fn pass_lost_history(&self, participation: u32) -> Result<bool> {
+        self.writer.call(move |engine| engine.pass_lost_history(participation)).await
+    }
+
     /// Makes a change that cannot be refused.
     pub(crate) async fn update(
         &self,

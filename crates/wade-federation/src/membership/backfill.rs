@@ -71,6 +71,15 @@ fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
     frontier
 }
 
+/// What became of a gap's frontier.
+#[derive(PartialEq, Eq)]
+enum Frontier {
+    Moved,
+    /// Those who answered had none of it.
+    Lost,
+    OutOfReach,
+}
+
 impl Remote {
     /// Tries to extend the history before `participation`, and says whether it has grown. When no server
     /// helps it has not, which is no error: the gap stays open for another try.
@@ -83,7 +92,14 @@ impl Remote {
             let _turn = remote.backfills.take(room.id()).await;
             match room.read(move |view| view.gap(participation)).await? {
                 Some(gap) if gap.oldest == before => {
-                    remote.fill(&room, participation, gap.frontier).await
+                    let outcome = remote.fill(&room, participation, gap.frontier).await?;
+                    if outcome == Frontier::Lost
+                        && room.pass_lost_history(participation).await?
+                        && let Some(gap) = room.read(move |view| view.gap(participation)).await?
+                    {
+                        remote.fill(&room, participation, gap.frontier).await?;
+                    }
+                    Ok::<_, Failure>(())
                 }
                 // Whoever had the turn before did it for us.
                 _ => Ok(()),
@@ -98,7 +114,7 @@ impl Remote {
         room: &Room,
         participation: u32,
         frontier: Vec<OwnedEventId>,
-    ) -> Result<()> {
+    ) -> Result<Frontier> {
         let frontier = starting_points(frontier);
         let mut sources = Sources::new(&room.status());
         let mut servers = Vec::new();
@@ -106,18 +122,24 @@ impl Remote {
             servers.extend(sources.next(&servers));
         }
         servers.sort_by_cached_key(|server| self.silent.includes(server));
+        let mut outcome = Frontier::OutOfReach;
         for (tried, server) in servers.iter().enumerate() {
             let source = self.peer_clients.source(room, server.clone());
             match self.fill_from(&source, participation, frontier.clone()).await {
-                Ok(None) => {}
+                Ok(None) => outcome = Frontier::Lost,
                 Ok(Some(events)) => {
-                    return self.fetch_content(&source, events, &servers[tried + 1..]).await;
+                    self.fetch_content(&source, events, &servers[tried + 1..]).await?;
+                    return Ok(Frontier::Moved);
                 }
                 Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
                 Err(failure) => tracing::debug!(room = %room.id(), "no backfill: {failure}"),
             }
+            // A server's answer comes first, since it also says which events it has rejected.
+            if tried == 0 && room.backfill_from_store(participation).await? {
+                return Ok(Frontier::Moved);
+            }
         }
-        Ok(())
+        Ok(outcome)
     }
 
     /// Gives the events of the server's answer, if any of them has been added.

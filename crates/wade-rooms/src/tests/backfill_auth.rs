@@ -124,6 +124,52 @@ fn history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room(
     assert_shows_the_accepted(&server, &model);
 }
 
+/// Her server lost her first join with its disk, so the second does not follow it.
+#[test]
+fn but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next() {
+    let mut model = room();
+    let fork = model.heads();
+    model.add(member(EVE, EVE, "join"));
+    let hello = model.add(message(EVE, "hello"));
+    let mut branch = fork;
+    for _ in 0..3 {
+        branch = vec![model.add_after(message(FOUNDER, "meanwhile"), &branch, &[])];
+    }
+    model.add_after(member(EVE, EVE, "join"), &branch, &[]);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let events = vec![hello.clone()];
+    server.store_outliers(&model, events.clone());
+
+    server.engine.backfill(1, &History { events, ..History::default() }).unwrap();
+    server.run();
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+fn history_goes_on_from_what_we_hold_and_past_a_lost_event() {
+    let mut model = room();
+    let early = model.add(message(FOUNDER, "early"));
+    model.add(member(EVE, EVE, "join"));
+    let lost = model.add(message(FOUNDER, "lost"));
+    let late = model.add(message(FOUNDER, "late"));
+    model.add(message(FOUNDER, "latest"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, model.order.iter().filter(|&id| *id != lost).cloned());
+
+    assert!(server.engine.backfill_from_store(1).unwrap());
+    server.run();
+    assert!(server.shown(Display::Quiet).contains(&late));
+    assert!(!server.engine.backfill_from_store(1).unwrap());
+    assert!(server.engine.pass_lost_history(1).unwrap());
+    assert!(server.engine.backfill_from_store(1).unwrap());
+    server.run();
+
+    assert!(server.shown(Display::Quiet).contains(&early));
+}
+
 #[test]
 fn history_that_was_fetched_during_partial_state_is_withdrawn_if_full_state_rejects_it() {
     let mut model = room();

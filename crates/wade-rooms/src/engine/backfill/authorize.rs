@@ -166,8 +166,8 @@ impl Engine {
         Ok(then.same_as(&cited) || then.check(self.version, event).is_ok())
     }
 
-    /// Whether `cited` is a membership of the sender of the message `event`, and one that the room has
-    /// never counted. A join that crosses the closing of a room is valid, and is dropped by the first
+    /// Whether `cited` is a membership of the sender of the message `event`, whom the room has
+    /// never counted in. A join that crosses the closing of a room is valid, and is dropped by the first
     /// merge with that. Nearly all that its user says then comes after such a merge, and is rejected.
     fn has_lost_membership(
         &mut self,
@@ -180,7 +180,7 @@ impl Engine {
             && cited.slot() == Some(slot)
             && auth.has_all_members
             && !auth.lineage.goes_beyond_reach(slot)
-            && !auth.lineage.includes(&self.buffer, cited)?
+            && !auth.lineage.has_join(&self.buffer, slot)?
             && !self.is_in_a_full_state(cited)?)
     }
 

@@ -155,7 +155,11 @@ impl Engine {
         self.add_to_frontier(self.log.participation(), &[event.id().to_owned()], in_force)
     }
 
-    fn add_to_frontier(
+    pub(super) fn gap(&mut self, participation: u32) -> Result<Gap> {
+        Ok(self.gaps.get(&self.buffer.cache, participation)?.0.clone())
+    }
+
+    pub(super) fn add_to_frontier(
         &mut self,
         participation: u32,
         ids: &[OwnedEventId],

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, hash_map::Entry};
 
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
 
 use crate::{Result, engine::buffer::WriteBuffer};
 
@@ -23,6 +23,7 @@ struct Line {
 struct Holder {
     event: EventIndex,
     depth: u64,
+    is_join: bool,
 }
 
 impl Lineage {
@@ -46,6 +47,10 @@ impl Lineage {
         depth: u64,
     ) -> Result<Option<EventIndex>> {
         self.newest(buffer, slot, |holder| holder.depth < depth)
+    }
+
+    pub(crate) fn has_join(&mut self, buffer: &WriteBuffer, slot: Slot) -> Result<bool> {
+        Ok(self.newest(buffer, slot, |holder| holder.is_join)?.is_some())
     }
 
     /// Whether the line of `slot` has been followed as far as it may be, and goes on.
@@ -73,7 +78,8 @@ impl Lineage {
             && let Some(index) = line.next
         {
             let event = buffer.event(index)?;
-            let holder = Holder { event: index, depth: event.depth() };
+            let is_join = event.membership() == Some(Membership::Join);
+            let holder = Holder { event: index, depth: event.depth(), is_join };
             line.newest_first.push(holder);
             line.next = AuthEvents::load(buffer, &event.auth)?.in_slot(slot).map(|e| e.index);
             found = Some(holder).filter(&will_do);

@@ -6,3 +6,4 @@ pub(super) mod history;
 pub(super) mod lineage;
 pub(super) mod redaction;
 pub(super) mod states;
+mod unserved;

@@ -1,0 +1,70 @@
+//! Going on with history when no server gives the events at a gap's frontier.
+//!
+//! We may hold them already, from a check of the state or the join feed. Or they are lost. What came
+//! before a lost event is then reached through the state, whose events have parents too.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use wade_graph::{EventIndex, Graph, Prefix};
+
+use super::{history::History, states::MOST_DERIVED};
+use crate::{Result, engine::Engine};
+
+/// From how many state events history goes on at once. The deepest leads to most of the others.
+const RESUMED_AT_ONCE: usize = 4;
+
+impl Engine {
+    /// See [`crate::Room::backfill_from_store`].
+    pub(crate) fn backfill_from_store(&mut self, participation: u32) -> Result<bool> {
+        let mut frontier = Vec::new();
+        for id in self.gap(participation)?.frontier {
+            if let Some(index) = self.buffer.find(&id)? {
+                frontier.push(self.buffer.event(index)?);
+            }
+        }
+        let mut history = History::default();
+        for event in self.with_ancestors(frontier, |_| false)? {
+            history.events.push(event.id().to_owned());
+            if self.unproven.unlisted.contains(&event.index) {
+                history.disowned.push(event.id().to_owned());
+            }
+        }
+        Ok(self.backfill(participation, &history)?.added > 0)
+    }
+
+    /// See [`crate::Room::pass_lost_history`].
+    pub(crate) fn pass_lost_history(&mut self, participation: u32) -> Result<bool> {
+        let gap = self.gap(participation)?;
+        let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(false) };
+        let (reached, mut beyond) = (self.buffer.event(oldest.event)?.depth(), Vec::new());
+        for index in self.small_state_with_auth_chain()? {
+            let event = self.buffer.event(index)?;
+            if event.depth() < reached
+                && self.buffer.meta(index)?.log_index.is_none()
+                && !gap.frontier.iter().any(|id| id == event.id())
+            {
+                beyond.push(event);
+            }
+        }
+        beyond.sort_by_key(|event| Reverse(event.depth()));
+        let ids = Vec::from_iter(beyond.iter().take(RESUMED_AT_ONCE).map(|it| it.id().to_owned()));
+        let in_force = self.levels_in(self.current.state())?;
+        self.add_to_frontier(participation, &ids, in_force)?;
+        Ok(!ids.is_empty())
+    }
+
+    /// Nothing if they are too many to read on the room's writer. A room of that size loses no event.
+    fn small_state_with_auth_chain(&self) -> Result<BTreeSet<EventIndex>> {
+        let entries = self.current.state().entries(&self.buffer, Prefix::ALL).take(MOST_DERIVED);
+        let mut unvisited = entries.map(|entry| Ok(entry?.event)).collect::<Result<Vec<_>>>()?;
+        let mut found = BTreeSet::from_iter(unvisited.iter().copied());
+        while let Some(index) = unvisited.pop() {
+            if found.len() >= MOST_DERIVED {
+                return Ok(BTreeSet::new());
+            }
+            let event = self.buffer.event(index)?;
+            unvisited.extend(event.auth.iter().filter(|&&cited| found.insert(cited)));
+        }
+        Ok(found)
+    }
+}
