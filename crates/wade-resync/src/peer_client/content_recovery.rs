@@ -176,8 +176,15 @@ impl PeerClient {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
             let is_fine =
                 view.has_intact(&id)? || view.shown(event.clone())?.redacted_because.is_some();
-            let author = event.sender().server_name().to_owned();
-            Ok(if is_fine { Err(true) } else { Ok((author, view.is_visible_to_us(&event)?)) })
+            let (author, is_for_us) =
+                (event.sender().server_name().to_owned(), view.is_visible_to_us(&event)?);
+            // Where history is not shared, all that came before our join is rightly redacted.
+            let is_withheld = !is_for_us && view.status().join_boundary.is_after(&event);
+            Ok(if is_fine || is_withheld {
+                Err(is_fine || is_overdue)
+            } else {
+                Ok((author, is_for_us))
+            })
         };
         let (author, is_for_us) = match self.room.read(unless_fine).await? {
             Ok(found) => found,

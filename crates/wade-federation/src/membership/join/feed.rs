@@ -11,7 +11,7 @@ use tokio::{
     sync::oneshot,
     time::{self, Instant},
 };
-use wade_graph::{RoomVersion, Verified};
+use wade_graph::{Body, RoomVersion, Verified};
 use wade_keys::{
     Route, WayIn,
     verify::{Verifier, usable},
@@ -116,23 +116,24 @@ async fn pour(
     resident: &OwnedServerName,
 ) -> wade_rooms::Result<()> {
     let (participation, mut events) = (room.status().log_end.participation(), 0);
-    let source = peer_clients.source(room, resident.clone());
+    let (source, mut bare) = (peer_clients.source(room, resident.clone()), Vec::new());
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
         // Where history is not shared they are all redacted, and the join must not wait for
         // authors.
         join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
+        let is_bare = |it: &&Verified| it.body() == Body::Redacted && it.state_key().is_none();
+        bare.extend(support.iter().filter(is_bare).map(|message| message.hash()));
         room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {
-            let events = history.events.clone();
             room.backfill(participation, history).await?;
-            // The resident may lack content that our user may read, as one who was invited.
-            let lacking = room.read(move |view| view.lacking_content(&events)).await?;
-            join_all(lacking.iter().map(|event| source.note_redacted_copy(event.hash()))).await;
         }
     }
     tracing::info!(room = %room.id(), %resident, events, "the feed has ended");
+    // The resident may lack content that our user may read, as one who was invited. Any of these
+    // may be shown later, whether or not it is history yet.
+    join_all(bare.into_iter().map(|message| source.note_redacted_copy(message))).await;
     Ok(())
 }
