@@ -32,14 +32,14 @@ impl Engine {
         Ok(())
     }
 
-    /// Notices if `state`, which is from before our first join, counts users of ours in. We were then
-    /// in the room before, and refused what came while we had no record of it.
+    /// Notices if `state`, which is from before our join, counts users of ours in. They are owed what
+    /// came while we thought them out. At a first join, we have lost our record of the room.
     pub(crate) fn check_for_lost_room(&mut self, state: State) -> Result<()> {
         let state = RoomState::Partial(PartialState::new(state));
-        if self.log.participation() == 1
-            && state.known_on(&self.buffer, &self.identity.server_name)?.joined > 0
-        {
-            self.cache().store.suspect_loss();
+        if state.known_on(&self.buffer, &self.identity.server_name)?.joined > 0 {
+            if self.log.participation() == 1 {
+                self.cache().store.suspect_loss();
+            }
             self.request_recent_history()?;
         }
         Ok(())
