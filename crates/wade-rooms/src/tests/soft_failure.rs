@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
 };
 use crate::Display;
@@ -108,6 +108,56 @@ fn so_it_does_if_he_has_left_of_his_own_accord_in_between() {
     model.add(member(BOB, BOB, "join"));
 
     follow(&mut server, &model, start);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+fn so_it_does_if_he_is_let_in_while_we_are_out() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, fork) = (model.order.len(), model.heads());
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = model.add_after(message(BOB, "Hello"), &[join], &[]);
+    follow(&mut server, &model, start);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    for user in [BOB, ADA] {
+        model.add(member(FOUNDER, user, "invite"));
+    }
+    model.add(member(BOB, BOB, "join"));
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+fn a_message_is_shown_though_our_state_has_only_an_invite_that_crossed_its_senders_join() {
+    assert!(is_shown_after(|model| drop(model.add(member(FOUNDER, BOB, "invite")))));
+}
+
+#[test]
+fn a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps() {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let hello = model.add(message(BOB, "Hello"));
+    let near = model.add(message(FOUNDER, "Near"));
+    let between = model.add(member(BOB, BOB, "leave"));
+    let far = model.add(message(FOUNDER, "Far"));
+
+    server.push(&model, &far);
+    server.supply_state(&model, &far);
+    server.push(&model, &between);
+    server.push(&model, &near);
+    server.supply_state(&model, &near);
+    server.push(&model, &hello);
 
     assert!(server.shown(Display::Quiet).contains(&hello));
 }

@@ -7,11 +7,15 @@ use std::collections::BTreeSet;
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
+use wade_store::rooms::LogIndex;
 
 use crate::{
     NeededAs, Result,
     engine::{Engine, receive::authorize::AuthMode},
 };
+
+/// How many earlier bridges are searched for one that descends from a later one.
+const MAX_TRACED: usize = 8;
 
 /// Each parent of a bridge, with the bridge. Boundary events are left out, since the state at their
 /// parents would rest on a peer's word too.
@@ -96,11 +100,32 @@ impl Engine {
     pub(crate) fn check_bridges_from(&mut self, parent: &Event) -> Result<()> {
         let children = BTreeSet::from_iter(self.bridged_children(parent.hash()));
         for &child in &children {
-            if let Some(row) = self.buffer.meta(child)?.log_index {
+            if let Some(row) = self.first_row_to_follow(child)? {
                 self.reconsider_ancestors(parent, row)?;
             }
         }
         self.check_bridges(children)
+    }
+
+    /// The row of `bridge`, or of an earlier bridge that has turned out to descend from it. A long gap
+    /// can be bridged several times, from its far end backwards.
+    fn first_row_to_follow(&mut self, bridge: EventIndex) -> Result<Option<LogIndex>> {
+        let Some(own) = self.buffer.meta(bridge)?.log_index else { return Ok(None) };
+        if !self.has_soft_failed_since(own) {
+            return Ok(Some(own));
+        }
+        let mut earlier = BTreeSet::new();
+        for other in BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child)) {
+            let row = self.buffer.meta(other)?.log_index.filter(|&row| row < own);
+            earlier.extend(row.map(|row| (row, other)));
+        }
+        for &(row, other) in earlier.iter().skip(earlier.len().saturating_sub(MAX_TRACED)) {
+            let ancestors = self.trace(&*self.buffer.event(other)?, row)?.unwrap_or_default();
+            if ancestors.in_graph.iter().any(|(_, ancestor)| ancestor.index == bridge) {
+                return Ok(Some(row));
+            }
+        }
+        Ok(Some(own))
     }
 
     /// For the end of a re-authorization, which passes such an event before it passes the parents.

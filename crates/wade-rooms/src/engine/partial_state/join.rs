@@ -329,6 +329,7 @@ impl Engine {
         self.complete_destinations(after)?;
         self.check_for_lost_room(before)?;
         self.add_leftovers_to_tips(after)?;
+        self.reconsider_never_admitted()?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())

@@ -108,7 +108,12 @@ impl Engine {
     pub(crate) fn reconsider_soft_failures(&mut self, joins: &[EventIndex]) -> Result<()> {
         let end = self.soft_failures.last_row.next();
         let (mut memberships, mut senders, mut start) = (HashSet::new(), HashSet::new(), end);
-        for &join in joins.iter().filter(|_| end > self.log.floor()) {
+        // They may all be from a participation that has ended.
+        let floor = match end > self.log.start() {
+            true => self.log.floor(),
+            false => LogIndex::start_of(end.participation()),
+        };
+        for &join in joins.iter().filter(|_| end > floor) {
             let line = self.memberships_back_from(join)?;
             for join in line.iter().take_while(|it| it.membership() == Some(Membership::Join)) {
                 memberships.insert(join.index);
@@ -127,8 +132,7 @@ impl Engine {
                 }
             }
         }
-        for row in start.max(self.log.floor()).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0
-        {
+        for row in start.max(floor).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0 {
             if let Some(message) = self.hidden_message(LogIndex(row))?
                 && (senders.contains(message.sender())
                     || message.auth.iter().any(|cited| memberships.contains(cited)))
@@ -140,6 +144,22 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// At the end of a resync, for those who were let in while we were out of the room.
+    pub(crate) fn reconsider_never_admitted(&mut self) -> Result<()> {
+        let mut joins = Vec::new();
+        for user in self.soft_failures.never_admitted.keys() {
+            let member = self.current.state().get(&self.buffer, Slot::member(user))?;
+            let join = member.filter(|it| it.membership == Some(Membership::Join));
+            joins.extend(join.map(|join| join.event));
+        }
+        self.reconsider_soft_failures(&joins)
+    }
+
+    /// Whether an event has soft-failed since `row`.
+    pub(crate) fn has_soft_failed_since(&self, row: LogIndex) -> bool {
+        *self.soft_failures.last_row > row
     }
 
     /// `parent` has turned up, and its child was added without it at the row `bridge`. Since then the
@@ -206,8 +226,10 @@ impl<'a> CaughtUp<'a> {
         for &index in &event.auth {
             let cited = self.buffer.event(index)?;
             let Some(slot) = cited.slot() else { continue };
+            let present = self.get(slot)?;
+            let is_invited = present.as_ref().map_or(Ok(false), |it| self.is_first_invite(it))?;
             // Events are numbered after their auth events, so a lower number replaces no higher one.
-            if self.get(slot)?.is_some_and(|present| present.index >= index)
+            if present.is_some_and(|present| present.index >= index && !is_invited)
                 || self.visited.contains(&index)
                 || self.visited.len() == MAX_APPLIED
             {
@@ -215,12 +237,23 @@ impl<'a> CaughtUp<'a> {
             }
             self.visited.push(index);
             self.apply_auth_events_of(&cited)?;
-            let is_next = self.get(slot)?.is_none_or(|present| cited.auth.contains(&present.index));
+            let is_next = is_invited && cited.membership() == Some(Membership::Join)
+                || self.get(slot)?.is_none_or(|present| cited.auth.contains(&present.index));
             if is_next && self.allows(&cited)? {
                 self.applied.insert(slot, cited);
             }
         }
         Ok(())
+    }
+
+    /// Whether `member` is an invite that follows no other membership. It keeps nobody out, so any
+    /// join may take its place.
+    fn is_first_invite(&self, member: &Event) -> Result<bool> {
+        let (Some(slot), Some(Membership::Invite)) = (member.slot(), member.membership()) else {
+            return Ok(false);
+        };
+        let cited = AuthEvents::load(self.buffer, &member.auth)?;
+        Ok(cited.in_slot(slot).is_none())
     }
 
     fn allows(&self, event: &Event) -> Result<bool> {
