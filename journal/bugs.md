@@ -99,3 +99,9 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator | A join that was made again was pushed to us before the resident's answer, and so continued the participation that nobody counted. The room stayed partial. | `a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answered` | |
 | simulator | Events that came with a join that failed, or as history before a rejoin, were never passed on. | `what_came_with_a_join_that_failed_is_a_tip_once_another_has_succeeded` | |
 | writing a test | A witness took an event out of the state at our join, and the resident, which could have shown it to be true, was never asked. | `nor_for_good_if_it_has_no_key_to_give_and_the_history_is_short` | |
+| simulator, with `join-rules` and `old-parents` | Resolution dropped a join, and the state then had only an older leave, or none. That was taken for leaving by choice, so the user's server was never told. | `or_if_we_had_counted_that_join_before_it_lost` | |
+| the same | Messages stayed soft-failed: against an invite that had crossed the sender's join, in a participation that ended before the sender was let in, or against a leave that had come first across two gaps. | `a_message_is_shown_though_our_state_has_only_an_invite_that_crossed_its_senders_join`, `so_it_does_if_he_is_let_in_while_we_are_out`, `a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps` | |
+| simulator, with `scroll-back` | History ended at a lost event, and was not shown at all once every peer was dead, though we held it. | `history_goes_on_from_what_we_hold_and_past_a_lost_event` | |
+| the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
+| simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
+| simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `nor_on_newer_levels_than_the_resident_put_into_our_join` | |
