@@ -3,21 +3,27 @@
 use std::sync::Arc;
 
 use http::StatusCode;
-use ruma::api::{
-    auth_scheme::AppserviceToken,
-    client::{
-        appservice::{request_ping::v1 as ping, set_room_visibility::v3 as set_visibility},
-        room::Visibility,
+use ruma::{
+    api::{
+        auth_scheme::AppserviceToken,
+        client::{
+            appservice::{request_ping::v1 as ping, set_room_visibility::v3 as set_visibility},
+            room::Visibility,
+        },
+        error::ErrorCode,
     },
-    error::ErrorCode,
+    events::StateEventType,
 };
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{
+    Value,
+    value::{RawValue, to_raw_value},
+};
 use wade_appservices::{Appservice, Appservices};
 use wade_directory::Directory;
 use wade_graph::Event;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_limits::Payer;
-use wade_rooms::{Rooms, View};
+use wade_rooms::{Room, Rooms, View};
 
 use crate::{
     reading::{ClientEvent, Context},
@@ -55,6 +61,23 @@ pub(crate) fn require<'a>(all: &'a Appservices, request: &Incoming) -> Result<&'
     })
 }
 
+/// Refuses a room that is not public, unless one of the application service's users is in it. An
+/// alias would get it sent the room's events, and a listing would show everybody the room's summary.
+pub(crate) async fn check_may_name(appservice: &Appservice, room: &Room) -> Result<()> {
+    let appservice = appservice.clone();
+    let has_access = move |view: &View| -> wade_rooms::Result<bool> {
+        let rules = view.status().state.event(view, StateEventType::RoomJoinRules)?;
+        let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
+        if rules["join_rule"] == "public" {
+            return Ok(true);
+        }
+        let joins = view.members_on(appservice.sender().server_name(), usize::MAX)?;
+        Ok(joins.iter().any(|join| appservice.has_user(join.sender())))
+    };
+    let why = "The room is private, and none of the application service's users is in it";
+    room.read(has_access).await?.then_some(()).ok_or_else(|| MatrixError::forbidden(why))
+}
+
 /// An event as it goes into a transaction.
 pub(crate) fn present(view: &View, event: Arc<Event>) -> wade_rooms::Result<Box<RawValue>> {
     let event = ClientEvent::with_replaced(view, event, Context::Alone)?;
@@ -83,6 +106,9 @@ pub(crate) async fn set_visibility(
         Visibility::Private => false,
         _ => return Err(MatrixError::invalid_param("`visibility` is `public` or `private`")),
     };
+    if is_listed {
+        check_may_name(&appservice, &room).await?;
+    }
     let instance = appservice.instance_id(&request.network_id);
     directory.set_in_network(&instance, room.id(), is_listed).await?;
     Ok(set_visibility::Response::new())

@@ -10,6 +10,7 @@ use ruma::{api::Direction, serde::Raw};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_graph::{Event, EventIndex, Graph, Membership, RoomState, State};
+use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, Mark, MembershipRecord, Result, View};
 use wade_store::StreamPosition;
 
@@ -22,6 +23,9 @@ use crate::Appservice;
 
 /// The rows of a log that are read at once.
 const PAGE: usize = 100;
+/// The state at a join may hold any number of invites, and they go into one step. An honest invite
+/// has also come by itself.
+const INVITES_WITHOUT_ROWS: usize = 100;
 const CLIENT_FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
 
 /// An object's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
@@ -94,9 +98,12 @@ impl<'a> Window<'a> {
 
         let entries = member_changes(interest)?.into_iter().filter_map(|change| change.new);
         let invites = entries.filter(|entry| entry.membership == Some(Membership::Invite));
-        let mut standing = BTreeSet::from_iter(invites.map(|entry| entry.event));
-        standing.extend(self.add_withdrawals(step)?);
-        standing.into_iter().try_for_each(|event| self.add_unless_in_rows(event, step))?;
+        let invites = self.without_rows(invites.map(|entry| entry.event))?;
+        let mut standing = self.without_rows(self.add_withdrawals(step)?)?;
+        standing.extend(invites.into_iter().rev().take(INVITES_WITHOUT_ROWS));
+        for event in standing {
+            self.add(view.event(event)?, self.end.state, step)?;
+        }
         Ok(None)
     }
 
@@ -121,12 +128,31 @@ impl<'a> Window<'a> {
         Ok(standing)
     }
 
-    /// For a state event that counts now, and may have come without a row in the timeline.
-    fn add_unless_in_rows(&self, event: EventIndex, step: &mut Step) -> Result<()> {
-        match self.view.live_entry(event)? {
-            Some(entry) if self.rows().contains(&entry.log_index) => Ok(()),
-            _ => self.add(self.view.event(event)?, self.end.state, step),
+    /// Those of some state events that came without a row in this window's timeline.
+    fn without_rows(
+        &self,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<BTreeSet<EventIndex>> {
+        let mut found = BTreeSet::new();
+        for event in events {
+            if self.view.live_entry(event)?.is_none_or(|it| !self.rows().contains(&it.log_index)) {
+                found.insert(event);
+            }
         }
+        Ok(found)
+    }
+
+    /// Every invite repeats it, so what does not fit in [`sizes::ROOM_PREVIEW`] is left out.
+    fn preview(&self, state: RoomState) -> Result<Vec<Fields>> {
+        let (mut preview, mut space) = (Vec::new(), sizes::ROOM_PREVIEW);
+        for event in self.view.preview(state)? {
+            let event = self.view.shown(event)?.event;
+            if let Some(left) = space.checked_sub(event.json().get().len()) {
+                preview.push(some_fields(event.json(), &CLIENT_FIELDS));
+                space = left;
+            }
+        }
+        Ok(preview)
     }
 
     fn add(&self, event: Arc<Event>, state: RoomState, step: &mut Step) -> Result<()> {
@@ -136,10 +162,7 @@ impl<'a> Window<'a> {
         }
         let invitee = event.target().filter(|_| event.membership() == Some(Membership::Invite));
         if let Some(invitee) = invitee.filter(|it| self.appservice.has_user(it)) {
-            let preview = self.view.preview(state)?.into_iter().map(|it| self.view.shown(it));
-            let preview = preview.map(|shown| Ok(some_fields(shown?.event.json(), &CLIENT_FIELDS)));
-            let preview = preview.collect::<Result<Vec<_>>>()?;
-            json = with_unsigned(&json, "invite_room_state", &preview);
+            json = with_unsigned(&json, "invite_room_state", &self.preview(state)?);
             step.invited.insert(invitee.to_owned());
         }
         step.push(Section::Events, json);

@@ -25,6 +25,7 @@ use wade_store::{Batch, Store, aliases::Alias};
 
 use super::{StateWait, find, not_in_room};
 use crate::{
+    appservices::check_may_name,
     lookups::{Enquirer, Lookups},
     session::Session,
 };
@@ -241,9 +242,9 @@ pub(crate) async fn create(
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
     let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
     match session.appservice() {
-        Some(_) => find(&rooms, &request.room_id).await?,
-        None => state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?,
-    };
+        Some(it) => check_may_name(it, &find(&rooms, &request.room_id).await?).await?,
+        None => drop(state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?),
+    }
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }

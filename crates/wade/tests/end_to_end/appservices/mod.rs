@@ -1,6 +1,7 @@
 //! Application services. `interop::heisenbridge` has a real one.
 
 mod acting;
+mod attacks;
 pub(crate) mod bridge;
 mod queries;
 mod transactions;
