@@ -40,11 +40,13 @@ impl ClientUrl {
         }
     }
 
-    /// Whether this has the same origin as `listed`, and its path or one below it.
+    /// Whether this has the same origin as `listed`, and its path or one below it. A web server
+    /// may read `..%2f` or `..;` as a step up, so the rest of the path can have neither sign.
     pub(crate) fn is_within(&self, listed: &Self) -> bool {
         let rest = self.0.path().strip_prefix(listed.0.path().trim_end_matches('/'));
         self.0[..Position::BeforePath] == listed.0[..Position::BeforePath]
             && rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+            && rest.is_some_and(|rest| !rest.contains(['%', ';']))
     }
 
     /// Any token that it had is removed, as the specification asks.

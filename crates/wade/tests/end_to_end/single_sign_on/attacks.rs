@@ -96,6 +96,8 @@ async fn a_login_token_goes_to_an_unlisted_client_only_if_the_user_agrees() {
         ("http://chat.test/app", "http://chat.test"),
         ("https://chat.test/apple", "chat.test"),
         ("https://chat.test/app/../uploads", "chat.test"),
+        ("https://chat.test/app/..%2fuploads", "chat.test"),
+        ("https://chat.test/app/..;/uploads", "chat.test"),
         ("evil://chat.test/app", "the app that opens “evil:” links"),
     ];
     for (client, shown) in unlisted {
