@@ -41,7 +41,11 @@ impl Page {
         let first = |names: &[&str]| names.iter().find_map(|name| found.texts.get(name)).cloned();
         let property =
             |(name, sources): &(&str, &[&str])| Some((name.to_string(), first(sources)?.into()));
-        Self { properties: PROPERTIES.iter().filter_map(property).collect(), image: first(IMAGE) }
+        let mut properties = JsonObject::from_iter(PROPERTIES.iter().filter_map(property));
+        // A client may make a link of it, and would then run `javascript:`.
+        let is_web = |link: &str| ["https://", "http://"].iter().any(|it| link.starts_with(it));
+        properties.retain(|name, value| name != "og:url" || value.as_str().is_some_and(is_web));
+        Self { properties, image: first(IMAGE) }
     }
 }
 
@@ -163,6 +167,14 @@ mod tests {
             properties(&wrong.concat(), charset_in("text/html; charset=\"latin1\"")),
             expected
         );
+    }
+
+    #[test]
+    fn only_a_web_address_is_passed_on_as_the_pages_own() {
+        let with =
+            |url| properties(format!("<meta property=og:url content={url}>").as_bytes(), None);
+        assert_eq!(with("javascript:alert(1)"), json!({}));
+        assert_eq!(with("https://a.test/b"), json!({ "og:url": "https://a.test/b" }));
     }
 
     #[test]
