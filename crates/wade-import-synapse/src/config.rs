@@ -42,6 +42,10 @@ pub(crate) struct Config {
     pub pepper: String,
     /// Whether passwords and sessions are kept by the Matrix Authentication Service.
     pub delegates_logins: bool,
+    /// Whether the passwords in the database open anything. If not, they may be long out of date.
+    pub takes_own_passwords: bool,
+    /// Whether Synapse shuts out an account that is past its expiry date.
+    pub expires_accounts: bool,
 }
 
 #[derive(Deserialize)]
@@ -60,6 +64,8 @@ struct Yaml {
     old_signing_keys: Option<BTreeMap<String, OldKey>>,
     password_config: Option<Passwords>,
     #[serde(default)]
+    account_validity: Value,
+    #[serde(default)]
     matrix_authentication_service: Value,
     #[serde(default)]
     experimental_features: Value,
@@ -72,9 +78,12 @@ struct Database {
     args: Map<String, Value>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Passwords {
     pepper: Option<String>,
+    /// It may also be `only_for_reauth`.
+    enabled: Option<Value>,
+    localdb_enabled: Option<bool>,
 }
 
 impl Config {
@@ -110,15 +119,21 @@ impl Config {
             }
         };
         let media = folder.join(yaml.media_store_path.unwrap_or("media_store".into()));
+        let passwords = yaml.password_config.unwrap_or_default();
+        let delegates_logins = yaml.matrix_authentication_service["enabled"] == true
+            || yaml.experimental_features["msc3861"]["enabled"] == true;
         Ok(Self {
             server_name,
             database,
             media: locations.media.clone().unwrap_or(media),
             signing_keys,
             old_signing_keys: yaml.old_signing_keys.unwrap_or_default(),
-            pepper: yaml.password_config.and_then(|it| it.pepper).unwrap_or_default(),
-            delegates_logins: yaml.matrix_authentication_service["enabled"] == true
-                || yaml.experimental_features["msc3861"]["enabled"] == true,
+            pepper: passwords.pepper.unwrap_or_default(),
+            delegates_logins,
+            takes_own_passwords: !delegates_logins
+                && passwords.enabled.is_none_or(|enabled| enabled == true)
+                && passwords.localdb_enabled != Some(false),
+            expires_accounts: yaml.account_validity["enabled"] == true,
         })
     }
 }

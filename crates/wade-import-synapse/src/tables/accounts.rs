@@ -1,14 +1,30 @@
 //! Accounts, with their profiles and filters.
 
-use ruma::{OwnedUserId, UserId, api::client::filter::FilterDefinition};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedUserId, UserId, api::client::filter::FilterDefinition,
+};
 use wade_store::accounts::{Account, ProfileChange};
 
-use crate::{Error, Result, source::Json, steps::Steps};
+use crate::{Error, Result, config::Config, source::Json, steps::Steps};
 
 /// Why the user `u` may not log in although they are not deactivated, or else NULL. Wade has none of
 /// these conditions, and deactivates such an account without erasing anything.
-pub(super) const WHY_SHUT_OUT: &str = "CASE WHEN u.is_guest <> 0 THEN 'a guest'
-    WHEN u.locked THEN 'locked' WHEN NOT u.approved THEN 'not approved' END";
+fn why_shut_out(config: &Config) -> String {
+    let now = MilliSecondsSinceUnixEpoch::now().get();
+    format!(
+        "CASE WHEN u.is_guest <> 0 THEN 'a guest'
+            WHEN u.locked THEN 'locked' WHEN NOT u.approved THEN 'not approved'
+            WHEN {} AND EXISTS (SELECT 1 FROM account_validity v
+                WHERE v.user_id = u.name AND v.expiration_ts_ms <= {now}) THEN 'expired' END",
+        config.expires_accounts
+    )
+}
+
+/// Whether Synapse would take the access tokens that it has for the user `u`.
+pub(super) fn has_sessions(config: &Config) -> String {
+    let (is_in_charge, why) = (!config.delegates_logins, why_shut_out(config));
+    format!("({is_in_charge} AND COALESCE(u.deactivated, 0) = 0 AND {why} IS NULL)")
+}
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     let local = |localpart: String| {
@@ -51,8 +67,9 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
 
 fn accounts(steps: Steps<'_>) -> Result<()> {
     type Row = (OwnedUserId, Option<String>, bool, bool, bool, bool, Option<String>);
+    let why = why_shut_out(steps.config);
     let sql = format!(
-        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, {WHY_SHUT_OUT}
+        "SELECT name, password_hash, admin, deactivated, suspended, shadow_banned, {why}
          FROM users u ORDER BY name"
     );
     steps.copy("accounts", &sql, |row: Row, batch| {
@@ -66,9 +83,14 @@ fn accounts(steps: Steps<'_>) -> Result<()> {
         if is_shadow_banned {
             batch.add_import_note("shadow-banned accounts that are now suspended", user.as_str());
         }
+        let hash = hash.filter(|hash| !hash.is_empty());
+        if hash.is_some() && !steps.config.takes_own_passwords {
+            batch
+                .add_import_note("passwords left behind: Synapse did not take them", user.as_str());
+        }
         let is_deactivated = is_deactivated || shut_out.is_some();
         let account = Account {
-            password_hash: hash.filter(|hash| !hash.is_empty()),
+            password_hash: hash.filter(|_| steps.config.takes_own_passwords),
             is_admin: is_admin && !is_deactivated,
             is_deactivated,
         };

@@ -4,7 +4,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedDeviceId, OwnedUserId};
 use wade_accounts::hash_token;
 use wade_store::devices::{TokenHash, TokenHashes};
 
-use super::accounts::WHY_SHUT_OUT;
+use super::accounts::has_sessions;
 use crate::{Result, steps::Steps};
 
 /// Whether `d` is a device that comes over. Synapse lists each cross-signing key as a hidden one.
@@ -24,10 +24,10 @@ type DeviceRow = (OwnedUserId, OwnedDeviceId, Option<String>, Option<u64>, Optio
 type TokenRow = (String, Option<u64>, Option<String>, Option<u64>, Option<String>);
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
+    let has_sessions = has_sessions(steps.config);
     // A bridge's sender has no row among the users. It gets its account at the first start.
     let sql = format!(
-        "SELECT d.user_id, d.device_id, d.display_name, d.last_seen, d.ip,
-            COALESCE(u.deactivated, 0) = 0 AND {WHY_SHUT_OUT} IS NULL
+        "SELECT d.user_id, d.device_id, d.display_name, d.last_seen, d.ip, {has_sessions}
          FROM devices d LEFT JOIN users u ON u.name = d.user_id WHERE {IS_COPIED}
          ORDER BY d.user_id, d.device_id"
     );

@@ -4,7 +4,7 @@ use ruma::{OwnedDeviceId, OwnedUserId, api::client::push::Pusher};
 use serde_json::{Value, json};
 use wade_store::pushers::PusherKey;
 
-use super::devices::IS_COPIED;
+use super::{accounts::has_sessions, devices::IS_COPIED};
 use crate::{Error, Result, source::Json, steps::Steps};
 
 type Row = (
@@ -23,12 +23,14 @@ type Row = (
 );
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
+    let has_sessions = has_sessions(steps.config);
     // An old pusher names its access token instead of its device.
     let sql = format!(
         "SELECT p.user_name, d.device_id, p.kind, p.enabled IS NOT FALSE, p.app_id, p.pushkey,
             p.app_display_name, p.device_display_name, p.profile_tag, p.lang, p.data, p.ts
          FROM pushers p LEFT JOIN access_tokens a ON a.id = p.access_token
-         LEFT JOIN devices d ON d.user_id = p.user_name
+         LEFT JOIN users u ON u.name = p.user_name
+         LEFT JOIN devices d ON d.user_id = p.user_name AND {has_sessions}
             AND d.device_id = COALESCE(p.device_id, a.device_id) AND {IS_COPIED}
          ORDER BY p.id"
     );
@@ -38,7 +40,10 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
             return Err(Error::unfit("Wade sends no email", app_id));
         }
         let Some(device) = device.filter(|_| is_on) else {
-            return Err(Error::unfit("they are switched off, or have no device", app_id));
+            return Err(Error::unfit(
+                "they are switched off, or have no device that is logged in",
+                app_id,
+            ));
         };
         let pusher = json!({
             "kind": kind,

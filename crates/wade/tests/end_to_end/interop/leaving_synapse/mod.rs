@@ -2,6 +2,7 @@
 
 mod community;
 mod portrait;
+mod privileges;
 
 use std::{
     collections::BTreeMap,
