@@ -53,6 +53,10 @@ back (`2a01c82`).
 **A partial state lost its own user's join** in a room that had once been closed: resolving the few events that we had
 replayed the old join rule. The lab's usual room has no such past, so it took a run with another history to find it.
 
+**Everybody who joined before a branch may be gone,** and then nobody counted it, though every server held it. So when a room has been silent for
+six minutes, a server goes back from its tips and its heads together. If it holds all the events down to where they meet, it knows that the tip is
+no ancestor of its join, and merges it on nobody's word.
+
 ## Whether it still stands
 
 Yes. A silent room in which no Wade server with full state may send is not merged until somebody speaks.

@@ -39,6 +39,7 @@ impl Driver {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
+        spawn_worker("overlooked heads", merge::find_overlooked_heads(room.clone()));
         let driver =
             Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
         spawn_worker("repair", driver.run(claims));

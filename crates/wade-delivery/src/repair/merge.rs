@@ -12,7 +12,7 @@ use std::{
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{Error, Result, Room, Status, is_dummy};
+use wade_rooms::{Error, Result, Room, Status, View, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -27,6 +27,9 @@ const SPREAD: Duration = Duration::from_secs(3);
 /// A member can show each server a fork of its own, which only that server will merge. So each
 /// merge doubles the rest before our next, up to this, and the rest starts over after twice as long.
 const LONGEST_REST: Duration = Duration::from_mins(5);
+
+/// Longer than any server waits to merge a fork.
+const OVERLOOKED_AFTER: Duration = Duration::from_mins(6);
 
 /// What a server has to do with a fork.
 #[derive(Clone, Copy)]
@@ -51,6 +54,32 @@ pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
             Err(error) => {
                 tracing::warn!(room = %room.id(), "a fork was not merged: {error}");
                 time::sleep(AUTHORS_WAIT).await;
+            }
+        }
+    }
+}
+
+/// Brings up the branches that no other server has merged, once the room has been silent for long
+/// enough that any would have.
+pub(super) async fn find_overlooked_heads(room: Room) {
+    let news = |status: &Status| (status.log_end, status.tips.clone());
+    loop {
+        let has_tips = |status: &Status| status.tips.iter().next().is_some();
+        let seen = news(&room.until(|status| status.is_comparable() && has_tips(status)).await);
+        time::sleep(OVERLOOKED_AFTER).await;
+        if news(&room.status()) != seen {
+            continue;
+        }
+        let add = async {
+            for head in room.read(View::overlooked_heads).await? {
+                room.add_uncounted_head(head, room.status().us).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        match add.await {
+            Ok(()) => drop(room.until(|status| news(status) != seen).await),
+            Err(error) => {
+                tracing::warn!(room = %room.id(), "its tips were not looked into: {error}")
             }
         }
     }

@@ -300,3 +300,49 @@ fn a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answere
 
     assert_eq!(server.engine.status().resync.unwrap().join, again);
 }
+
+#[test]
+fn a_tip_is_an_overlooked_head_only_once_the_history_shows_that_our_join_does_not_follow_it() {
+    let mut model = room();
+    let beside = model.add(topic(FOUNDER, "Beside"));
+    model.order.pop();
+    let ancestor = model.add(message(MALLORY, "Before the join"));
+    (0..3).for_each(|_| chatter(&mut model));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let history = model.order.clone();
+    let tips = [&ancestor, &beside].map(|id| model[id].event.clone());
+    server.engine.receive_tips(tips.into(), "hub".try_into().unwrap()).unwrap();
+    server.run();
+    assert!(server.view().overlooked_heads().unwrap().is_empty());
+
+    server.store_outliers(&model, history);
+
+    let view = server.view();
+    assert_eq!(view.overlooked_heads().unwrap(), [view.find(&beside).unwrap().unwrap().index]);
+}
+
+/// A later member finds the parents of an old tip in our history, which has only stored events.
+#[test]
+fn an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored() {
+    for is_child_first in [false, true] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let membership =
+            model.order.iter().rfind(|&id| model[id].event.state_key() == Some(MALLORY));
+        let membership = membership.unwrap().clone();
+        model.add(member(MALLORY, MALLORY, "join"));
+        let survivor = model.add(message(MALLORY, "Under my new name"));
+        let child = model.add_after(
+            message(MALLORY, "Under my old one"),
+            slice::from_ref(&survivor),
+            &[membership],
+        );
+
+        let order = if is_child_first { [&child, &survivor] } else { [&survivor, &child] };
+        order.into_iter().for_each(|id| server.push(&model, id));
+
+        assert!(server.tips_for("hub").contains(&survivor), "{is_child_first}");
+    }
+}

@@ -6,6 +6,7 @@ mod heads;
 mod history;
 mod join_state;
 mod moderators;
+mod overlooked;
 mod peer_state;
 mod policy;
 mod redaction;

@@ -44,15 +44,8 @@ impl TipTracker {
         }
     }
 
-    /// A tip stands for its parents only if they are from its own server. Otherwise anybody could
-    /// make us forget a tip, by citing it and then flooding their own share of the list.
-    fn replace_parents(&mut self, child: &Pdu, payer: &ServerName) {
-        let server = Some(payer.as_str());
-        for parent in child.prev_events().iter().filter_map(|id| EventHash::of(id)) {
-            if [self.lasting.server_of(parent), self.waiting.server_of(parent)].contains(&server) {
-                self.remove(parent);
-            }
-        }
+    fn is_charged_to(&self, tip: EventHash, payer: &ServerName) -> bool {
+        [self.lasting.server_of(tip), self.waiting.server_of(tip)].contains(&Some(payer.as_str()))
     }
 }
 
@@ -73,7 +66,9 @@ impl Engine {
 
     /// `event` came as news and has been looked at. It is a tip if it is still pending.
     pub(super) fn add_tip_if_waiting(&mut self, event: &Pdu) -> Result<()> {
-        if self.pending.is_childless(event) && self.may_be_a_members(event)? {
+        let is_out_of_reach = self.pending.is_childless(event)
+            || self.pending.get(event.id()).is_some() && self.buffer.find(event.id())?.is_none();
+        if is_out_of_reach && self.may_be_a_members(event)? {
             let payer = self.payer_of_tip(event)?;
             self.replace_parent_tips(event, payer)?;
             self.tips.waiting.insert(event.hash(), payer);
@@ -81,10 +76,20 @@ impl Engine {
         Ok(())
     }
 
-    /// Nobody fetches the parents of an event that fails its own auth events.
+    /// A tip stands for its parents only if they are from its own server. Otherwise anybody could
+    /// make us forget a tip, by citing it and then flooding their own share of the list. Nor does
+    /// anybody fetch the parents of an event that fails its own auth events, or find in our history
+    /// one that still lacks an auth event.
     fn replace_parent_tips(&mut self, child: &Pdu, payer: &ServerName) -> Result<()> {
         if self.buffer.find_meta(child.id())?.is_some_and(|(_, meta)| !meta.fails_auth_events) {
-            self.tips.replace_parents(child, payer);
+            for id in child.prev_events() {
+                if let Some(parent) = EventHash::of(id)
+                    && self.tips.is_charged_to(parent, payer)
+                    && self.buffer.find(id)?.is_some()
+                {
+                    self.tips.remove(parent);
+                }
+            }
         }
         Ok(())
     }
