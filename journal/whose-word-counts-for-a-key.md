@@ -82,10 +82,14 @@ That cured about half of the class. In most of the rest a witness held the event
 |---|---|
 | Let the key use power if it fits an event of our state (not built) | A member forges the administrator's join, which needs no power. On the next newcomer that join is in the state, and fits. |
 | Have witnesses pass on second-hand keys (not built) | It needs an extension, since a notary's answer names no room, and does not help where the key is lost. |
-| **Take the event from a witness** | Chosen. It is ruling 4's argument: a witness that would lie about the event could as well invent the key. |
+| Take any event from a witness (built, and removed) | It cured nearly all of them. I argued as ruling 4 does: a witness that would lie about the event could as well invent the key. But that is true only of a liar. |
+| **Take from a witness only what needs no power, and only if nobody has a key** | Chosen. It gives nobody more than a member's invented key does. |
 
-That makes an honest server's copy worth more than it was, so it no longer serves what it takes for a forgery, or holds only because some resident sent it.
-A moderator's use of power that no witness has is still lost, and is listed as a [defect](../docs/guarantees.md#saved).
+An honest witness passes on keys only from their owners, but it passes on events that it took on anybody's word. So a member without power, through whom a moderator had once
+joined, had the moderator's server take power levels in a dead administrator's name, and every other server took them from there. A review found that, as a test.
+
+A server also no longer serves what it takes for a forgery, or holds only because some resident sent it.
+A dead moderator's use of power is still lost where no notary or witness has the key. The log says so, and it is listed as a [defect](../docs/guarantees.md#saved).
 
 ## Whether it still stands
 

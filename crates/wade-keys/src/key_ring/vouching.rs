@@ -96,7 +96,10 @@ impl KeyRing {
         let is_unknown = self.0.ring.read(server, |held| Some(held.is_unknown_in(room)));
         if is_news && is_unknown != Some(false) && kept.admit(&payer).is_ok() {
             let vouched = Vouched::by(of_members);
-            tracing::info!(%room, %server, keys = vouched.count(), "no notary or witness knows this dead server");
+            tracing::warn!(
+                %room, %server, keys = vouched.count(),
+                "no notary or witness knows this dead server, so those of its events that need power are left out until one in `federation.notaries` does"
+            );
             self.0.ring.update(server, |held| held.take_members_word(room, vouched));
         }
     }
@@ -119,6 +122,11 @@ impl KeyRing {
                 KeyUse::NewEvents => self.0.owners.is_unreachable(server),
                 KeyUse::OldEvents => true,
             }
+    }
+
+    /// Whether `room`'s members have been asked, and none of them knew any key of `server` either.
+    pub(crate) fn is_unknown_to_all(&self, room: &RoomId, server: &ServerName) -> bool {
+        self.0.ring.read(server, |held| Some(held.members_word(room)?.count())) == Some(None)
     }
 
     /// The key that `room`'s members vouch for, if it was valid `at` that time.

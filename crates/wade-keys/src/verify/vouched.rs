@@ -1,12 +1,11 @@
 //! The events of a dead server whose key no notary or witness has.
 //!
-//! Such an event is taken in two cases, and checked again if a better source ever speaks.
+//! The member that brings such an event may have made it up, and must gain nothing by that but a
+//! dead server's name. So the event must need no power, and nothing that we hold may speak against
+//! it. It is checked again if a better source ever speaks.
 //!
-//! - A witness gives it to us. An event's ID is a hash, and a witness that would lie about the event
-//!   could as well invent the key (ruling 4).
-//! - Ordinary members vouch for a key that verifies it. The one that brings it may have made it up,
-//!   key and all, and must gain nothing by that but a dead server's name. So the event must need no
-//!   power, and the key must be the one that the server's members in our state have signed with.
+//! That goes for a witness too. Unlike a key, which it passes on only from the owner, an event is
+//! something that an honest witness may itself have taken on a liar's word.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +19,15 @@ use crate::{
     KeyRing, WayIn,
     key_ring::{Asker, Bringer},
 };
+
+/// Why a server is taken to have signed an event.
+#[derive(Clone, Copy)]
+enum Ground {
+    /// The key on which the members agree verifies its signature.
+    MembersKey,
+    /// Nobody has any key of that server, but a witness has given us the event.
+    WitnessHasIt,
+}
 
 impl Verifier {
     /// The last resort for the events whose keys could not be found. If members have yet to be asked,
@@ -76,22 +84,27 @@ impl Verifier {
         else {
             return false;
         };
-        if way.witnesses().await.includes(&way.origin) {
-            return true;
+        let mut grounds = Vec::new();
+        for server in signers {
+            if event.is_signed_by(server, |key| self.keys.vouched_key(id, server, key, at)) {
+                grounds.push((server.clone(), Ground::MembersKey));
+            } else if self.keys.is_unknown_to_all(id, server)
+                && way.witnesses().await.includes(&way.origin)
+            {
+                grounds.push((server.clone(), Ground::WitnessHasIt));
+            } else {
+                return false;
+            }
         }
-        let has_signed = |server: &OwnedServerName| {
-            event.is_signed_by(server, |key| self.keys.vouched_key(id, server, key, at))
-        };
-        if !signers.iter().all(has_signed) {
-            return false;
-        }
-        let (keys, event, signers) = (self.keys.clone(), event.claimed().clone(), signers.to_vec());
+        let (keys, event) = (self.keys.clone(), event.claimed().clone());
         let judge = move |view: &View| -> Result<bool> {
-            for server in &signers {
+            for (server, ground) in &grounds {
+                let (room, id) = (view.id(), event.id());
                 if !view.confirmed_levels()?.needs_no_power(view.version(), &event, server) {
+                    tracing::debug!(%room, %id, %server, "it needs power, and so a better key");
                     return Ok(false);
-                } else if !fits_our_state(&keys, view, &event, server)? {
-                    tracing::info!(room = %view.id(), %server, "the key that members vouch for does not fit our state");
+                } else if !fits_our_state(&keys, view, &event, server, *ground)? {
+                    tracing::debug!(%room, %id, %server, "the key that members vouch for does not fit our state");
                     return Ok(false);
                 }
             }
@@ -115,13 +128,20 @@ async fn ask_members(keys: KeyRing, way: WayIn, server: OwnedServerName) {
     keys.ask_members(&server, &witnesses, bringer, members).await;
 }
 
-/// Whether the vouched keys of `server` verify what our state has from it: the sender's own member
-/// event, and one of any other member's. A signature fits only one key, so those are a veto of our own.
-fn fits_our_state(keys: &KeyRing, view: &View, event: &Pdu, server: &ServerName) -> Result<bool> {
+/// Whether what our state has from `server` rests on the same ground: the sender's own member event,
+/// and one of any other member's. A signature fits only one key, so those are a veto of our own.
+fn fits_our_state(
+    keys: &KeyRing,
+    view: &View,
+    event: &Pdu,
+    server: &ServerName,
+    ground: Ground,
+) -> Result<bool> {
     let senders = view.status().state.known().event(view, Slot::member(event.sender()))?;
     let held = senders.into_iter().chain(view.members_on(server, 1)?);
-    Ok(held.filter(|held| held.sender().server_name() == server).all(|held| {
-        Unverified::of_stored(view.version(), &held)
-            .is_ok_and(|held| keys.is_signed_with_vouched_key(&held, server))
+    Ok(held.filter(|held| held.sender().server_name() == server).all(|held| match ground {
+        Ground::MembersKey => Unverified::of_stored(view.version(), &held)
+            .is_ok_and(|held| keys.is_signed_with_vouched_key(&held, server)),
+        Ground::WitnessHasIt => !view.status().unproven.contains(held.index),
     }))
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::Member;
 use crate::{
     disks::{keep_only_the_key, start_with_only_the_key},
-    harness::{Puppet, Server, Speaks, User, World, eventually},
+    harness::{Puppet, Speaks, User, World, eventually},
     joining::{Pen, converge, has_membership, pdu, promote, push, scroll_back},
 };
 
@@ -335,26 +335,22 @@ async fn so_does_an_ordinary_member_and_all_that_was_built_on_their_events() {
     converge(&hub.user, &other.user, room).await;
 }
 
-/// The newcomer's resident has the founder's key only from its own, and so does not pass it on.
+/// The other server is a witness that has the events and no key, as if it had lost that in a crash.
 #[tokio::test]
-async fn so_does_a_use_of_power_that_a_witness_has_taken() {
-    let Scene { world, room, hub, other, home } = &mut Scene::new(Speaks::Wade).await;
-    hub.gate.hold("/key/");
-    hub.cut_off_from(home);
+async fn so_does_one_whose_key_nobody_has_if_a_witness_has_their_events() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+    hub.server.stop().await;
     home.user.join(room, other.name()).await;
-    converge(&home.user, &other.user, room).await;
-    let mut newcomer = Server::new(world);
-    newcomer.set("federation.presume_dead_after_s", 0).start().await;
-    let bob = newcomer.user("bob").await;
-    hub.gate.shut_out(newcomer.name());
-    bob.join(room, home.name()).await;
-    converge(&bob, &other.user, room).await;
+    let last_words = home.user.say(room, "Last words").await;
+    other.gets(room, &last_words).await;
+    home.server.kill();
+    other.gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
 
-    let topic = hub.user.set_topic(room, "Last words").await;
-    other.gets(room, &topic).await;
-    hub.server.kill();
+    hub.server.set("federation.presume_dead_after_s", 1).start().await;
 
-    bob.sees(room, &topic).await;
+    hub.gets(room, &last_words).await;
+    converge(&hub.user, &other.user, room).await;
 }
 
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.

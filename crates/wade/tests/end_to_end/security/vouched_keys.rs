@@ -33,6 +33,12 @@ async fn presuming_death_at_once(world: &World) -> Server {
 
 impl Scene {
     async fn new() -> Self {
+        let scene = Self::before_mallory_vouches().await;
+        vouch_for(&scene.rogues_gate, &[&scene.invented]);
+        scene
+    }
+
+    async fn before_mallory_vouches() -> Self {
         let world = World::new();
         let (hub, (rogue, rogues_gate), mut absent) = tokio::join!(
             presuming_death_at_once(&world),
@@ -45,7 +51,6 @@ impl Scene {
         let room = ada.create_public_room().await;
         mallory.join(&room, hub.name()).await;
         let invented = invented_for(&absent);
-        vouch_for(&rogues_gate, &[&invented]);
         Self { world, room, hub, ada, rogue, rogues_gate, mallory, absent, dan, invented }
     }
 
@@ -227,4 +232,43 @@ async fn no_member_is_asked_about_a_server_that_has_only_been_down_for_a_moment(
 
     assert!(scene.rogues_gate.requests().iter().all(|line| !line.contains("/query")));
     assert!(lacks(&scene.ada, &scene.room, &join).await);
+}
+
+/// Mallory has no power and is not the hub's witness. A moderator has merely joined through her.
+#[tokio::test]
+async fn a_member_cannot_use_a_dead_administrators_power_by_way_of_an_honest_witness() {
+    for gives_a_key in [false, true] {
+        let scene = Scene::before_mallory_vouches().await;
+        if gives_a_key {
+            vouch_for(&scene.rogues_gate, &[&scene.invented]);
+        }
+        let moderators = presuming_death_at_once(&scene.world).await;
+        let Scene { room, hub, rogue, ada, mallory, dan, .. } = &scene;
+        let wendy = moderators.user("wendy").await;
+        wendy.join(room, rogue.name()).await;
+        has_membership(ada, room, &wendy, "join").await;
+        let users = json!({ "users": { &dan.id: 100, &wendy.id: 50 } });
+        ada.set_state(room, "m.room.power_levels", users).await;
+        converge(&wendy, ada, room).await;
+        let join = scene.forge_join().await;
+        scene.push(&moderators, &[&join]).await;
+        has_membership(&wendy, room, dan, "join").await;
+        wendy.say(room, "Hello, Dan").await;
+        has_membership(ada, room, dan, "join").await;
+        let takeover = json!({ "users": { &dan.id: 100, &mallory.id: 100, &wendy.id: 50 } });
+        let pen = scene.pen().await;
+        let takeover = pen.event("m.room.power_levels", Some(""), takeover, join.id().as_str());
+
+        scene.push(&moderators, &[&takeover]).await;
+
+        // With a key, Mallory deceives the server whose witness she is. It goes no further.
+        if gives_a_key {
+            wendy.sees(room, takeover.id().as_str()).await;
+            wendy.say(room, "What was that?").await;
+        }
+        let refuser = if gives_a_key { hub } else { &moderators };
+        refuser.logs("it needs power, and so a better key").await;
+        let levels = ada.content(room, "m.room.power_levels").await.ok();
+        assert_eq!(levels["users"].get(&mallory.id), None);
+    }
 }
