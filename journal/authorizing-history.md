@@ -32,6 +32,9 @@ nothing, since with old parents the same event is valid everywhere. A Wade peer 
 it rejects. If an auth event is forbidden and is in no line of predecessors, we ask for the state before it. A forged
 chain of any length costs one request.
 
+A user for whom the state at our join has no line was no member, whatever join their message cites. That join lost a resolution, as those
+do that cross the closing of a room. This hides the few messages that were valid on its branch, and the many after the merge that were not.
+
 ### Where an estimate will not do
 
 Visibility was estimated too: we stepped the state back over each event, newest first, and asked a peer only at a change of
@@ -75,6 +78,10 @@ Backfill takes it as too late; a server that applied it serves the target redact
 
 We also gave clients the redactions that we did not apply, and clients apply whatever they are given. Those are now
 withheld.
+
+**Most pages of a wide graph repeated what we had.** We went back from ten events of a frontier of over a hundred, and a peer answers with
+the deepest ancestors of those. So each event that had been left out later filled a page by itself. The audit of `raid`, in which a
+newcomer scrolls back through 63,000 events, took about ten minutes. We now name the hundred that have waited longest, and it takes about two.
 
 ## Whether it still stands
 
