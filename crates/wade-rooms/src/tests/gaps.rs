@@ -296,3 +296,18 @@ fn our_next_event_does_not_cite_our_last_one_once_a_gap_after_that_is_filled() {
 
     assert_eq!(model[&next].event.prev_events(), [bridge]);
 }
+
+#[test]
+fn a_backlog_shrinks_though_more_keeps_coming_and_no_turn_has_time_to_spare() {
+    let Story { model, server, .. } = &mut Story::with_users(0);
+    let events = Vec::from_iter((0..100).map(|_| model.add(message(FOUNDER, "hello"))));
+    events[1..50].iter().for_each(|event| server.push(model, event));
+
+    for id in events[..1].iter().chain(&events[50..]) {
+        let event = model[id].event.clone();
+        server.engine.receive(vec![event], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
+        server.engine.advance_while(|| false).unwrap();
+    }
+
+    assert_eq!(server.engine.status().pending, 0);
+}

@@ -18,6 +18,9 @@ use crate::{
 
 /// After a restart or a resync, every pending event is ready at once.
 const MOST_OWED_STEPS: usize = 1000;
+/// An event that has to wait is looked at about three times before it is in the graph. With no more
+/// steps than that for each new one, a backlog could only grow.
+const STEPS_FOR_EACH_READY: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
@@ -183,11 +186,12 @@ impl Engine {
         Ok(())
     }
 
-    /// Looks at the events that are ready, and while there is time at those that they set free, so
-    /// that a long cascade is no stall. Putting off the former would only let senders outrun us.
+    /// Looks at the events that are ready and at those that they set free. A long cascade must be no
+    /// stall, so it stops when time is up, but not before it has done enough that senders, who wait
+    /// for the turn's end, cannot outrun us.
     pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
         self.pending.resume_deferred(self.heads.vacancies());
-        let mut owed = 0..self.pending.ready().min(MOST_OWED_STEPS);
+        let mut owed = 0..(STEPS_FOR_EACH_READY * self.pending.ready()).min(MOST_OWED_STEPS);
         while (owed.next().is_some() || has_time())
             && let Some(id) = self.pending.next_ready()
         {
