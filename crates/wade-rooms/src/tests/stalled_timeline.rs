@@ -72,6 +72,24 @@ fn nothing_is_passed_while_the_room_is_behind_unless_that_never_ends() {
 }
 
 #[test]
+fn a_gap_that_is_closing_is_given_a_little_longer() {
+    let (mut server, mut model) = in_a_conversation();
+    let said = said(&mut model, [FOUNDER, FOUNDER, FOUNDER, FOUNDER, MALLORY]);
+    said[3..].iter().for_each(|id| server.push(&model, id));
+    let start = Instant::now();
+    let mut last_shown = |arriving: &[OwnedEventId], millis| {
+        arriving.iter().for_each(|id| server.push(&model, id));
+        server.engine.show_overdue_messages(start + Duration::from_millis(millis)).unwrap();
+        server.run();
+        server.shown(Display::Live).pop().unwrap()
+    };
+    last_shown(&[], 0);
+
+    assert_eq!(last_shown(&said[..1], 1800), said[0]);
+    assert_eq!(last_shown(&said[1..2], 2500), said[4]);
+}
+
+#[test]
 fn after_a_slow_join_the_first_messages_wait_less() {
     let (mut server, mut model) = in_a_conversation();
     let [_, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);

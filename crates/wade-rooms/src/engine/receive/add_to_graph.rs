@@ -39,6 +39,7 @@ impl Engine {
         let display = self.append(event, display)?;
         if display == Display::Live {
             self.record_shown(event, log_index)?;
+            self.record_progress(event);
         }
         let below_join = self.is_below_join(event)?;
         if (below_join || self.is_boundary_event(event))

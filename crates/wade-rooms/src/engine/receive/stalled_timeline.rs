@@ -24,6 +24,12 @@ use crate::{Lag, Result, engine::Engine};
 /// and for fetching its sender's key and membership.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 
+/// While other messages are being shown the gap is most likely closing, so a message waits this much
+/// longer. Its sender's key and membership have been fetched meanwhile.
+const WHILE_MOVING: Duration = Duration::from_millis(900);
+/// The timeline counts as moving for this long after a message. A page of a gap comes within that.
+const MOVES_FOR: Duration = Duration::from_millis(500);
+
 /// A user who has asked to join has been waiting since then, so the first messages wait only until
 /// this long after that.
 const FIRST_MESSAGE_BY: Duration = Duration::from_millis(2200);
@@ -39,23 +45,39 @@ pub(crate) struct StalledMessages {
     waiting: VecDeque<(Instant, OwnedEventId)>,
     asked_to_join: Option<Instant>,
     behind_until: Option<Instant>,
+    /// Whether the timeline has moved in this turn.
+    has_moved: bool,
+    moves_until: Option<Instant>,
 }
 
 impl StalledMessages {
     pub(crate) fn next_due(&self) -> Option<Instant> {
         let &(due, _) = self.waiting.front()?;
-        Some(self.behind_until.map_or(due, |until| until.clamp(due, due + Lag::LONGEST_WAIT)))
+        let put_off =
+            |until: Option<Instant>, most| until.map_or(due, |it| it.clamp(due, due + most));
+        Some(
+            put_off(self.behind_until, Lag::LONGEST_WAIT)
+                .max(put_off(self.moves_until, WHILE_MOVING)),
+        )
+    }
+
+    /// When a newcomer's first message is due, unless that is long past.
+    fn first_due(&self, now: Instant) -> Option<Instant> {
+        let due = self.asked_to_join? + FIRST_MESSAGE_BY;
+        (now < due + LONGEST_WAIT / 2).then_some(due)
     }
 
     fn due(&self, now: Instant) -> Instant {
-        let first_due = self.asked_to_join.map(|asked| asked + FIRST_MESSAGE_BY);
-        match first_due.filter(|&due| now < due + LONGEST_WAIT / 2) {
+        match self.first_due(now) {
             Some(due) => due.clamp(now + SHORTEST_WAIT, now + LONGEST_WAIT),
             None => now + LONGEST_WAIT,
         }
     }
 
     fn pop_overdue(&mut self, now: Instant) -> Option<OwnedEventId> {
+        if std::mem::take(&mut self.has_moved) && self.first_due(now).is_none() {
+            self.moves_until = Some(now + MOVES_FOR);
+        }
         let due = self.due(now);
         self.waiting.extend(self.new.drain(..).map(|id| (due, id)));
         self.next_due().filter(|&due| due <= now)?;
@@ -81,6 +103,11 @@ impl Engine {
         {
             self.stalled.asked_to_join = None;
         }
+    }
+
+    /// Records that `event` has been added to the graph and shown, with nothing passed.
+    pub(super) fn record_progress(&mut self, event: &Pdu) {
+        self.stalled.has_moved |= event.sender().server_name() != self.identity.server_name;
     }
 
     /// Records until when the room counts as behind.
