@@ -29,6 +29,12 @@ full state only when the raid was over. Four costs grew with its lag, and fed ea
 The four were changed together, so the shares are from a profile and not from separate runs. On quiet machines the newcomers
 had kept up even before. The spiral needs a server that is short of CPU for a few seconds, as a real one often is.
 
+That was not all of it. With three newcomers at once on shared cores, two of them added only 250 events a second to the graph, of 600 that
+came, and were 5 s behind when the raid ended. A turn of the writer looked once at each event that was ready, and went on only if it
+had time left. But an event that waits needs about three looks, so the new arrivals used up each turn. A turn now takes five steps for each
+event that is ready. It lasts longer, and the senders wait for it, which costs us nothing. In the same setting the newcomers
+then caught up within 4 s of their joins in one run, and 6 s in another.
+
 ### A backlog
 
 A peer found each page of a [pull](repair.md) by tracing back the events that the asker had named. That costs as many events as
@@ -43,6 +49,18 @@ waited for each page, and only then asked for the next.
 
 A stream that leaves out a backlog now says where that begins, so a neighbour is never traced for. Only a new peer still is.
 
+### A healed partition
+
+In `deep-fork` the backlog of 11,000 events takes 3 s to come in, and yet messages were up to 9 s late. The logs showed where the rest went:
+
+| | on the server that was alone | now |
+|---|---|---|
+| Between two pages the others had time to resolve the part of the fork that they had, and so signed merges with it. Everybody had to repeat each of those. | 90 resolutions, 7 s | A room that is taking a backlog stays on its own side once a resolution has been costly, for 30 s at most. That left 11. |
+| A pull ended at the heads that the peer had named. What it had made since came by push, behind a second copy of the whole backlog. | up to 3 s | A pull goes on to the end of the peer's log, and copies are acknowledged without being checked again. |
+| Every 2 s, and after any page that pushes had brought first, another peer had the turn. It first had to trace our events. | 2.2 s | A turn is 10 s, and such a page counts as progress. One such pause of 1.1 s remained, which we did not explain. |
+
+The three were changed together. The longest stall went from 8.3 and 9.1 s to between 6.1 and 7.1 s.
+
 ### A room that knows that it is behind
 
 A room is *behind* for a few seconds after it has taken 200 ms over a batch of 50 events or more, and between the pages of a
@@ -50,7 +68,7 @@ backlog. Then it puts off whatever would make more work, for five minutes at mos
 
 - It keeps its neighbours, and pulls from nobody else. A new one would have to trace.
 - It asks for no missing parent, and shows no message [past one](never-kept-waiting.md). The parent is in the queue.
-- It merges no fork.
+- It merges no fork with a dummy event.
 
 ## What failed
 
