@@ -501,10 +501,14 @@ impl Room {
         self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
     }
 
-    /// Takes the resident's word that the stored `event` is the membership of `user`, so that our own
-    /// events can cite it. It does nothing if they have one to cite already, as under full state.
-    pub async fn confirm_member(&self, user: OwnedUserId, event: OwnedEventId) -> Result<()> {
-        self.writer.call(move |engine| engine.confirm_member(&user, &event)).await
+    /// Takes the resident's word that the stored `event` is the membership of `user`, or that they have none, so that our
+    /// own events know what to cite. It does nothing if they have one to cite already, as under full state.
+    pub async fn confirm_member(
+        &self,
+        user: OwnedUserId,
+        event: Option<OwnedEventId>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.confirm_member(&user, event.as_deref())).await
     }
 
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown

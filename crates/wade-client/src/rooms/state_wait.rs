@@ -40,7 +40,7 @@ impl StateWait {
     }
 
     /// The member event that a change to the membership of `target` would replace. It is waited for only
-    /// if the partial state lacks it and the resident does not name it.
+    /// if the partial state lacks it and the resident does not say.
     pub(super) async fn member(
         self,
         room: &Room,
@@ -48,20 +48,18 @@ impl StateWait {
         target: &UserId,
     ) -> Result<Option<Entry>> {
         let slot = Slot::member(target);
-        if room.status().state.is_partial() {
-            tokio::select! {
-                _ = timeout(self.0.min(RECOVERY), room.full_state()) => {}
-                () = remote.confirm_member(room, target) => {}
-            }
-            let known = move |view: &View| -> wade_rooms::Result<_> {
-                let current = view.status().state.known().get(view, slot)?;
-                Ok(current.or(view.confirmed_in(slot)?))
+        let is_confirmed = room.status().state.is_partial()
+            && tokio::select! {
+                _ = timeout(self.0.min(RECOVERY), room.full_state()) => false,
+                is_confirmed = remote.confirm_member(room, target) => is_confirmed,
             };
-            if let Some(entry) = room.read(known).await? {
-                return Ok(Some(entry));
-            }
+        if !is_confirmed {
+            return self.lookup(room, slot).await;
         }
-        self.lookup(room, slot).await
+        let known = move |view: &View| -> wade_rooms::Result<_> {
+            Ok(view.status().state.known().get(view, slot)?.or(view.confirmed_in(slot)?))
+        };
+        Ok(room.read(known).await?)
     }
 
     /// The room, once it can tell whether `user` is in it.

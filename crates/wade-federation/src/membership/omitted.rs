@@ -1,6 +1,6 @@
 //! Members that a resident omitted, and whose member events our own events must cite (ruling 5).
 //!
-//! One is a user whom our moderator removes, for whom a Wade resident can be asked.
+//! One is a user whom one of ours invites or removes, for whom a Wade resident can be asked.
 //!
 //! The other is a user of ours. After a lost disk one user joins again, and the others are still members
 //! without our knowing. A Wade resident sends their member events with the join. Through a plain one, a
@@ -46,28 +46,31 @@ impl Remote {
         }
     }
 
-    /// Asks a Wade resident for the member event of `user`, unless our events have one to cite. If this
-    /// fails, full state will tell.
-    pub async fn confirm_member(&self, room: &Room, user: &UserId) {
-        let Some(resident) = room.status().resync.map(|resync| resync.resident) else { return };
+    /// Asks a Wade resident for the member event of `user`, unless our events have one to cite. Says
+    /// whether they now know what to cite. If not, full state will tell.
+    pub async fn confirm_member(&self, room: &Room, user: &UserId) -> bool {
+        let Some(resident) = room.status().resync.map(|resync| resync.resident) else {
+            return false;
+        };
         let ask = async {
             let slot = Slot::member(user);
-            let known = room.read(move |view| view.confirmed_in(slot)).await?;
-            if known.is_some() || !self.peer_clients.keys.shares(&resident, Extension::StateDigests)
-            {
-                return Ok(());
+            let is_known = room.read(move |view| view.confirmed_in(slot)).await?.is_some();
+            if is_known || !self.peer_clients.keys.shares(&resident, Extension::StateDigests) {
+                return Ok(is_known);
             }
             let request = member::Request::new(room.id().to_owned(), user.to_owned());
             let answer =
                 self.peer_clients.transport.send_within(&resident, request, TEMPLATE_LIMITS);
             match answer.await.map_err(Failure::at(&resident))?.event_id {
-                Some(event) => self.confirm(room, &resident, user, event).await,
-                None => Ok(()),
+                Some(event) => self.confirm(room, &resident, user, event).await?,
+                None => room.confirm_member(user.to_owned(), None).await?,
             }
+            Ok(true)
         };
-        if let Err(failure) = ask.await {
+        ask.await.unwrap_or_else(|failure: Failure| {
             tracing::debug!(room = %room.id(), %user, "a member was not confirmed: {failure}");
-        }
+            false
+        })
     }
 
     async fn confirm(
@@ -82,7 +85,7 @@ impl Remote {
             let source = self.peer_clients.source(room, resident.clone());
             source.hold(source.fetch(vec![event.clone()]).await?).await?;
         }
-        Ok(room.confirm_member(user.to_owned(), event).await?)
+        Ok(room.confirm_member(user.to_owned(), Some(event)).await?)
     }
 
     async fn join_counted_by(

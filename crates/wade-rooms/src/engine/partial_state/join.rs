@@ -7,7 +7,7 @@ use std::{
 
 use ruma::{EventId, OwnedServerName, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
+use wade_graph::{Draft, Event, EventIndex, Graph, Pdu, Slot, State, Verified};
 use wade_store::{Batch, rooms::Provenance};
 
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
         saved::{Part, Saved},
     },
 };
+
+const MAX_STRANGERS: usize = 256;
 
 /// What a resident said of the members.
 #[derive(Clone, Debug)]
@@ -66,12 +68,15 @@ pub(crate) struct Join {
     partial: Saved<Option<PartialJoin>>,
     /// What the status says of that.
     resync: Option<Resync>,
+    /// Users for whom the resident has said that it has no member event. It is asked each time, so
+    /// they are not saved.
+    strangers: BTreeSet<Slot>,
 }
 
 impl Join {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let (via, partial) = (Saved::load(cache, "via")?, Saved::load(cache, "partial join")?);
-        Ok(Self { via, partial, resync: None })
+        Ok(Self { via, partial, resync: None, strangers: BTreeSet::new() })
     }
 
     pub(crate) fn via(&self) -> Arc<[OwnedServerName]> {
@@ -158,6 +163,7 @@ impl Engine {
         *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
         *self.join.via = [resident.clone()].into_iter().chain(via).collect();
+        self.join.strangers.clear();
         *self.join.partial = Some(PartialJoin {
             join: join.index,
             resident: resident.clone(),
@@ -374,7 +380,14 @@ impl Engine {
     }
 
     /// See [`crate::Room::confirm_member`].
-    pub(crate) fn confirm_member(&mut self, user: &UserId, id: &EventId) -> Result<()> {
+    pub(crate) fn confirm_member(&mut self, user: &UserId, id: Option<&EventId>) -> Result<()> {
+        let Some(id) = id else {
+            if self.join.strangers.len() == MAX_STRANGERS {
+                self.join.strangers.clear();
+            }
+            self.join.strangers.insert(Slot::member(user));
+            return Ok(());
+        };
         let (index, meta) =
             self.buffer.find_meta(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
         let entry = self.buffer.event(index)?.entry().filter(|it| it.slot == Slot::member(user));
@@ -387,6 +400,20 @@ impl Engine {
             partial.confirmed = partial.confirmed.with(&mut self.buffer, entry)?;
         }
         Ok(())
+    }
+
+    /// The slots whose events `draft` must cite. Under partial state that leaves out the membership of
+    /// a target who, by the resident's word, has none.
+    pub(crate) fn slots_to_cite(&self, draft: &Draft) -> Result<Vec<Slot>> {
+        let mut slots = draft.auth_slots(self.version)?;
+        if let (Some(confirmed), Some(target)) = (self.join.confirmed_state(), draft.slot())
+            && target != Slot::member(&draft.sender)
+            && self.join.strangers.contains(&target)
+            && confirmed.get(&self.buffer, target)?.is_none()
+        {
+            slots.retain(|&slot| slot != target);
+        }
+        Ok(slots)
     }
 
     pub(crate) fn is_join_parent(&self, pdu: &Pdu) -> bool {

@@ -204,7 +204,7 @@ impl Engine {
         let parents = parents.iter().map(|&parent| self.buffer.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.join.confirmed_state().unwrap_or(before);
-        let slots = draft.auth_slots(self.version)?;
+        let slots = self.slots_to_cite(draft)?;
         let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
         let cited = self.without_unchecked_auth(draft, &actual)?;

@@ -1,4 +1,4 @@
-//! A moderator on a newcomer does not wait for full state to remove a member.
+//! A newcomer's user does not wait for full state to invite or remove somebody.
 
 use crate::{
     harness::World,
@@ -28,6 +28,10 @@ async fn members_who_were_omitted_or_joined_later_are_banned_and_kicked_during_p
     {
         bob.act(&room, action, target).await.ok();
         has_membership(&ada, &room, target, result).await;
+    }
+    for friend in [hub.user("fred").await, newcomer.user("fay").await] {
+        bob.act(&room, "invite", &friend).await.ok();
+        has_membership(&ada, &room, &friend, "invite").await;
     }
     // That would be an unban.
     bob.act(&room, "kick", &banned).await.refused(403, "M_FORBIDDEN");
