@@ -22,11 +22,12 @@ use wade_keys::{
     verify::{parse, usable},
 };
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
+use wade_protocol::Extension;
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Error, Result, Room, Rooms, Status};
 use wade_store::Store;
 
-pub use self::reminders::{Reminder, Reminders};
+pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{admission::Admission, joins::Joins, key_queue::KeyQueue};
 use crate::outside::outside_event;
 
@@ -168,6 +169,11 @@ impl Inbox {
             Some(room) => report.extend(self.take_inside(route, &room, pdus, origin).await?),
             None => {
                 self.reminders.find_in(&pdus, &id, origin);
+                // A member event may be the end of an invite, which is pushed to outsiders too.
+                if report.is_empty() && !self.peer_clients.keys.shares(origin, Extension::Heads) {
+                    let last = &pdus[pdus.len().saturating_sub(1)..];
+                    self.reminders.note_sighting(possible_ids(&id, last), &id, origin);
+                }
                 for event in possible_ids(&id, &pdus) {
                     report.entry(event).or_insert(Err("This server does not know the room".into()));
                 }

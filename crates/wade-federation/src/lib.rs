@@ -142,13 +142,13 @@ impl Federation {
             spool_folder,
         );
         peer_clients.resume_content_recovery(&rooms).await?;
-        let (reminders, reminded) = Reminders::new(identity.server_name.clone());
+        let (reminders, reminded, sighted) = Reminders::new(identity.server_name.clone());
         let inbox = Inbox::open(
             store.clone(),
             rooms.clone(),
             peer_clients.clone(),
             joins.clone(),
-            reminders,
+            reminders.clone(),
         )
         .await?;
         spawn_service(
@@ -198,6 +198,7 @@ impl Federation {
         spawn_service("backfills", remote.clone().backfill_unasked());
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());
         spawn_service("lost memberships", remote.clone().heed(reminded));
+        spawn_service("lost rooms", remote.clone().seek_our_joins(sighted, reminders));
         let parts = outbound::Parts {
             us,
             store: store.clone(),

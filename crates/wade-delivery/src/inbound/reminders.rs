@@ -1,17 +1,35 @@
 //! Signs that a room which we have no record of counts one of our users in.
 
-use std::sync::{Arc, Weak};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use quick_cache::sync::Cache;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 use wade_graph::{MAX_PDU_BYTES, Membership};
 
 /// How many are looked into at once. Anybody can send one, and one that is dropped comes again.
 const MAX_OPEN: usize = 256;
 const MAX_OPEN_FOR_ONE_ORIGIN: usize = 32;
+
+/// Each may have a plain server put together the state of a huge room, only for us to refuse it.
+const BETWEEN_SIGHTINGS: Duration = Duration::from_hours(1);
+const ROOMS_REMEMBERED: usize = 4096;
+
+/// A plain server has pushed us an event of a room that we have no record of. The state there
+/// would show whether that is for a user of ours. Nothing of this has been checked.
+pub struct Sighting {
+    pub origin: OwnedServerName,
+    pub room: OwnedRoomId,
+    /// The event has one of these, depending on the version of the room.
+    pub ids: Vec<OwnedEventId>,
+    pub at: Instant,
+}
 
 /// A claim by `origin`, of which nothing has been checked. It is open until this is dropped.
 pub struct Reminder {
@@ -29,16 +47,32 @@ pub struct Reminders {
     us: OwnedServerName,
     open: Arc<Mutex<Vec<Weak<Subject>>>>,
     sender: mpsc::Sender<Reminder>,
+    sightings: mpsc::Sender<Sighting>,
+    last_sighted: Arc<Cache<OwnedRoomId, Instant>>,
 }
 
 impl Reminders {
-    pub fn new(us: OwnedServerName) -> (Self, mpsc::Receiver<Reminder>) {
-        let (sender, receiver) = mpsc::channel(MAX_OPEN);
-        (Self { us, open: Arc::default(), sender }, receiver)
+    pub fn new(us: OwnedServerName) -> (Self, mpsc::Receiver<Reminder>, mpsc::Receiver<Sighting>) {
+        let ((sender, reminded), (sightings, sighted)) =
+            (mpsc::channel(MAX_OPEN), mpsc::channel(MAX_OPEN));
+        let last_sighted = Cache::new(ROOMS_REMEMBERED).into();
+        (Self { us, open: Arc::default(), sender, sightings, last_sighted }, reminded, sighted)
+    }
+
+    /// A plain server sends no reminders, but pushes us the events of a room that counts us in.
+    pub(super) fn note_sighting(&self, ids: Vec<OwnedEventId>, room: &RoomId, origin: &ServerName) {
+        let at = Instant::now();
+        let is_due = self.last_sighted.get(room).is_none_or(|last| at - last > BETWEEN_SIGHTINGS);
+        if is_due && !ids.is_empty() {
+            let sighting = Sighting { origin: origin.to_owned(), room: room.to_owned(), ids, at };
+            if self.sightings.try_send(sighting).is_ok() {
+                self.last_sighted.insert(room.to_owned(), at);
+            }
+        }
     }
 
     /// A Wade server that finds us absent pushes us our own users' joins.
-    pub(super) fn find_in(&self, pdus: &[Box<RawValue>], room: &RoomId, origin: &ServerName) {
+    pub fn find_in(&self, pdus: &[Box<RawValue>], room: &RoomId, origin: &ServerName) {
         #[derive(Deserialize)]
         struct Member {
             sender: OwnedUserId,

@@ -4,17 +4,23 @@
 //! needs none of this, since its events decide who is in it. Here we have no events to go by, so a
 //! peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. It takes a join that we
 //! signed ourselves, and servers that the peer did not choose can veto it.
+//!
+//! A plain server sends no reminders. If one pushes us events of such a room, we look for our joins in
+//! its state, and treat those as reminders.
 
-use std::iter;
+use std::{iter, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{
-    OwnedEventId, OwnedServerName, ServerName, api::federation::event::get_event::v1 as get_event,
+    OwnedEventId, OwnedServerName, ServerName,
+    api::federation::event::{get_event::v1 as get_event, get_room_state::v1 as get_state},
 };
 use tokio::{sync::mpsc, time};
-use wade_delivery::inbound::Reminder;
+use wade_delivery::inbound::{Reminder, Reminders, Sighting};
 use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_keys::verify::{parse, usable};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
@@ -24,6 +30,12 @@ use wade_rooms::MembershipRecord;
 use wade_tasks::spawn_worker;
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
+
+/// Anybody can push an event, so we take one state at a time, with a pause, and only that of a room
+/// with up to a few thousand members.
+const STATE_LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(20), max_bytes: sizes::PAGE_ANSWER as u64 };
+const BETWEEN_STATES: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Finding {
@@ -45,6 +57,31 @@ impl Remote {
                     tracing::info!(room = %reminder.room, "a reminder was not acted on: {failure}");
                 }
             });
+        }
+    }
+
+    pub(crate) async fn seek_our_joins(
+        self,
+        mut sightings: mpsc::Receiver<Sighting>,
+        reminders: Reminders,
+    ) {
+        while let Some(Sighting { origin, room, ids, at }) = sightings.recv().await {
+            // A plain peer expects no such request sooner (ruling 10).
+            time::sleep_until(at + self.first_pause()).await;
+            if self.rooms.get(&room).is_some() || self.joins.turns.is_taken(&room) {
+                continue;
+            }
+            for id in ids {
+                let request = get_state::Request::new(id, room.clone());
+                match self.peer_clients.transport.send_within(&origin, request, STATE_LIMITS).await
+                {
+                    Ok(state) => reminders.find_in(&state.pdus, &room, &origin),
+                    Err(error) => {
+                        tracing::debug!(%room, %origin, "no state for an unknown room: {error}")
+                    }
+                }
+            }
+            time::sleep(BETWEEN_STATES).await;
         }
     }
 

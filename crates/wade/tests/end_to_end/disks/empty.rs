@@ -156,6 +156,24 @@ async fn a_room_whose_only_moderator_lost_the_disk_is_joined_again_unasked() {
 }
 
 #[tokio::test]
+async fn so_is_a_room_of_plain_servers_once_somebody_speaks_there() {
+    let world = World::new();
+    let (mut hub, _gate) = world.behind_a_gate(Speaks::PlainMatrix);
+    hub.set("federation.repair", false);
+    let (hub, mut home) = tokio::join!(hub.started(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    keep_only_the_key(home.set("federation.rejoin_after_s", 2)).await;
+    let bob = home.user("bob").await;
+
+    ada.say(&room, "Anyone there?").await;
+
+    bob.sync_until("the room is back", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
+    assert_eq!(bob.history(&room).await, ["Anyone there?"]);
+}
+
+#[tokio::test]
 async fn what_an_emptied_server_had_yet_to_deliver_reaches_a_plain_peer_from_another() {
     let world = World::new();
     let (hub, mut home, (plain, gate)) =

@@ -26,7 +26,7 @@ fn device_keys(user: &User, key: &str) -> Value {
     })
 }
 
-async fn upload_device_keys(user: &User, key: &str) {
+pub(crate) async fn upload_device_keys(user: &User, key: &str) {
     user.post("/keys/upload", json!({ "device_keys": device_keys(user, key) })).await.ok();
 }
 
@@ -35,7 +35,7 @@ async fn query(asker: &User, about: &User) -> Value {
 }
 
 /// The key that `asker` is told for `about`'s device.
-async fn key_of(asker: &User, about: &User) -> Option<String> {
+pub(crate) async fn key_of(asker: &User, about: &User) -> Option<String> {
     let device = &query(asker, about).await["device_keys"][&about.id][&about.device_id];
     device["keys"][format!("ed25519:{}", about.device_id)].as_str().map(str::to_owned)
 }

@@ -4,6 +4,8 @@ use serde_json::json;
 
 use super::Synapse;
 use crate::{
+    disks::keep_only_the_key,
+    encryption::{key_of, upload_device_keys},
     harness::{Speaks, User, World, escape, eventually},
     joining::{converge, has_membership},
 };
@@ -129,4 +131,28 @@ async fn synapse_is_shown_a_ban_that_crossed_the_join_of_its_only_user() {
     eventually("Synapse has put its user out", is_out).await;
     let page = sam.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await;
     assert!(!page.body.to_string().contains("Not for Sam"));
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn after_an_empty_disk_we_return_to_synapses_room_and_it_drops_the_lost_devices() {
+    let world = World::new();
+    let (mut home, (synapse, gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (sam, bob) = (User::register(synapse.client(), "sam").await, home.user("bob").await);
+    let room = &sam.create_public_room().await;
+    upload_device_keys(&bob, "old").await;
+    bob.join(room, &gate.address().to_string()).await;
+    converge(&bob, &sam, room).await;
+    assert_eq!(key_of(&sam, &bob).await.as_deref(), Some("old"));
+    keep_only_the_key(home.set("federation.rejoin_after_s", 8)).await;
+    let new_bob = home.user("bob").await;
+    upload_device_keys(&new_bob, "new").await;
+
+    sam.say(room, "Anyone there?").await;
+
+    new_bob.sync_until("the room is back", |sync| sync["rooms"]["join"].get(room).cloned()).await;
+    assert_eq!(new_bob.history(room).await, ["Anyone there?"]);
+    let knows = async || (key_of(&sam, &new_bob).await.as_deref() == Some("new")).then_some(());
+    eventually("Synapse has the new device", knows).await;
+    assert_eq!(key_of(&sam, &bob).await, None);
 }
