@@ -40,5 +40,5 @@ The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole
 
 ## Whether it still stands
 
-Yes. In about one in a hundred of that test's rooms, which fork all the time and are joined about four times, only scrolling shows that a row which the user has
-passed belongs further back. That user sees each event once, and the next scroll has the right order.
+Yes. In one of 157 of that test's rooms, which fork all the time and are joined several times, only scrolling showed that a row which the user had
+passed belonged further back. That user sees each event once, and the next scroll has the right order.
