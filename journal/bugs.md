@@ -105,3 +105,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
 | simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
 | simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `nor_on_newer_levels_than_the_resident_put_into_our_join` | |
+| running new tests against an older build | The tests of ruling 13 had never been compiled, since no `mod` named their file. | `every_source_file_is_a_module` | |

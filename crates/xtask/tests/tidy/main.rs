@@ -6,6 +6,7 @@ mod import_cycles;
 mod licences;
 mod links;
 mod lints;
+mod orphans;
 mod tasks;
 
 use std::{

@@ -3,7 +3,10 @@
 use std::fs;
 
 use super::{copy_disk, go_back_to};
-use crate::{harness::{Gate, Server, Speaks, User, World, eventually}, joining::has_membership};
+use crate::{
+    harness::{Gate, Server, Speaks, User, World, eventually},
+    joining::has_membership,
+};
 
 const BEHIND: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
 

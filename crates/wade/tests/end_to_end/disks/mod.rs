@@ -1,6 +1,7 @@
 //! Servers whose disks are old, empty, full or damaged.
 
 mod backups;
+mod behind;
 mod damaged;
 mod empty;
 mod full;
