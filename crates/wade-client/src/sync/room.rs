@@ -21,7 +21,7 @@ use crate::reading::{Context, Listing, Token, Viewer, allows_event};
 /// A state of up to this many events is read now, beside other rooms'. A larger one is read while
 /// the answer is written, so that it does not push everything else out of the cache.
 const MAX_PRELOADED: usize = 256;
-/// Of the events that were withdrawn while a user was away, how many are named when they return.
+/// How many of a room's withdrawn events are named to a user who returns to it.
 const MAX_UNTOLD: u64 = 1000;
 
 /// The stretch of a room's life that an entry covers.
@@ -87,8 +87,8 @@ fn mark_at_since(view: &View, ask: &Ask) -> Result<Option<Mark>> {
 /// A room that the user is in, between the token and now.
 pub(super) struct Joined<'a> {
     window: Window<'a>,
-    /// Where the user left, if the client has not followed the room since.
-    departure: Option<Mark>,
+    /// Whether the user has left once, and the client has not followed the room since.
+    is_return: bool,
     now: Moment,
 }
 
@@ -109,8 +109,8 @@ impl<'a> Joined<'a> {
         let viewer = Viewer::joined(view, ask.session.clone(), ignored);
         let window =
             Window { ask, viewer, at_since, start, end, shown_outside: shown_outside(ask, record) };
-        let departure = record.departure.filter(|_| start.followed().is_none());
-        Ok(Some(Self { window, departure, now }))
+        let is_return = record.departure.is_some() && start.followed().is_none();
+        Ok(Some(Self { window, is_return, now }))
     }
 
     /// Whether the client does not follow the room yet, and so needs all that there is of it.
@@ -124,7 +124,7 @@ impl<'a> Joined<'a> {
 
     /// `None` if there is nothing to say.
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
-        let Self { window: ref window @ Window { ask, at_since, end, .. }, departure, now } = self;
+        let Self { window: ref window @ Window { ask, at_since, end, .. }, is_return, now } = self;
         if at_since == Some(end) && !ask.full_state && extras.is_empty() {
             return Ok(None);
         }
@@ -137,9 +137,10 @@ impl<'a> Joined<'a> {
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
         let withdrawn_since = ask.position().filter(|_| has_withdrawals);
         let mut entry = window.entry(timeline, state, withdrawn_since, now)?;
-        if let (Some(since), Some(at_since), Some(left)) = (ask.position(), at_since, departure) {
-            // No notice reaches a client while the room is an invite, a knock or held back.
-            let untold = at_since.withdrawals.saturating_sub(left.withdrawals).min(MAX_UNTOLD);
+        if let (Some(since), Some(at_since), true) = (ask.position(), at_since, is_return) {
+            // No notice reaches a client while the room is an invite, a knock or held back. That
+            // may include notices from before the departure, so some are given a second time.
+            let untold = at_since.withdrawals.min(MAX_UNTOLD);
             let view = &window.viewer.view;
             let untold = view.store().latest_withdrawals(view.number(), since, untold as u32)?;
             entry.withdrawn.events.extend(untold);

@@ -246,6 +246,20 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 
 #[tokio::test]
 async fn a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join() {
+    assert_notice_comes_with_the_join(Leaves::BeforeTheWithdrawal).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_fell_between_the_last_sync_and_the_leave() {
+    assert_notice_comes_with_the_join(Leaves::AfterTheWithdrawal).await;
+}
+
+enum Leaves {
+    BeforeTheWithdrawal,
+    AfterTheWithdrawal,
+}
+
+async fn assert_notice_comes_with_the_join(leaves: Leaves) {
     let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
     ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
@@ -259,6 +273,10 @@ async fn a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join() {
     until_held(&dan, &room, &topic).await;
     let mut follower = Follower::lazy(&dan, &room);
     follower.sync().await;
+    if matches!(leaves, Leaves::AfterTheWithdrawal) {
+        gate.release();
+        bob.state(&room).await;
+    }
     dan.leave(&room).await;
     bob.act(&room, "invite", &dan).await.ok();
 
