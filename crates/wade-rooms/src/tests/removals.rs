@@ -209,6 +209,23 @@ fn but_a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_them_again()
 }
 
 #[test]
+fn a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    let fork =
+        [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "knock"})))];
+    model.add(member(FOUNDER, MALLORY, "leave"));
+    model.add(member(MALLORY, MALLORY, "knock"));
+
+    for text in ["Still here", "And again"] {
+        model.add_after(message(MALLORY, text), &fork, &[]);
+        follow(&mut server, &model, start);
+        let merge = server.merge_any_fork(&mut model).unwrap();
+        assert_eq!(due(&server), Some(vec![merge]), "{text}");
+    }
+}
+
+#[test]
 fn a_newcomer_whom_no_member_answers_turns_to_a_server_that_was_removed_just_before_it_came() {
     for (was_member, since, is_shown) in [(true, 3, true), (true, 300, false), (false, 3, false)] {
         let mut model = room();

@@ -261,11 +261,14 @@ impl Engine {
         // A join also loses to a change of the join rule that it crossed.
         let event = self.buffer.event(event)?;
         let member = Slot::member(event.sender());
-        let is_return =
-            state.get(&self.buffer, member)?.is_some_and(|it| event.auth.contains(&it.event));
+        let standing = state.get(&self.buffer, member)?;
+        let is_return = standing.is_some_and(|it| event.auth.contains(&it.event));
         let rule =
             (earlier.is_none() || is_return).then(|| Slot::of(StateEventType::RoomJoinRules));
-        let shown = earlier.filter(|_| event.membership() != Some(Membership::Join));
+        // A knock or an invite that it has been shown did not tell it that a later join has lost.
+        let is_put_out = standing
+            .is_some_and(|it| matches!(it.membership, Some(Membership::Leave | Membership::Ban)));
+        let shown = earlier.filter(|_| is_put_out && event.membership() != Some(Membership::Join));
         for slot in [member].into_iter().chain(rule) {
             if let Some(entry) = state.get(&self.buffer, slot)?
                 && shown.is_none_or(|shown| !shown.covers(entry.event))
