@@ -52,6 +52,7 @@ That includes building the index for threads and search. The profile is flat, an
 
 - We guessed that a state event without `replaces_state` might simply lack the record, and took the state before it from the member event that it cites. A random graph showed a join that cites
   a membership which resolution had dropped. The guess is now made only for backfilled events, whose record Synapse may really lack.
+- Each new participation wrote again the last event of every sender so far. With 300 gaps in one room, memory rose to 232 MiB. Now each is written once, and a debug build takes 166 MiB.
 
 ## Whether it still stands
 

@@ -184,6 +184,7 @@ impl Copier {
             // Otherwise they would be offered to peers as tips.
             engine.heads.replace(Heads::default(), Behind::new());
             engine.begin_participation(event, before)?;
+            engine.sender_order.forget_carried();
             (self.frontier, self.is_all_backfilled) = (missing, !is_live);
             return engine.replace_frontier(&self.frontier);
         }

@@ -54,6 +54,12 @@ impl SenderOrder {
             signed: BTreeMap::new(),
         })
     }
+
+    /// Forgets the records that a new participation has put in the batch, or the next would write
+    /// them all again. Only for a caller that looks nothing up before the commit.
+    pub(crate) fn forget_carried(&mut self) {
+        (self.unflushed, self.flushed) = (Some(LastShownBySender::new()), None);
+    }
 }
 
 impl Part for SenderOrder {
