@@ -35,7 +35,7 @@ fn without_scheme(answer: Answer) -> String {
     answer.text("content_uri").strip_prefix("mxc://").unwrap().to_owned()
 }
 
-fn download_path(uri: &str) -> String {
+pub(crate) fn download_path(uri: &str) -> String {
     format!("/_matrix/client/v1/media/download/{uri}")
 }
 

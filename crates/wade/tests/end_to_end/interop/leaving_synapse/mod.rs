@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     harness::{PASSWORD, Server, World, escape, eventually, texts},
-    media::download,
+    media::{download, download_path, upload},
 };
 
 fn import(wade: &Server, community: &Community) -> Command {
@@ -226,9 +226,7 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     early.set("server_name", name);
     assert_refuses(&mut import(&early, &community), "stop Synapse");
     let mut wade = community.stop(&world);
-    let others = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' OFFSET 1";
-    let is_alone = async || cluster.sql(&url, others).unwrap().is_empty().then_some(());
-    eventually("Synapse's connections are closed", is_alone).await;
+    is_unused(&cluster, &url).await;
     cluster.sql(&url, "UPDATE schema_version SET version = version + 100").unwrap();
     assert_refuses(&mut import(&wade, &community), "has schema version 194");
     cluster.sql(&url, "UPDATE schema_version SET version = version - 100").unwrap();
@@ -325,4 +323,67 @@ async fn kill_at_the_upload(mut import: Command, community: &Community) {
     process.wait().unwrap();
     fs::remove_file(path).unwrap();
     fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn what_synapse_has_taken_from_other_servers_and_from_admins_comes_over() {
+    let cluster = Cluster::new().unwrap();
+    let url = cluster.new_schema().unwrap();
+    let database = json!({ "name": "psycopg2", "args": { "dsn": url } });
+    let mut community = Community::new(World::new(), database).await;
+    let (world, name) = (community.world.clone(), community.name());
+    let Community { ada, bob, sam, puppet, rooms: Rooms { shared, .. }, .. } = &community;
+    let (ada, shared) = (ada.clone(), shared.clone());
+    let cached = upload(sam, "far.bin", "application/x-notes", FILE).await;
+    download(&ada, &cached).await;
+    let rude = escape(&bob.say(&shared, "Rude").await);
+    ada.post(&format!("/rooms/{shared}/report/{rude}"), json!({ "reason": "Rude" })).await.ok();
+    ada.post(&format!("/users/{}/report", bob.id), json!({ "reason": "Always" })).await.ok();
+    let mut template = puppet.make_join(&shared, &name).await.ok();
+    template["event"]["content"]["displayname"] = "Acknowledged".into();
+    let ((staged, json), origin, admin) = (puppet.sign(&template), puppet.name(), &ada.id);
+    let rows = format!(
+        "INSERT INTO federation_inbound_events_staging
+            VALUES ('{origin}', '{shared}', '{staged}', 1, '{json}', '{{}}');
+         UPDATE users SET admin = 1 WHERE name = '{admin}';
+         UPDATE users SET locked = TRUE WHERE name LIKE '@bob:%';
+         UPDATE local_media_repository SET quarantined_by = '{admin}';
+         INSERT INTO blocked_rooms VALUES ('!blocked:example.org', '{admin}');
+         INSERT INTO registration_tokens VALUES ('friends', 5, 0, 2, NULL);
+         INSERT INTO user_external_ids VALUES ('oidc', '1', '{admin}'), ('saml', '2', '{admin}');
+         INSERT INTO erased_users VALUES ('@gone:{name}');"
+    );
+
+    let mut wade = community.stop(&world);
+    community.neighbour.kill();
+    is_unused(&cluster, &url).await;
+    cluster.sql(&url, &rows).unwrap();
+    let report = succeeds(&mut import(&wade, &community));
+    wade.start().await;
+
+    for line in [
+        " 1  blocked rooms\n",
+        " 1  links for single sign-on\n",
+        " 2  other servers' keys\n",
+        "\nlinks for single sign-on left behind",
+        "\nerasures of deactivated users left behind",
+        "\naccounts that are now deactivated\n    @bob:",
+    ] {
+        assert!(report.contains(line), "{report}");
+    }
+    ada.sees(&shared, staged.as_str()).await;
+    assert_eq!(download(&ada, &cached).await.body(), FILE);
+    ada.get(&download_path(&community.file)).await.refused(404, "M_NOT_FOUND");
+    community.bob.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    let token = ada.get("/_synapse/admin/v1/registration_tokens/friends").await.ok();
+    assert_eq!((&token["uses_allowed"], &token["completed"]), (&json!(5), &json!(2)));
+    let reports = ada.get("/_synapse/admin/v1/event_reports").await.ok();
+    assert!(texts(&reports["event_reports"], "/reason").contains(&"Rude".to_owned()), "{reports}");
+}
+
+async fn is_unused(cluster: &Cluster, url: &str) {
+    let others = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' OFFSET 1";
+    let is_alone = async || cluster.sql(url, others).unwrap().is_empty().then_some(());
+    eventually("Synapse's connections are closed", is_alone).await;
 }
