@@ -66,5 +66,21 @@ The scenario `failover` has since run on six machines, with the full-size room a
 [found that the writer fell behind](two-databases.md#a-takeover). In the third, the server saved again 3.3 to 4.4 s after each of 15 losses of its active process. After each of five
 losses of the primary with its disk, a replica was promoted in 7.6 to 7.9 s, and the server saved again in 13.3 to 13.9 s.
 
-Neither that run nor a fourth, at `869938c`, reached a verdict. The third was stopped in its audit, which the newcomers' cross-checks had slowed to a crawl. In the
-fourth, several takeovers took 5 to 6 s, and one newcomer was still asking for states six minutes after the last fault. In both, some joins were answered with 502 before a retry got in.
+That run was stopped in its audit, which the newcomers' cross-checks had slowed to a crawl. A fourth, at `869938c`, was stopped when one newcomer was still
+asking for states six minutes after the last fault.
+
+### The run that kept every promise
+
+The fifth was seed 9501 at `9a03d9f5`, on six machines of 8 cores: 15 Wade servers and 37 stand-ins, 140,410 events at 303 messages a second, twelve joins, and 20 faults. **It kept all five
+promises, and missed the goal of 5 s for a takeover.** [The table of its figures](../docs/performance.md#failover) is with the other runs.
+
+- From the loss of a process to the next acknowledged message took 5.26 s at the median of 15, and 6.57 s at worst. The lease accounts for up to 3 s of that.
+- No send failed for good. The slowest waited 14.5 s, which is about what a lost primary costs.
+- Eight joins met a fault of their only resident, and took 4.8 to 14.7 s. The promise of 3 s does not cover them. Two were answered with 502 and got in at a
+  retry. The four that the promise covers could speak within a second.
+- The audit took 15 minutes, because scrolling back was slow. `3199d83d` has mended that.
+- **The longest stall was 446 s.** The lab counts a message that a server has in `/messages`, and never put in a sync, as waiting until the clients stop looking, which was at 466.9 s. So
+  this one was made at about 21.1 s, and the first newcomer's join had returned at 21.03 s. That suggests a message made just after that join, by a server that had not heard of it,
+  which the newcomer put in its history and not in its timeline. It is an inference, and which rule put it there is unknown: the run's history was not kept. The checker did find every honest message shown on every server.
+
+[One active process](two-databases.md#the-ceiling-of-one-process) takes at least three times this room's peak, so rooms do not need spreading over processes next.
