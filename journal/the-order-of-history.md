@@ -24,8 +24,8 @@ A row that has a descendant before it is *moved* to just before that descendant,
 knows nothing of why an event was late. It needs only the parents that each row lacked when it was written, and 1,024 of those are remembered.
 Rows that are moved before the same one are sorted by depth, so a false depth misplaces an event only among those.
 
-**A user who is scrolling keeps the order with which they began,** or a row that moved past them would come twice. So each move has its stream position,
-and the token has the position at which the scroll began. A move among rows that backfill has just reached applies to everybody, since nobody has read those.
+**A row that moves past a user who is scrolling would come twice.** So each move has its stream position, and the token has the position whose order its page had. The next
+page has the latest order unless a row has moved past the token since, and otherwise keeps the token's. After each backfill a page is read again from its start.
 History that is owed to us, and would be fetched unasked within 30 s, is fetched before a scroll begins.
 
 **A token from a sync still divides events by when they came.** Otherwise a client that fills a gap between two syncs would miss a message that
@@ -35,6 +35,9 @@ belongs before the gap. But an event that no sync shows is also found by scrolli
 
 Scrolling back after a rejoin hands old events to the gap before the earlier participation. If that gap had been filled further back already, they came before
 their ancestors. They now stay in the later gap.
+
+At first a scroll kept the order with which it began, except for moves among rows that backfill had just reached. When we had the simulator compare each
+user's first scroll with the graph, 14 of 500 seeds had an event before its ancestor: a page that backfilled had read its first rows too soon. With the present rule none of 1,250 had.
 
 The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
 

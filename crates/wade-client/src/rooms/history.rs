@@ -12,7 +12,7 @@ use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{HistoryIndex, HistoryPage, LogIndex, Room, Rooms, Scroll};
-use wade_store::{Moment, Store};
+use wade_store::{Moment, Store, StreamPosition};
 
 use super::{StateWait, no_such_event, not_in_room};
 use crate::{
@@ -81,14 +81,15 @@ pub(crate) async fn messages(
     };
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
+    let mut as_of = pager.order().await?;
     let page = match direction {
-        Direction::Forward => pager.page(range, pager.limit()).await?,
-        Direction::Backward => pager.page_back(&remote, range).await?,
+        Direction::Forward => pager.page(range, as_of, pager.limit()).await?,
+        Direction::Backward => pager.page_back(&remote, range, &mut as_of).await?,
     };
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, now)
+        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, as_of, now)
     };
     Ok(stream(store.read(render).await?))
 }
@@ -105,7 +106,11 @@ struct Pager {
     room: Room,
     viewer: Viewer,
     request: messages::Request,
-    scroll: Scroll,
+    /// As in [`Scroll`].
+    rows: Range<LogIndex>,
+    synced_from: LogIndex,
+    /// Where the page before ended.
+    resumes: Option<Bookmark>,
 }
 
 impl Pager {
@@ -134,12 +139,19 @@ impl Pager {
             Some(Token::Page(bookmark, _)) => (bookmark.at, bookmark.synced_from),
             Some(token) => token.place(&viewer.view).map(|it| (HistoryIndex::before(it), it))?,
         };
-        let as_of = match from {
-            Some(Token::Page(bookmark, _)) => bookmark.as_of,
-            _ => viewer.view.store().latest_moment()?.position,
-        };
-        let scroll = Scroll { rows: first_row..reach, synced_from, as_of };
-        Ok((Self { room, viewer, request, scroll }, start..end.min(HistoryIndex::before(reach))))
+        let resumes = if let Some(Token::Page(bookmark, _)) = from { Some(bookmark) } else { None };
+        let pager = Self { room, viewer, request, rows: first_row..reach, synced_from, resumes };
+        Ok((pager, start..end.min(HistoryIndex::before(reach))))
+    }
+
+    /// The latest moment whose order this page can have.
+    async fn order(&self) -> Result<StreamPosition> {
+        let resumes = self.resumes;
+        let read = self.room.read(move |view| match resumes {
+            Some(Bookmark { at, as_of, .. }) => view.order_from(at, as_of),
+            None => Ok(view.store().latest_moment()?.position),
+        });
+        Ok(read.await?)
     }
 
     fn limit(&self) -> usize {
@@ -150,12 +162,14 @@ impl Pager {
     async fn page(
         self: &Arc<Self>,
         range: Range<HistoryIndex>,
+        as_of: StreamPosition,
         limit: usize,
     ) -> Result<HistoryPage> {
         let pager = self.clone();
         let read = self.room.read(move |_| {
-            let Self { viewer, request, scroll, .. } = &*pager;
-            viewer.scroll(scroll, range, request.dir, &request.filter, limit)
+            let Self { viewer, request, rows, synced_from, .. } = &*pager;
+            let scroll = Scroll { rows: rows.clone(), synced_from: *synced_from, as_of };
+            viewer.scroll(&scroll, range, request.dir, &request.filter, limit)
         });
         Ok(read.await?)
     }
@@ -164,39 +178,50 @@ impl Pager {
     async fn page_back(
         self: &Arc<Self>,
         remote: &Remote,
-        mut rest: Range<HistoryIndex>,
+        range: Range<HistoryIndex>,
+        as_of: &mut StreamPosition,
     ) -> Result<HistoryPage> {
-        let (mut entries, mut backfills, mut passed_gap) = (Vec::new(), 0, None);
+        let (mut rest, mut entries) = (range.clone(), Vec::new());
+        let (mut backfills, mut passed_gaps_from) = (0, u32::MAX);
         while !rest.is_empty() {
             let participation = participation_before(rest.end);
             let gap = self.room.read(move |view| view.gap(participation)).await?;
-            let gap = gap.filter(|gap| {
-                passed_gap != Some(participation) && gap.oldest > self.scroll.rows.start
-            });
+            let gap =
+                gap.filter(|gap| participation < passed_gaps_from && gap.oldest > self.rows.start);
             let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let floor = HistoryIndex::before(floor).clamp(rest.start, rest.end);
-            let page = self.page(floor..rest.end, self.limit() - entries.len()).await?;
+            let page = self.page(floor..rest.end, *as_of, self.limit() - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
-            if page.rest.is_some() || entries.len() == self.limit() || backfills == MAX_BACKFILLS {
+            if page.rest.is_some() || entries.len() == self.limit() {
+                break;
+            } else if gap.is_none() || rest.is_empty() {
+                continue;
+            } else if backfills == MAX_BACKFILLS {
                 break;
             }
-            if gap.is_some() && !rest.is_empty() {
-                backfills += 1;
-                if remote.backfill(&self.room, participation).await? {
-                    continue;
-                } else if !entries.is_empty() {
-                    // The next request tries again, and only then passes over the gap.
-                    break;
-                }
+            backfills += 1;
+            if remote.backfill(&self.room, participation).await? {
+                // What has come may show that some of the entries belong further back.
+                (rest, entries, *as_of) = (range.clone(), Vec::new(), self.order().await?);
+            } else if entries.is_empty() {
                 // The room's creation may lie beyond it.
-                passed_gap = Some(participation);
+                passed_gaps_from = participation;
+            } else {
+                // The next request tries again, and only then passes over the gap.
+                break;
             }
         }
         Ok(HistoryPage { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
     }
 
-    fn render(&self, start: Token, page: HistoryPage, now: Moment) -> Result<Messages> {
+    fn render(
+        &self,
+        start: Token,
+        page: HistoryPage,
+        as_of: StreamPosition,
+        now: Moment,
+    ) -> Result<Messages> {
         let (viewer, direction) = (&self.viewer, self.request.dir);
         let past = |&(last, _): &(HistoryIndex, _)| match direction {
             Direction::Forward => last.next(),
@@ -210,15 +235,15 @@ impl Pager {
         let events = entries.into_iter().map(|entry| entry.event);
         Ok(Messages {
             start,
-            end: end.map(|at| Token::Page(self.bookmark(at), now)),
+            end: end.map(|at| Token::Page(self.bookmark(at, as_of), now)),
             chunk: viewer.present_bundled(events, Context::Alone)?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
         })
     }
 
     /// It keeps what `from` has left out, and not what `to` has: the next request may have another.
-    fn bookmark(&self, at: HistoryIndex) -> Bookmark {
-        let Scroll { ref rows, synced_from, as_of } = self.scroll;
+    fn bookmark(&self, at: HistoryIndex, as_of: StreamPosition) -> Bookmark {
+        let Self { ref rows, synced_from, .. } = *self;
         match self.request.dir {
             Direction::Forward => Bookmark { first_row: rows.start, ..Bookmark::new(at, as_of) },
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, as_of) },

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Remote {
     /// Fetches now what would be fetched unasked, for a user who begins to scroll. Events that we
-    /// already show may turn out to belong further back, and they keep the order with which they begin.
+    /// already show may turn out to belong further back, which is too late once a page has had them.
     pub async fn backfill_what_is_owed(&self, room: &Room) {
         if room.status().to_backfill.is_empty() || self.unfillable.includes(&room.id().to_owned()) {
             return;

@@ -95,9 +95,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Moves up to `most` rows. A user who is scrolling keeps the order with which they began, or they
-    /// would see a row twice. But nobody has scrolled past `unread_before`, so what moves from there moves for all.
-    pub(crate) fn move_rows(&mut self, mut most: usize, unread_before: LogIndex) -> Result<()> {
+    /// Moves up to `most` rows, and leaves the rest to the next turn.
+    pub(crate) fn move_rows(&mut self, mut most: usize) -> Result<()> {
         while most > 0
             && self.history_order.has_work()
             && let Some((anchor, hash)) = self.history_order.unchecked.pop_first()
@@ -107,25 +106,18 @@ impl Engine {
                 self.history_order.awaited.add(hash, anchor);
                 continue;
             };
-            if row.log_index <= anchor || row.log_index < self.horizon.shown_from {
-                continue;
-            }
-            let from = self.anchor_of(row.log_index)?;
-            if from > anchor {
-                let event = self.buffer.event(row.event)?;
-                self.move_row(&event, row.log_index, anchor, from < unread_before);
+            let is_late = row.log_index > anchor && row.log_index >= self.horizon.shown_from;
+            if is_late && self.anchor_of(row.log_index)? > anchor {
+                self.move_row(&*self.buffer.event(row.event)?, row.log_index, anchor);
                 most -= 1;
             }
         }
         Ok(())
     }
 
-    fn move_row(&mut self, event: &Event, row: LogIndex, anchor: LogIndex, is_unread: bool) {
+    fn move_row(&mut self, event: &Event, row: LogIndex, anchor: LogIndex) {
         let (room, to) = (self.cache().number, HistoryIndex { anchor, depth: event.depth(), row });
-        match is_unread {
-            true => self.buffer.batch.move_row_retroactively(room, to),
-            false => self.buffer.batch.move_row(room, to),
-        }
+        self.buffer.batch.move_row(room, to);
         self.history_order.uncommitted.insert(row, anchor);
         self.history_order.put_parents_before(event, anchor);
     }

@@ -23,7 +23,6 @@ mod send;
 use std::{sync::Arc, time::Instant};
 
 use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
-use wade_store::rooms::LogIndex;
 
 use self::{
     backfill::history::Gaps,
@@ -228,7 +227,7 @@ impl Engine {
     /// Returns once everything is on disk.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.flush_sender_order_if_due();
-        self.move_rows(self.cache().tuning.moved_rows, LogIndex::MIN)?;
+        self.move_rows(self.cache().tuning.moved_rows)?;
         self.follow_removals()?;
         self.refresh_acl()?;
         self.refresh_policy()?;

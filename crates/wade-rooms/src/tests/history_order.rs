@@ -58,10 +58,14 @@ fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others()
     server.push(&model, &fourth);
     server.supply_state(&model, &third);
     server.push(&model, &first);
-    let begun = everything(&server);
+    let mut begun = everything(&server);
+    let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
+    let after_one =
+        server.view().history(&begun, all, Direction::Backward, 1).unwrap().entries[0].0;
 
     server.offer(model[&second].event.clone(), Arrival::Fetched).unwrap();
 
+    begun.as_of = server.view().order_from(after_one, begun.as_of).unwrap();
     let (before, after) = ([&third, &fourth, &first], [&first, &second, &third, &fourth]);
     let last =
         |scroll, count| read(&server, scroll, Direction::Backward).into_iter().take(count).rev();
@@ -209,13 +213,14 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
     while let Some(&participation) = server.engine.status().to_backfill.first() {
         backfill(server, model, participation, rng);
     }
-    let (scroll, mut seen) = (everything(server), Vec::new());
+    let (mut scroll, mut seen) = (everything(server), Vec::new());
     let mut end = HistoryIndex::before(LogIndex::MAX);
     for participation in (1..=server.engine.status().log_end.participation()).rev() {
         loop {
             let gap = server.view().gap(participation).unwrap();
             let floor = gap.map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let start = HistoryIndex::before(floor);
+            scroll.as_of = server.view().order_from(end, scroll.as_of).unwrap();
             seen.extend(read_within(server, &scroll, start..end, Direction::Backward));
             end = start;
             if !backfill(server, model, participation, rng) {

@@ -11,14 +11,14 @@ use wade_store::{
 use super::{LogEntry, View};
 use crate::Result;
 
-/// What stays the same while a user pages through a room.
+/// Which rows a user is paging through, and in the order of what moment.
 #[derive(Clone, Debug)]
 pub struct Scroll {
     /// The rows to be shown, wherever they have been moved.
     pub rows: Range<LogIndex>,
     /// From this row on, the live ones are left out: the user has them from a sync.
     pub synced_from: LogIndex,
-    /// Later moves are ignored, so that no row is passed twice or not at all.
+    /// Later moves are ignored. See [`View::order_from`].
     pub as_of: StreamPosition,
 }
 
@@ -71,6 +71,13 @@ impl View {
         self.preload(shown.iter().map(|(_, row)| row.event))?;
         let entries = shown.into_iter().map(|(index, row)| Ok((index, self.entry(row)?)));
         Ok(HistoryPage { entries: entries.collect::<Result<_>>()?, rest })
+    }
+
+    /// The order in which a user goes on who has come to `at` in the order `as_of`. It is the latest,
+    /// unless a row has moved past them since, which they would then see twice or not at all.
+    pub fn order_from(&self, at: HistoryIndex, as_of: StreamPosition) -> Result<StreamPosition> {
+        let now = self.store().latest_moment()?.position;
+        Ok(if self.store().has_moved_past(self.number(), at, as_of)? { as_of } else { now })
     }
 
     /// Where `row` was as of a commit.

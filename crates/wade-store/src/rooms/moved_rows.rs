@@ -87,23 +87,31 @@ impl Store {
         ];
         Ok(indexes(self.rows(sql, params.concat())?))
     }
+
+    /// Whether a row may have been moved from `at` or later to before it, after `since`.
+    pub fn has_moved_past(
+        &self,
+        room: RoomNumber,
+        at: HistoryIndex,
+        since: StreamPosition,
+    ) -> Result<bool> {
+        let sql = "SELECT log_index FROM moved_rows WHERE room = ?1 AND log_index >= ?2
+                   AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position > ?5 LIMIT 1";
+        let params = params![room, at.anchor, at.depth, at.row, since];
+        Ok(self.value::<LogIndex>(sql, params)?.is_some())
+    }
 }
 
 fn indexes(rows: Vec<(LogIndex, u64, LogIndex)>) -> Vec<HistoryIndex> {
     rows.into_iter().map(|(anchor, depth, row)| HistoryIndex { anchor, depth, row }).collect()
 }
 
-const INSERT: &str = "INSERT INTO moved_rows VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING";
-
 impl Batch {
-    /// Moves a row for those who read as of this commit or a later one.
     pub fn move_row(&mut self, room: RoomNumber, to: HistoryIndex) {
-        self.push_at_position(INSERT, params![room, to.row, to.anchor, to.depth]);
-    }
-
-    /// Moves a row for every reader, as if it had always been there.
-    pub fn move_row_retroactively(&mut self, room: RoomNumber, to: HistoryIndex) {
-        self.push(INSERT, params![room, to.row, to.anchor, to.depth, StreamPosition(0)]);
+        self.push_at_position(
+            "INSERT INTO moved_rows VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING",
+            params![room, to.row, to.anchor, to.depth],
+        );
     }
 
     pub fn forget_moves_before(&mut self, room: RoomNumber, end: LogIndex) {

@@ -218,7 +218,6 @@ impl Engine {
         }
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
-        let unread_before = gap.oldest;
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
@@ -283,7 +282,8 @@ impl Engine {
         levels.keep_only(&gap.frontier);
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
-        self.move_rows(MOST_UNASKED as usize, unread_before)?;
+        // A user is waiting to read the page, so its order is not left to later turns.
+        self.move_rows(MOST_UNASKED as usize)?;
         Ok(outcome)
     }
 
