@@ -86,8 +86,10 @@ fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
         Membership::Join => true,
         Membership::Invite | Membership::Knock => has_moved(record, ask) || wants_all,
         Membership::Leave | Membership::Ban => {
+            // As in Synapse, a member who was banned is told unasked, since they may not know yet.
+            let is_banned = record.membership == Membership::Ban && record.departure.is_some();
             has_moved(record, ask)
-                || wants_all && ask.filter.room.include_leave && !record.is_forgotten
+                || wants_all && (ask.filter.room.include_leave || is_banned) && !record.is_forgotten
         }
     }
 }

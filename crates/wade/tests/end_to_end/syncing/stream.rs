@@ -241,3 +241,19 @@ async fn a_stored_filter_chooses_rooms_and_events_and_state_still_arrives() {
     assert_eq!(texts(&joined[&room]["timeline"]["events"], "/type"), ["m.room.message"]);
     assert_eq!(texts(&joined[&room]["state"]["events"], "/type"), ["m.room.topic"]);
 }
+
+#[tokio::test]
+async fn a_first_sync_tells_of_a_ban_until_the_room_is_forgotten() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    for (action, is_told) in [("leave", false), ("ban", true)] {
+        let room = ada.create_public_room().await;
+        bob.join(&room, server.name()).await;
+        (if is_told { &ada } else { &bob }).act(&room, action, &bob).await.ok();
+        let is_listed = async || bob.sync(None).await["rooms"]["leave"].get(&room).is_some();
+
+        assert_eq!(is_listed().await, is_told, "after a {action}");
+        bob.post(&format!("/rooms/{room}/forget"), json!({})).await.ok();
+        assert!(!is_listed().await);
+    }
+}
