@@ -346,3 +346,36 @@ fn an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored() {
         assert!(server.tips_for("hub").contains(&survivor), "{is_child_first}");
     }
 }
+
+#[test]
+fn an_event_that_only_full_state_rejects_is_a_tip() {
+    let mut model = room();
+    let membership = model.order.iter().rfind(|&id| model[id].event.state_key() == Some(MALLORY));
+    let membership = membership.unwrap().clone();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let mut server = ada_joins(&mut model);
+    let spam = model.add_after(message(MALLORY, "Spam"), &model.heads(), &[membership]);
+    server.push(&model, &spam);
+    server.fetch_all(&model);
+    assert!(server.shown(Display::Live).contains(&spam));
+
+    server.resync(&model);
+
+    assert_eq!(server.tips_for("hub"), [spam]);
+}
+
+#[test]
+fn a_join_of_ours_that_only_a_failed_attempt_has_left_here_is_pushed() {
+    let mut model = room();
+    let attempt = model.add(member(ADA, ADA, "join"));
+    model.order.pop();
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.store_outliers(&model, [attempt.clone()]);
+
+    server.resync(&model);
+
+    let view = server.view();
+    let outbox = view.outbox(Default::default()..view.status().outbox_end).unwrap();
+    assert!(outbox.iter().any(|event| event.id() == attempt));
+}

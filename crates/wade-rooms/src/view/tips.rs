@@ -51,6 +51,8 @@ impl View {
         }
         before.extend(self.auth_chain(before.clone().into_iter().chain([join]))?);
         let mut before = before.into_iter().map(|it| self.event(it)).collect::<Result<Vec<_>>>()?;
+        // From version 12 on the create event names no room, and so cannot be pushed.
+        before.retain(|event| !event.prev_events().is_empty());
         before.sort_by_key(|event| event.depth());
         let mut latest = before.split_off(before.len().saturating_sub(LATEST));
         let heads = self.status.heads.iter().rev().take(LATEST).filter(|&&head| head != join);

@@ -34,6 +34,11 @@ impl Engine {
                 || self.pending.get(event.id()).is_some();
             if !is_accounted_for && !meta.is_rejected() && !self.is_in_doubt(event) {
                 self.add_lasting_tip(event)?;
+                // Our own events do not wait for repair. This one only a resident has ever had.
+                let is_ours = event.sender().server_name() == self.identity.server_name;
+                if is_ours && event.membership().is_some() && meta.log_index.is_none() {
+                    self.push_out(event)?;
+                }
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, State};
+use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::{
     Batch,
     rooms::{AuthResult, Display, LogIndex, LogRow, Verdict},
@@ -332,7 +332,14 @@ impl Engine {
         }
         let auth_result = self.authorize(AuthMode::Full, event, Basis::firm(before), log_index)?;
         match earlier.filter(|earlier| earlier.verdict != auth_result.verdict).map(|e| e.verdict) {
-            Some(Verdict::Accepted) => self.withdraw(event.index)?,
+            Some(Verdict::Accepted) => {
+                self.withdraw(event.index)?;
+                // It is no longer a head, and what follows it may well be rejected too.
+                let server = Prefix::server(event.sender().server_name());
+                if before.tally(&self.buffer, server)?.entries > 0 {
+                    self.add_lasting_tip(event)?;
+                }
+            }
             Some(Verdict::Rejected) => self.reinstate(event.index)?,
             None => {}
         }
