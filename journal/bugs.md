@@ -111,3 +111,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | Complement, `TestUnbanViaInvite`, in one run of seven | A user who was banned before their client's first sync was never told. The room was just missing. | `a_first_sync_tells_of_a_ban_until_the_room_is_forgotten` | |
 | simulator | An event that was accepted under partial state and then rejected was neither a head nor a tip, and reached no other server. | `an_event_that_only_full_state_rejects_is_a_tip` | |
 | simulator | An event that lacked an auth event stopped being a tip once its child was stored, though history could not lead a later member to it. | `an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored` | |
+| simulator | After an empty disk, a second user's restricted join did not count at home if its authoriser was dead, though we had signed it. | `so_is_a_second_user_though_nobody_has_the_authorisers_key` | |

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wade_graph::{Body, Event, EventIndex, Graph, Pdu, Verified};
+use wade_graph::{Body, Event, EventIndex, Graph, Pdu, Unverified, Verified};
 
 use crate::{Authenticity, Result, engine::Engine};
 
@@ -15,6 +15,17 @@ impl Engine {
         let unproven = Arc::make_mut(&mut self.unproven);
         unproven.all.insert(event);
         unproven.unlisted.insert(event);
+    }
+
+    /// Whether we cannot tell that we signed `join`, which is in the name of one of our users. If it is
+    /// unproven only for want of its authoriser's key, we can.
+    pub(crate) fn may_not_be_ours(&self, join: &Event) -> bool {
+        let us = &self.identity;
+        let is_signed_by_us = |copy: Unverified| {
+            copy.is_signed_by(&us.server_name, |id| (id == us.key_id()).then(|| us.verify_key()))
+        };
+        self.unproven.contains(join.index)
+            && !Unverified::of_stored(self.version, join).is_ok_and(is_signed_by_us)
     }
 
     /// Replaces the stored, unproven event with a proven `copy`.

@@ -78,7 +78,7 @@ impl Engine {
         let membership = change.new.and_then(|new| new.membership).unwrap_or(Membership::Leave);
         if membership == Membership::Join {
             // We may have signed it with a key that we have lost, or a resident may have made it up.
-            if self.unproven.contains(event.index) {
+            if self.may_not_be_ours(&event) {
                 return Ok(());
             }
             self.departures.check(user);

@@ -64,7 +64,7 @@ impl Engine {
             if senders.len() == enough {
                 break;
             } else if entry.membership == Some(Membership::Join)
-                && !self.unproven.contains(entry.event)
+                && !self.may_not_be_ours(&*self.buffer.event(entry.event)?)
             {
                 senders.push(self.buffer.event(entry.event)?.sender().to_owned());
             }

@@ -226,6 +226,32 @@ async fn it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone() {
     is_back(&home.server.user("ada").await, room).await;
 }
 
+/// Only one user joins again. The other's join comes with the state, and cannot be fully verified.
+#[tokio::test]
+async fn so_is_a_second_user_though_nobody_has_the_authorisers_key() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    let (lobby, bob) = (hub.user.create_public_room().await, home.server.user("bob").await);
+    let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+    other.user.join(&lobby, hub.name()).await;
+    hub.gets(room, &other.user.set_state(room, "m.room.join_rules", rule).await).await;
+    other.gate.hold("/state");
+    for user in [&home.user, &bob] {
+        user.join(&lobby, hub.name()).await;
+        has_membership(&other.user, &lobby, user, "join").await;
+        user.join(room, other.name()).await;
+        has_membership(&hub.user, room, user, "join").await;
+    }
+    other.server.kill();
+    hub.gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    keep_only_the_key(&mut home.server).await;
+
+    for name in ["ada", "bob"] {
+        is_back(&home.server.user(name).await, room).await;
+    }
+}
+
 #[tokio::test]
 async fn a_user_whose_ban_is_undone_after_their_server_has_gone_is_back() {
     let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
