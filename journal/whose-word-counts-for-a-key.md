@@ -87,6 +87,8 @@ That cured about half of the class. In most of the rest a witness held the event
 
 An honest witness passes on keys only from their owners, but it passes on events that it took on anybody's word. So a member without power, through whom a moderator had once
 joined, had the moderator's server take power levels in a dead administrator's name, and every other server took them from there. A review found that, as a test.
+It also found two ways round the comparison with our state: to vouch for the true key beside the invented one, and to strike while the state is partial and omits the member.
+So one and the same key must verify both, and nothing is taken in this way before the state is full.
 
 A server also no longer serves what it takes for a forgery, or holds only because some resident sent it.
 A dead moderator's use of power is still lost where no notary or witness has the key. The log says so, and it is listed as a [defect](../docs/guarantees.md#saved).

@@ -319,7 +319,7 @@ impl Verified {
 
 impl Pdu {
     /// Whether `server` has signed it with a key that `key` knows, whether or not it had to.
-    pub(crate) fn is_signed_by(
+    pub fn is_signed_by(
         &self,
         version: RoomVersion,
         server: &ServerName,

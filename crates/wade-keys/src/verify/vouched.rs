@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use ruma::{OwnedServerName, ServerName};
-use wade_graph::{Pdu, Slot, Unverified};
+use wade_graph::{Graph, Membership, Pdu, Prefix, Signatures, Slot, Unverified, VerifyKey};
 use wade_rooms::{Result, View};
 use wade_tasks::spawn;
 
@@ -20,11 +20,13 @@ use crate::{
     key_ring::{Asker, Bringer},
 };
 
+/// How many of a server's member events in our state are checked against a key.
+const MEMBERS_COMPARED: usize = 16;
+
 /// Why a server is taken to have signed an event.
-#[derive(Clone, Copy)]
 enum Ground {
-    /// The key on which the members agree verifies its signature.
-    MembersKey,
+    /// This key, on which the members agree, verifies its signature.
+    MembersKey(Box<VerifyKey>),
     /// Nobody has any key of that server, but a witness has given us the event.
     WitnessHasIt,
 }
@@ -86,8 +88,13 @@ impl Verifier {
         };
         let mut grounds = Vec::new();
         for server in signers {
-            if event.is_signed_by(server, |key| self.keys.vouched_key(id, server, key, at)) {
-                grounds.push((server.clone(), Ground::MembersKey));
+            let by_server = event.required_signatures().iter().filter(|by| by.server() == server);
+            let key = by_server.flat_map(Signatures::key_ids).find_map(|key_id| {
+                let key = self.keys.vouched_key(id, server, key_id, at)?;
+                event.is_signed_by(server, |it| (it == key_id).then_some(key)).then_some(key)
+            });
+            if let Some(key) = key {
+                grounds.push((server.clone(), Ground::MembersKey(Box::new(key))));
             } else if self.keys.is_unknown_to_all(id, server)
                 && way.witnesses().await.includes(&way.origin)
             {
@@ -96,14 +103,14 @@ impl Verifier {
                 return false;
             }
         }
-        let (keys, event) = (self.keys.clone(), event.claimed().clone());
+        let event = event.claimed().clone();
         let judge = move |view: &View| -> Result<bool> {
             for (server, ground) in &grounds {
                 let (room, id) = (view.id(), event.id());
                 if !view.confirmed_levels()?.needs_no_power(view.version(), &event, server) {
                     tracing::debug!(%room, %id, %server, "it needs power, and so a better key");
                     return Ok(false);
-                } else if !fits_our_state(&keys, view, &event, server, *ground)? {
+                } else if !fits_our_state(view, &event, server, ground)? {
                     tracing::debug!(%room, %id, %server, "the key that members vouch for does not fit our state");
                     return Ok(false);
                 }
@@ -128,20 +135,27 @@ async fn ask_members(keys: KeyRing, way: WayIn, server: OwnedServerName) {
     keys.ask_members(&server, &witnesses, bringer, members).await;
 }
 
-/// Whether what our state has from `server` rests on the same ground: the sender's own member event,
-/// and one of any other member's. A signature fits only one key, so those are a veto of our own.
-fn fits_our_state(
-    keys: &KeyRing,
-    view: &View,
-    event: &Pdu,
-    server: &ServerName,
-    ground: Ground,
-) -> Result<bool> {
-    let senders = view.status().state.known().event(view, Slot::member(event.sender()))?;
-    let held = senders.into_iter().chain(view.members_on(server, 1)?);
-    Ok(held.filter(|held| held.sender().server_name() == server).all(|held| match ground {
-        Ground::MembersKey => Unverified::of_stored(view.version(), &held)
-            .is_ok_and(|held| keys.is_signed_with_vouched_key(&held, server)),
-        Ground::WitnessHasIt => !view.status().unproven.contains(held.index),
-    }))
+/// Whether what `server` has signed in our state rests on the same ground: the sender's own member
+/// event, and some of its other users'. A signature fits only one key, so those are a veto of our own.
+/// Partial state cannot tell that there are none.
+fn fits_our_state(view: &View, event: &Pdu, server: &ServerName, ground: &Ground) -> Result<bool> {
+    let state = view.status().state;
+    if state.is_partial() {
+        return Ok(false);
+    }
+    let senders = state.known().get(view, Slot::member(event.sender())).transpose();
+    let others = state.known().entries(view, Prefix::server(server)).take(MEMBERS_COMPARED);
+    for entry in senders.into_iter().chain(others) {
+        let held = view.event(entry?.event)?;
+        let is_invite = held.membership() == Some(Membership::Invite)
+            && held.target().is_some_and(|user| user.server_name() == server);
+        let fits = || match ground {
+            Ground::MembersKey(key) => held.is_signed_by(view.version(), server, |_| Some(**key)),
+            Ground::WitnessHasIt => !is_invite && !view.status().unproven.contains(held.index),
+        };
+        if (is_invite || held.sender().server_name() == server) && !fits() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -10,6 +10,7 @@ use crate::{
 };
 
 const MEMBERS_WERE_HEARD: &str = "no notary or witness knows this dead server";
+const DOES_NOT_FIT: &str = "the key that members vouch for does not fit our state";
 
 /// Ada's room. Her server has no witness, and has never met Dan's, which is down.
 struct Scene {
@@ -197,7 +198,7 @@ async fn a_member_cannot_vouch_for_a_key_that_does_not_fit_the_servers_events_in
     hub.logs(MEMBERS_WERE_HEARD).await;
     scene.push(hub, &[&forged]).await;
 
-    hub.logs("the key that members vouch for does not fit our state").await;
+    hub.logs(DOES_NOT_FIT).await;
     assert!(lacks(ada, room, &forged).await);
 }
 
@@ -271,4 +272,108 @@ async fn a_member_cannot_use_a_dead_administrators_power_by_way_of_an_honest_wit
         let levels = ada.content(room, "m.room.power_levels").await.ok();
         assert_eq!(levels["users"].get(&mallory.id), None);
     }
+}
+
+#[tokio::test]
+async fn a_true_key_that_fits_our_state_does_not_carry_an_invented_one_beside_it() {
+    let mut scene = Scene::before_mallory_vouches().await;
+    let (resident, its_gate) = scene.world.gated_wade().await;
+    let rex = resident.user("rex").await;
+    scene.absent.start().await;
+    scene.room = rex.create_public_room().await;
+    for user in [&scene.dan, &scene.mallory] {
+        user.join(&scene.room, resident.name()).await;
+    }
+    promote(&rex, &scene.room, &scene.dan.id).await;
+    scene.absent.kill();
+    vouch_for(&its_gate, &[]);
+    vouch_for(&scene.rogues_gate, &[&scene.absent.identity(), &scene.invented]);
+    let Scene { room, hub, ada, .. } = &scene;
+    ada.join(room, resident.name()).await;
+    converge(ada, &rex, room).await;
+    let (leave, parent) = (json!({ "membership": "leave" }), ada.say(room, "Hello").await);
+    let forged = scene.pen().await.event("m.room.member", Some(&scene.dan.id), leave, &parent);
+
+    scene.push(hub, &[&forged]).await;
+    hub.logs(MEMBERS_WERE_HEARD).await;
+    scene.push(hub, &[&forged]).await;
+
+    hub.logs(DOES_NOT_FIT).await;
+    assert_eq!(
+        ada.content(room, &format!("m.room.member/{}", scene.dan.id)).await.ok()["membership"],
+        "join"
+    );
+    assert!(lacks(ada, room, &forged).await);
+}
+
+#[tokio::test]
+async fn a_member_that_the_resident_omitted_is_no_easier_to_speak_for() {
+    let mut scene = Scene::before_mallory_vouches().await;
+    let (resident, its_gate) = scene.world.gated(Speaks::PlainMatrix).await;
+    let rex = resident.user("rex").await;
+    scene.absent.start().await;
+    scene.room = rex.create_room(json!({ "preset": "public_chat", "name": "Named" })).await;
+    for user in [&scene.dan, &scene.mallory] {
+        user.join(&scene.room, resident.name()).await;
+    }
+    for _ in 0..30 {
+        rex.say(&scene.room, "Filler").await;
+    }
+    scene.absent.kill();
+    vouch_for(&its_gate, &[]);
+    vouch_for(&scene.rogues_gate, &[&scene.invented]);
+    let Scene { room, hub, ada, .. } = &scene;
+    its_gate.hold("/state");
+    scene.rogues_gate.hold("/state");
+    ada.join(room, resident.name()).await;
+    let (leave, parent) = (json!({ "membership": "leave" }), ada.say(room, "Hello").await);
+    rex.sees(room, &parent).await;
+    let forged = Pen::forging(&scene.invented, &scene.dan.id, &rex, room).await.event(
+        "m.room.member",
+        Some(&scene.dan.id),
+        leave,
+        &parent,
+    );
+
+    scene.push(hub, &[&forged]).await;
+    hub.logs(MEMBERS_WERE_HEARD).await;
+    scene.push(hub, &[&forged]).await;
+
+    hub.logs(DOES_NOT_FIT).await;
+    its_gate.release();
+    scene.rogues_gate.release();
+    ada.state(room).await;
+    let refusals = || hub.log().matches(DOES_NOT_FIT).count();
+    let before = refusals();
+    scene.push(hub, &[&forged]).await;
+    eventually("it is refused under full state too", async || (refusals() > before).then_some(()))
+        .await;
+    assert_eq!(
+        ada.content(room, &format!("m.room.member/{}", scene.dan.id)).await.ok()["membership"],
+        "join"
+    );
+    assert!(lacks(ada, room, &forged).await);
+}
+
+/// The server of an invited user signs the invite too.
+#[tokio::test]
+async fn nor_is_a_user_who_has_only_been_invited() {
+    let mut scene = Scene::new().await;
+    let (resident, its_gate) = scene.world.gated_wade().await;
+    let rex = resident.user("rex").await;
+    scene.absent.start().await;
+    scene.room = rex.create_public_room().await;
+    scene.mallory.join(&scene.room, resident.name()).await;
+    rex.act(&scene.room, "invite", &scene.dan).await.ok();
+    scene.absent.kill();
+    vouch_for(&its_gate, &[]);
+    let Scene { room, hub, ada, .. } = &scene;
+    ada.join(room, resident.name()).await;
+    converge(ada, &rex, room).await;
+    let join = scene.forge_join().await;
+
+    scene.push(hub, &[&join]).await;
+
+    hub.logs(DOES_NOT_FIT).await;
+    assert!(lacks(ada, room, &join).await);
 }
