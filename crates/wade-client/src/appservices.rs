@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use http::StatusCode;
-use ruma::{
-    api::{
-        auth_scheme::AppserviceToken,
-        client::{
-            appservice::{request_ping::v1 as ping, set_room_visibility::v3 as set_visibility},
-            room::Visibility,
-        },
-        error::ErrorCode,
+use ruma::api::{
+    auth_scheme::AppserviceToken,
+    client::{
+        appservice::{request_ping::v1 as ping, set_room_visibility::v3 as set_visibility},
+        room::Visibility,
     },
-    events::StateEventType,
+    error::ErrorCode,
 };
-use serde_json::{
-    Value,
-    value::{RawValue, to_raw_value},
-};
+use serde_json::value::{RawValue, to_raw_value};
 use wade_appservices::{Appservice, Appservices};
 use wade_directory::Directory;
 use wade_graph::Event;
@@ -66,13 +60,7 @@ pub(crate) fn require<'a>(all: &'a Appservices, request: &Incoming) -> Result<&'
 pub(crate) async fn check_may_name(appservice: &Appservice, room: &Room) -> Result<()> {
     let appservice = appservice.clone();
     let has_access = move |view: &View| -> wade_rooms::Result<bool> {
-        let rules = view.status().state.event(view, StateEventType::RoomJoinRules)?;
-        let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
-        if rules["join_rule"] == "public" {
-            return Ok(true);
-        }
-        let joins = view.members_on(appservice.sender().server_name(), usize::MAX)?;
-        Ok(joins.iter().any(|join| appservice.has_user(join.sender())))
+        Ok(view.is_public()? || appservice.a_member_of(view)?.is_some())
     };
     let why = "The room is private, and none of the application service's users is in it";
     room.read(has_access).await?.then_some(()).ok_or_else(|| MatrixError::forbidden(why))

@@ -66,4 +66,7 @@ async fn a_room_full_of_invites_for_its_users_costs_little_to_tell_it_about() {
     scene.bridge.receives_event(&scene.ada.say(&bridged, "Hello").await).await;
     let bytes = json!(scene.bridge.transactions()).to_string().len();
     assert!(bytes < 1 << 20, "it was sent {bytes} bytes");
+    let events = scene.bridge.all("events");
+    let invites = events.iter().filter(|it| it["content"]["membership"] == "invite").count();
+    assert!(invites <= 300 + 100, "each comes by itself, and 100 again with the state");
 }
