@@ -1,6 +1,6 @@
 //! A log, cut into blocks of equal length.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use ruma::api::Direction;
 use wade_graph::Event;
@@ -59,14 +59,33 @@ pub(crate) fn nothing_of(participation: u32) -> Range<LogIndex> {
     LogIndex::start_of(participation)..LogIndex::start_of(participation)
 }
 
-/// The rows at `places`, hidden ones too, with their events as they were sent. The events do not
-/// enter the room's cache, where they would displace those that the writer needs.
-pub(crate) fn read(view: &View, places: Range<LogIndex>) -> Result<Vec<(LogRow, Event)>> {
+/// Where events are read from. They never enter the room's cache, where they would displace those
+/// that the writer needs.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    CacheOrStore,
+    /// For an event that has just gained or lost its content, which the cache follows a moment later.
+    Store,
+}
+
+/// The rows at `places`, hidden ones too, with their events as they were sent.
+pub(crate) fn read(
+    view: &View,
+    places: Range<LogIndex>,
+    source: Source,
+) -> Result<Vec<(LogRow, Arc<Event>)>> {
     let (store, room) = (view.store(), view.number());
     let rows = store.log(room, places, Direction::Forward, Display::Hidden, ROWS as usize)?;
-    let events =
-        store.events(room, view.id(), &Vec::from_iter(rows.iter().map(|row| row.event)))?;
-    Ok(rows.into_iter().zip(events).collect())
+    let cached = |row: &LogRow| match source {
+        Source::CacheOrStore => view.cached_event(row.event),
+        Source::Store => None,
+    };
+    let rows = Vec::from_iter(rows.into_iter().map(|row| (cached(&row), row)));
+    let absent = rows.iter().filter(|(event, _)| event.is_none()).map(|(_, row)| row.event);
+    let stored = store.events(room, view.id(), &Vec::from_iter(absent))?;
+    let mut stored = stored.into_iter().map(Arc::new);
+    let complete = |(event, row): (Option<_>, _)| Some((row, event.or_else(|| stored.next())?));
+    Ok(rows.into_iter().filter_map(complete).collect())
 }
 
 pub(crate) fn time_of(event: &Event) -> u64 {

@@ -40,7 +40,7 @@ pub fn nearest(
         if best.as_ref().is_some_and(|((distance, _), _)| *distance < least) {
             break;
         }
-        let rows = block::read(view, block.places())?.into_iter();
+        let rows = block::read(view, block.places(), block::Source::CacheOrStore)?.into_iter();
         let mut candidates = Vec::from_iter(rows.filter_map(|(row, event)| {
             Some((order(time_of(&event), row.log_index)?, row.log_index))
         }));

@@ -17,7 +17,7 @@ use wade_store::{
 };
 
 use crate::{
-    block::{self, Block, time_of},
+    block::{self, Block, Source, time_of},
     relations::Relation,
     words::{Field, WordFilter},
 };
@@ -157,7 +157,7 @@ impl Step {
                 break;
             };
             *done = done.start.min(new.start)..done.end.max(new.end);
-            self.index(view, new)?;
+            self.index(view, new, Source::CacheOrStore)?;
         }
         Ok(())
     }
@@ -168,7 +168,9 @@ impl Step {
             let meta =
                 view.find(&hash.event_id())?.map(|event| view.meta(event.index)).transpose()?;
             let places = meta.into_iter().flat_map(|meta| [meta.shown_early, meta.log_index]);
-            places.flatten().try_for_each(|place| self.index(view, place..place.next()))?;
+            for place in places.flatten() {
+                self.index(view, place..place.next(), Source::Store)?;
+            }
             self.batch.remove_changed_event(room, hash, position);
             self.blocks += 1;
         }
@@ -176,11 +178,12 @@ impl Step {
     }
 
     /// Records the relations at `places`, which lie in one block, and summarizes that if it is whole.
-    fn index(&mut self, view: &View, places: Range<LogIndex>) -> Result<()> {
+    fn index(&mut self, view: &View, places: Range<LogIndex>, source: Source) -> Result<()> {
         let (block, done) =
             (Block::of(places.start), self.progress.get(&places.start.participation()));
         let is_whole = done.is_some_and(|done| block.is_within(done));
-        let rows = block::read(view, if is_whole { block.places() } else { places.clone() })?;
+        let rows =
+            block::read(view, if is_whole { block.places() } else { places.clone() }, source)?;
         self.blocks += 1;
 
         for (row, event) in rows.iter().filter(|(row, _)| places.contains(&row.log_index)) {

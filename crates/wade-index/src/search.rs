@@ -155,7 +155,10 @@ impl<F: Fn(&Pdu) -> bool + Sync> Search<F> {
         block: Block,
         found: &mut Vec<Match>,
     ) -> Result<usize> {
-        let (room, rows) = (reader.view().number().0, block::read(reader.view(), block.places())?);
+        let (room, rows) = (
+            reader.view().number().0,
+            block::read(reader.view(), block.places(), block::Source::CacheOrStore)?,
+        );
         for (row, event) in &rows {
             let position = Position { time: time_of(event), room, place: row.log_index };
             if position < self.before

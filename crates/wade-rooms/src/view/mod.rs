@@ -164,6 +164,11 @@ impl View {
         self.cache.preload(events.take(MAX_PRELOADED))
     }
 
+    /// The event if it is in the cache. Asking does not make it stay there any longer.
+    pub fn cached_event(&self, event: EventIndex) -> Option<Arc<Event>> {
+        self.cache.at_hand(event)
+    }
+
     /// `None` for an event that clients are not shown: an outlier, or one that is rejected,
     /// soft-failed or withdrawn.
     pub fn log_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
