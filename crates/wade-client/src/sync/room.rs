@@ -227,7 +227,7 @@ impl Window<'_> {
         let Self { ask, viewer, .. } = self;
         let events = timeline.entries.into_iter().map(|entry| entry.event);
         // A client that has missed nothing is shown every child, and aggregates them itself.
-        let events = match timeline.limited || since.is_none() {
+        let events = match timeline.limited || ask.since.is_none() {
             true => viewer.present_bundled(events, Context::InRoom)?,
             false => viewer.present_each(events.collect(), Context::InRoom)?,
         };

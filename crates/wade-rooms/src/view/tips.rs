@@ -23,6 +23,9 @@ impl View {
     /// A later comer would have to ask for the state at each, so it gets only those that no history
     /// may ever lead to: the ones still pending here, and while a state is cheap the rejected ones.
     pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
+        if tips.is_empty() {
+            return Ok(Vec::new());
+        }
         let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
         let is_small =
             self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
