@@ -511,6 +511,12 @@ impl Room {
         self.writer.call(move |engine| engine.confirm_member(&user, event.as_deref())).await
     }
 
+    /// Pushes the join that began our partial state to the room's servers, which is otherwise left
+    /// to its resident.
+    pub async fn push_own_join(&self) -> Result<()> {
+        self.writer.call(Engine::push_own_join).await
+    }
+
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
     /// meanwhile. If the `search` has failed, we ask for the state before the event's children instead.
     pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<()> {

@@ -1,14 +1,17 @@
 //! The newcomer's side of the [feed](wade_protocol::feed).
 //!
 //! It is only a short cut. Whatever it fails to bring is missed by some later event, and fetched.
+//!
+//! It also shows whether the resident is still there. The room hears of a join from its resident, and
+//! pushes us nothing until then. So if the feed falls silent, we tell the room ourselves.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use futures_util::{Stream, StreamExt, future::join_all, stream};
 use ruma::OwnedServerName;
 use serde_json::value::RawValue;
 use tokio::{
-    sync::oneshot,
+    sync::{mpsc, oneshot},
     time::{self, Instant},
 };
 use wade_graph::{Body, RoomVersion, Verified};
@@ -31,6 +34,8 @@ const PAUSE_WHEN_EMPTY: Duration = Duration::from_millis(100);
 /// Unless the resident doubts it. After a partition, each side must first take in the other's backlog.
 const EMPTY_PAGES_IN_DOUBT: u32 = 20;
 const LONGEST: Duration = Duration::from_secs(15);
+/// A page takes one round trip. The first has twice as long, for its connection and for the join.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
@@ -53,7 +58,9 @@ impl Feed {
                 let work = check(peer_clients.verifier.clone(), way, join.version, page);
                 joined(spawn(work))
             };
-            let mut pages = Box::pin(pages(&peer_clients, &join).map(check).buffered(PAGES_AHEAD));
+            let (silent, mut silences) = mpsc::channel(1);
+            let pages = pages(&peer_clients, &join, silent).map(check);
+            let mut pages = Box::pin(pages.buffered(PAGES_AHEAD));
             let (mut early, mut room) = (Vec::new(), room);
             let room = loop {
                 tokio::select! {
@@ -62,10 +69,16 @@ impl Feed {
                     Some(page) = pages.next(), if early.len() < PAGES_AHEAD => early.push(page),
                 }
             };
-            if let Ok(room) = room
-                && let Err(error) =
-                    pour(stream::iter(early).chain(pages), &peer_clients, &room, &join.server).await
-            {
+            let Ok(room) = room else { return };
+            let pouring =
+                pour(stream::iter(early).chain(pages), &peer_clients, &room, &join.server);
+            let telling = async {
+                let Some(()) = silences.recv().await else { return Ok(()) };
+                tracing::info!(room = %room.id(), "the resident is silent, so we push our join");
+                room.push_own_join().await
+            };
+            let (poured, told) = tokio::join!(pouring, telling);
+            if let Err(error) = poured.and(told) {
                 tracing::debug!(room = %room.id(), "the feed has broken off: {error}");
             }
         });
@@ -78,17 +91,30 @@ impl Feed {
     }
 }
 
-fn pages<'a>(peer_clients: &'a PeerClients, join: &'a Signed) -> impl Stream<Item = Page> + 'a {
+/// `silent` is told when a page is overdue, or does not come at all.
+fn pages<'a>(
+    peer_clients: &'a PeerClients,
+    join: &'a Signed,
+    silent: mpsc::Sender<()>,
+) -> impl Stream<Item = Page> + 'a {
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
-    let next = move |mut from| async move {
+    let next = move |(mut from, silent): (usize, mpsc::Sender<()>)| async move {
         for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
             let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
-            let page =
-                usable(peer_clients.transport.send_within(server, request, LIMITS).await)?.page;
+            let mut answer = pin!(peer_clients.transport.send_within(server, request, LIMITS));
+            let wait = if from == 0 { 2 * SILENCE } else { SILENCE };
+            let prompt = time::timeout(wait, &mut answer).await;
+            if !matches!(prompt, Ok(Ok(_))) {
+                silent.try_send(()).ok();
+            }
+            let page = match prompt {
+                Ok(answer) => usable(answer)?.page,
+                Err(_overdue) => usable(answer.await)?.page,
+            };
             from = page.next;
             if !page.news.is_empty() || !page.support.is_empty() {
-                return Some((page, from));
+                return Some((page, (from, silent)));
             } else if empty >= EMPTY_PAGES && !page.is_little_known {
                 break;
             }
@@ -96,7 +122,7 @@ fn pages<'a>(peer_clients: &'a PeerClients, join: &'a Signed) -> impl Stream<Ite
         }
         None
     };
-    stream::unfold(0, next)
+    stream::unfold((0, silent), next)
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {

@@ -201,6 +201,12 @@ impl Engine {
         self.announce()
     }
 
+    /// See [`crate::Room::push_own_join`].
+    pub(crate) fn push_own_join(&mut self) -> Result<()> {
+        let Some(partial) = &*self.join.partial else { return Ok(()) };
+        self.push_out(&*self.buffer.event(partial.join)?)
+    }
+
     /// Whether a join follows straight on from an unfinished resync that our last user left. A new
     /// participation would fetch the whole state again, at an event whose state we can work out.
     fn resumes_participation(&mut self, join: &Verified) -> Result<bool> {

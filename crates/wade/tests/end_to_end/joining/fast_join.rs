@@ -93,6 +93,32 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
     }
 }
 
+#[tokio::test]
+async fn a_newcomer_pushes_its_own_join_when_the_resident_falls_silent() {
+    let world = World::new();
+    let ((hub, gate), (other, others_gate), newcomer) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), other.user("cleo"), newcomer.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    others_gate.shut_out(hub.name());
+    for way in [".feed/", "/state", ".heads/"] {
+        gate.hold(way);
+    }
+    // Comparing heads would bring the join too, but to a few servers only.
+    others_gate.hold(".heads/");
+
+    bob.join(&room, hub.name()).await;
+
+    let membership = format!("/rooms/{room}/state/m.room.member/{}", escape(&bob.id));
+    eventually("Cleo sees the join", async || {
+        (cleo.get(&membership).await.status == 200).then_some(())
+    })
+    .await;
+    newcomer.logs("so we push our join").await;
+}
+
 /// Gives a message other content and the right hash for it, so that only its signature is wrong.
 fn forge(event: &mut Value) {
     event["content"]["body"] = json!("Forged");
