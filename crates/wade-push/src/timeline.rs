@@ -15,8 +15,8 @@ use crate::evaluation::ParsedEvent;
 
 /// Events are cached this many rows of the log at a time, so that a user pays few look-ups.
 const BLOCK_ROWS: u64 = 32;
-/// About 8,000 messages.
-const CACHE_BYTES: u64 = 16 << 20;
+/// About 2,000 messages. Users who follow a room share only its newest.
+const CACHE_BYTES: u64 = 4 << 20;
 /// How far a reaction or an edit is followed to find its thread ("Threaded read receipts").
 const MAX_RELATION_HOPS: usize = 3;
 
