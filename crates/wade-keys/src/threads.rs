@@ -6,10 +6,9 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{self, Runtime},
     sync::Semaphore,
-    task,
     time::Instant,
 };
-use wade_tasks::joined;
+use wade_tasks::{blocking, joined};
 
 /// A tenth of a busy processor. With less, a neighbour that never rests would keep a resync from
 /// its ten minutes, and a lock that such a thread held would be held for too long (journal/the-resync.md).
@@ -101,7 +100,7 @@ pub(crate) async fn on_one_of<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let permit = threads.clone().acquire_owned().await;
-    joined(task::spawn_blocking(move || {
+    joined(blocking(move || {
         let _permit = permit;
         work()
     }))

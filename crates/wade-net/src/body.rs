@@ -15,7 +15,7 @@ use http::{
 };
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::{task, time};
+use tokio::time;
 use wade_graph::escaping::Rewriter;
 use zstd::stream::{
     raw::{self, DParameter},
@@ -99,7 +99,7 @@ pub(crate) async fn spool(
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    task::spawn_blocking(work).await.map_err(Error::local)?
+    wade_tasks::blocking(work).await.map_err(Error::local)?
 }
 
 async fn next_step(body: &mut Incoming) -> Result<Vec<u8>, Error> {

@@ -5,6 +5,7 @@ mod download;
 use std::{fs::File, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures_util::{FutureExt, future::BoxFuture};
 use http::{
     HeaderValue, Request, Response,
     header::{ACCEPT_ENCODING, CONTENT_TYPE},
@@ -250,19 +251,20 @@ impl Transport {
         self.ask(server, request, limits).await
     }
 
-    async fn ask(
-        &self,
-        server: &ServerName,
+    /// Boxed, so that it is not compiled again, and its state not held, by each of its many callers.
+    fn ask<'a>(
+        &'a self,
+        server: &'a ServerName,
         request: Request<Bytes>,
         limits: Limits,
-    ) -> Result<Response<Bytes>, Error> {
-        let answer = async {
+    ) -> BoxFuture<'a, Result<Response<Bytes>, Error>> {
+        let answer = async move {
             let Exchange { response, connection, turn } = self.exchange(server, request).await?;
             let response = self.read_charged(server, response, limits.max_bytes).await?;
             self.keep(turn, connection);
             Ok(response)
         };
-        time::timeout(limits.timeout, answer).await.unwrap_or(Err(Error::TimedOut))
+        time::timeout(limits.timeout, answer).map(|it| it.unwrap_or(Err(Error::TimedOut))).boxed()
     }
 
     /// Reads an answer on a lease, so that many large ones at once cannot fill our memory.
@@ -332,7 +334,16 @@ impl Transport {
         Ok(request)
     }
 
-    async fn exchange(
+    /// Boxed for the same reason as [`Self::ask`].
+    fn exchange<'a>(
+        &'a self,
+        server: &'a ServerName,
+        request: Request<Bytes>,
+    ) -> BoxFuture<'a, Result<Exchange, Error>> {
+        self.exchange_in_turn(server, request).boxed()
+    }
+
+    async fn exchange_in_turn(
         &self,
         server: &ServerName,
         request: Request<Bytes>,

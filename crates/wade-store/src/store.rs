@@ -168,7 +168,7 @@ impl Store {
     ) -> Result<T, E> {
         let store = self.clone();
         let turn = self.reads.clone().acquire_owned().await.map_err(stopped)?;
-        let outcome = tokio::task::spawn_blocking(move || {
+        let outcome = wade_tasks::blocking(move || {
             // Held by the thread, which runs on even if the caller gives up.
             let _turn = turn;
             read(&store)

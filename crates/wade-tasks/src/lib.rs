@@ -17,5 +17,5 @@ mod spawn;
 
 pub use self::{
     backoff::Backoff,
-    spawn::{failed_service, joined, spawn, spawn_service, spawn_worker},
+    spawn::{blocking, failed_service, joined, spawn, spawn_service, spawn_worker},
 };

@@ -1,18 +1,33 @@
-//! The three ways to start a task.
+//! The ways to start a task.
+//!
+//! Each boxes its work before tokio sees it. Otherwise tokio's task machinery is compiled again for
+//! each of a thousand callers (journal/what-a-delivery-costs.md).
 
-use std::{future, panic, thread};
+use std::{any::Any, future, panic, pin::Pin, thread};
 
 use tokio::{
     sync::SetOnce,
-    task::{JoinError, JoinHandle},
+    task::{self, JoinError, JoinHandle},
 };
 use tracing::Instrument;
+
+type Boxed<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 static FAILED_SERVICE: SetOnce<&'static str> = SetOnce::const_new();
 
 /// Runs a piece of the caller's work beside it. The work goes on if the caller is dropped.
 pub fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+    let work: Boxed<T> = Box::pin(work);
     tokio::spawn(work.in_current_span())
+}
+
+/// Runs `work` on a thread that may block. Once it has been polled it goes on if the caller is dropped.
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    let work: Box<dyn FnOnce() -> Box<dyn Any + Send> + Send> = Box::new(|| Box::new(work()));
+    let result = task::spawn_blocking(work).await?;
+    Ok(*result.downcast().expect("it is what the work returned"))
 }
 
 /// Starts work that has a life of its own. The metric `wade_tasks` counts such tasks by name.
@@ -20,12 +35,12 @@ pub fn spawn_worker<T: Send + 'static>(
     name: &'static str,
     work: impl Future<Output = T> + Send + 'static,
 ) -> JoinHandle<T> {
-    start(name, Kind::Worker, work)
+    start(name, Kind::Worker, Box::pin(work))
 }
 
 /// Starts work without which the server cannot keep its promises.
 pub fn spawn_service(name: &'static str, work: impl Future<Output = ()> + Send + 'static) {
-    start(name, Kind::Service, work);
+    start(name, Kind::Service, Box::pin(work));
 }
 
 /// Waits until a service has panicked, and returns its name. The process should then end: a server
@@ -35,7 +50,7 @@ pub async fn failed_service() -> &'static str {
 }
 
 /// The result of a task that nobody aborts.
-pub async fn joined<T>(task: JoinHandle<T>) -> T {
+pub async fn joined<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
     match task.await.map_err(JoinError::try_into_panic) {
         Ok(result) => result,
         Err(Ok(cause)) => panic::resume_unwind(cause),
@@ -50,13 +65,7 @@ enum Kind {
     Service,
 }
 
-fn start<T: Send + 'static>(
-    name: &'static str,
-    kind: Kind,
-    work: impl Future<Output = T> + Send + 'static,
-) -> JoinHandle<T> {
-    // Boxed, because an async block would hold a captured future twice over.
-    let work = Box::pin(work);
+fn start<T: Send + 'static>(name: &'static str, kind: Kind, work: Boxed<T>) -> JoinHandle<T> {
     let counted = async move {
         metrics::gauge!("wade_tasks", "name" => name).increment(1);
         let _running = Running { name, kind };
@@ -92,7 +101,7 @@ mod tests {
     #[tokio::test]
     async fn only_a_service_that_panics_stops_the_server() {
         spawn_worker("worker", async { panic!("on purpose") }).await.unwrap_err();
-        start("finished service", Kind::Service, async {}).await.unwrap();
+        start("finished service", Kind::Service, Box::pin(async {})).await.unwrap();
         assert!(!FAILED_SERVICE.initialized());
 
         spawn_service("delivery", async { panic!("on purpose") });
