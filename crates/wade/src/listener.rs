@@ -1,10 +1,10 @@
 //! Accepts connections and serves HTTP on them until the server stops.
 
 use std::{
-    convert::Infallible, io::ErrorKind, net::SocketAddr, os::fd::AsFd, pin::pin, time::Duration,
+    convert::Infallible, io::ErrorKind, net::SocketAddr, os::fd::AsFd, pin::Pin, time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use axum::{
     Router,
     body::Body,
@@ -16,7 +16,7 @@ use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ruma::api::error::ErrorCode;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
@@ -34,6 +34,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// This also ends idle connections. It is longer than peers keep theirs, so that they hang up
 /// first and never write a request into a connection that we are closing.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(330);
+/// A connection that is idle for this long gives up hyper's buffers, which are two thirds of what it
+/// holds. Thousands of peers keep one open in a large room (journal/what-a-delivery-costs.md).
+const BUFFERS_KEPT_FOR: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 /// How long requests that change something may run on once the server is stopping.
 const GRACE: Duration = Duration::from_secs(3);
@@ -124,12 +127,14 @@ impl Connection {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
-            let handshake = timeout(HANDSHAKE_TIMEOUT, async {
+            // Boxed, so that its memory is freed when it ends.
+            let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
                 handshake_limiter.pass().await;
                 let buffer = Some(sizes::REQUEST_HEAD);
-                tls.accept_with(stream, |session| session.set_buffer_limit(buffer)).await
-            });
+                let accept = tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
+                accept.await.map(Box::new)
+            }));
             match self.stop.run_until_cancelled(handshake).await {
                 Some(stream) => self.serve(stream??).await,
                 None => Ok(()),
@@ -146,17 +151,53 @@ impl Connection {
     }
 
     pub(crate) async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
-        let connection = http1::Builder::new()
+        let (mut reader, mut writer) = io::split(stream);
+        let (mut begun, mut head_within) = (Vec::new(), BUFFERS_KEPT_FOR);
+        loop {
+            let stream = io::join(begun.as_slice().chain(&mut reader), &mut writer);
+            let Some(part) = Box::pin(self.serve_until_idle(stream, head_within)).await? else {
+                return Ok(());
+            };
+            ensure!(head_within < HEADER_TIMEOUT, "no request came in time");
+            begun = part;
+            if begun.is_empty() {
+                let next = async {
+                    writer.flush().await?;
+                    reader.read_buf(&mut begun).await
+                };
+                match self.stop.run_until_cancelled(timeout(HEADER_TIMEOUT, next)).await {
+                    None | Some(Ok(Ok(0))) => return Ok(writer.shutdown().await?),
+                    Some(read) => _ = read??,
+                }
+            } else {
+                head_within = HEADER_TIMEOUT;
+            }
+        }
+    }
+
+    /// Answers requests until the connection ends, or until one's head has not come `within` that
+    /// time. It then gives as much of that head as has come.
+    async fn serve_until_idle(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        within: Duration,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_TIMEOUT)
+            .header_read_timeout(within)
             .max_buf_size(sizes::REQUEST_HEAD)
             .serve_connection(TokioIo::new(stream), service_fn(|request| self.answer(request)));
-        let mut connection = pin!(connection);
-        if let Some(ended) = self.stop.run_until_cancelled(&mut connection).await {
-            return Ok(ended?);
+        match self.stop.run_until_cancelled(&mut connection).await {
+            Some(Err(error)) if error.is_timeout() => {
+                return Ok(Some(connection.into_parts().read_buf.to_vec()));
+            }
+            Some(ended) => ended?,
+            None => {
+                Pin::new(&mut connection).graceful_shutdown();
+                connection.await?;
+            }
         }
-        connection.as_mut().graceful_shutdown();
-        Ok(connection.await?)
+        Ok(None)
     }
 
     async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
@@ -180,5 +221,39 @@ impl Connection {
         }
         let stopped = self.stop.clone().cancelled_owned();
         response.map(|body| Body::from_stream(body.into_data_stream().take_until(stopped)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::get;
+
+    use super::*;
+
+    const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nhost: wade\r\n\r\n";
+    const LAST: &[u8] = b"GET / HTTP/1.1\r\nhost: wade\r\nconnection: close\r\n\r\n";
+
+    /// Sends two pieces with a pause between them, and counts the answers.
+    async fn answers_to(first: &[u8], second: &[u8]) -> usize {
+        let router = Router::new().route("/", get(async || "hello"));
+        let (budgets, stop) = (Connections::new(Vec::new()), CancellationToken::new());
+        let connection = Connection::new(([127, 0, 0, 1], 1).into(), &budgets, router, stop);
+        let ((mut client, server), mut answers) = (io::duplex(4096), String::new());
+        let ask = async {
+            client.write_all(first).await.unwrap();
+            sleep(BUFFERS_KEPT_FOR * 5 / 4).await;
+            client.write_all(second).await.unwrap();
+            client.read_to_string(&mut answers).await.unwrap();
+        };
+        _ = tokio::join!(connection.serve(server), ask);
+        answers.matches("hello").count()
+    }
+
+    #[tokio::test]
+    async fn a_connection_loses_no_request_when_it_gives_up_its_buffers() {
+        let (three, (start, end)) = ([REQUEST, REQUEST, LAST].concat(), LAST.split_at(9));
+        let one_and_a_part = [REQUEST, start].concat();
+        let counts = tokio::join!(answers_to(REQUEST, &three), answers_to(&one_and_a_part, end));
+        assert_eq!(counts, (4, 2));
     }
 }
