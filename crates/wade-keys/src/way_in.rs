@@ -126,6 +126,11 @@ impl WayIn {
         Self { deadline: self.deadline + extra, ..self }
     }
 
+    /// The same, with no more than `time` for keys.
+    pub fn waiting_at_most(self, time: Duration) -> Self {
+        Self { deadline: self.deadline.min(Instant::now() + time), ..self }
+    }
+
     /// The same, for a caller that has waited for the keys already.
     pub fn without_waiting(self) -> Self {
         Self { deadline: Instant::now(), ..self }

@@ -5,7 +5,7 @@
 //! It also shows whether the resident is still there. The room hears of a join from its resident, and
 //! pushes us nothing until then. So if the feed falls silent, we tell the room ourselves.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::VecDeque, mem::take, pin::pin, time::Duration};
 
 use futures_util::{Stream, StreamExt, future::join_all, stream};
 use ruma::OwnedServerName;
@@ -14,15 +14,15 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{self, Instant},
 };
-use wade_graph::{Body, RoomVersion, Verified};
+use wade_graph::{Body, EventHash, RoomVersion, Unverified, Verified};
 use wade_keys::{
-    Route, WayIn,
-    verify::{Verifier, usable},
+    Refused, Route, WayIn,
+    verify::{Outcome, Verifier, usable},
 };
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Arrival, History, Room, Rooms};
+use wade_rooms::{Arrival, History, Result, Room, Rooms};
 use wade_tasks::{joined, spawn};
 
 use crate::membership::handshake::Signed;
@@ -37,6 +37,10 @@ const LONGEST: Duration = Duration::from_secs(15);
 /// A page takes one round trip. The first has twice as long, for its connection and for the join.
 const SILENCE: Duration = Duration::from_secs(1);
 
+/// Time for a cold request. A page then goes on without the events whose keys have not come, since a
+/// server that is away must delay only its own.
+const KEYS_WITHIN: Duration = Duration::from_millis(400);
+
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
 
@@ -44,14 +48,33 @@ const PAGES_AHEAD: usize = 8;
 pub(super) struct Feed(oneshot::Sender<Room>);
 
 struct Checked {
-    news: Vec<Verified>,
-    support: Vec<Verified>,
+    news: Sorted,
+    support: Sorted,
     history: History,
+}
+
+#[derive(Default)]
+struct Sorted {
+    verified: Vec<Verified>,
+    keyless: Vec<Unverified>,
+}
+
+impl FromIterator<Outcome> for Sorted {
+    fn from_iter<I: IntoIterator<Item = Outcome>>(outcomes: I) -> Self {
+        let mut sorted = Self::default();
+        for outcome in outcomes {
+            match outcome {
+                Err(Refused::KeyUnavailable { event, .. }) => sorted.keyless.push(*event),
+                decided => sorted.verified.extend(usable(decided)),
+            }
+        }
+        sorted
+    }
 }
 
 impl Feed {
     pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed) -> Self {
-        let (sender, room) = oneshot::channel();
+        let (sender, room) = oneshot::channel::<Room>();
         spawn(async move {
             let check = |page| {
                 let way = WayIn::among(Route::JoinFeed, &rooms, join.event.room_id(), &join.server);
@@ -70,8 +93,13 @@ impl Feed {
                 }
             };
             let Ok(room) = room else { return };
-            let pouring =
-                pour(stream::iter(early).chain(pages), &peer_clients, &room, &join.server);
+            let destination = Destination {
+                peer_clients: peer_clients.clone(),
+                room: room.clone(),
+                resident: join.server.clone(),
+                participation: room.status().log_end.participation(),
+            };
+            let pouring = destination.pour(stream::iter(early).chain(pages));
             let telling = async {
                 let Some(()) = silences.recv().await else { return Ok(()) };
                 tracing::info!(room = %room.id(), "the resident is silent, so we push our join");
@@ -126,40 +154,87 @@ fn pages<'a>(
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {
-    let verified = async |events: Vec<Box<RawValue>>| {
+    let way = way.waiting_at_most(KEYS_WITHIN);
+    let sort = async |events: Vec<Box<RawValue>>| {
         let outcomes = verifier.parse_and_verify(&way, version, events).await;
-        outcomes.into_iter().filter_map(|(_, outcome)| usable(outcome)).collect()
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     };
-    let (news, support) = tokio::join!(verified(page.news), verified(page.support));
+    let (news, support) = tokio::join!(sort(page.news), sort(page.support));
     let history = History { events: page.history, disowned: page.rejected, ..History::default() };
     Checked { news, support, history }
 }
 
-async fn pour(
-    mut pages: impl Stream<Item = Checked> + Unpin,
-    peer_clients: &PeerClients,
-    room: &Room,
-    resident: &OwnedServerName,
-) -> wade_rooms::Result<()> {
-    let (participation, mut events) = (room.status().log_end.participation(), 0);
-    let (source, mut bare) = (peer_clients.source(room, resident.clone()), Vec::new());
-    while let Some(Checked { news, support, history }) = pages.next().await {
-        events += news.len() + support.len();
-        tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
+/// Where checked pages go.
+#[derive(Clone)]
+struct Destination {
+    peer_clients: PeerClients,
+    room: Room,
+    resident: OwnedServerName,
+    participation: u32,
+}
+
+impl Destination {
+    async fn pour(self, mut pages: impl Stream<Item = Checked> + Unpin) -> Result<()> {
+        let (mut finishing, mut events, mut bare) = (VecDeque::new(), 0, Vec::new());
+        while let Some(mut page) = pages.next().await {
+            let (news, support) = (take(&mut page.news.verified), take(&mut page.support.verified));
+            events += news.len() + support.len();
+            tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
+            bare.extend(bare_messages(&support));
+            page.support.verified = self.give(news, support).await?;
+            if finishing.len() == PAGES_AHEAD
+                && let Some(oldest) = finishing.pop_front()
+            {
+                bare.extend(joined(oldest).await?);
+            }
+            finishing.push_back(spawn(self.clone().finish(page)));
+        }
+        for task in finishing {
+            bare.extend(joined(task).await?);
+        }
+        tracing::info!(room = %self.room.id(), resident = %self.resident, events, "the feed has ended");
+        // The resident may lack content that our user may read, as one who was invited. Any of these
+        // may be shown later, whether or not it is history yet.
+        let source = self.peer_clients.source(&self.room, self.resident.clone());
+        join_all(bare.into_iter().map(|message| source.note_redacted_copy(message))).await;
+        Ok(())
+    }
+
+    /// Waits longer for the keys that a page lacked, and then shows its history. Returns the
+    /// [bare](bare_messages) ones among the late events.
+    async fn finish(self, Checked { news, support, history }: Checked) -> Result<Vec<EventHash>> {
+        let mut bare = Vec::new();
+        if !news.keyless.is_empty() || !support.keyless.is_empty() {
+            let way = WayIn::new(Route::JoinFeed, &self.room, &self.resident);
+            let verified = async |events| {
+                let outcomes = self.peer_clients.verifier.verify(&way, events).await;
+                Vec::from_iter(outcomes.into_iter().filter_map(usable))
+            };
+            let (news, mut late) = tokio::join!(verified(news.keyless), verified(support.keyless));
+            bare.extend(bare_messages(&late));
+            late.extend(support.verified);
+            self.give(news, late).await?;
+        }
+        if !history.events.is_empty() {
+            self.room.backfill(self.participation, history).await?;
+        }
+        Ok(bare)
+    }
+
+    /// Returns the part of `support` that could not be stored for want of its auth events.
+    async fn give(&self, news: Vec<Verified>, support: Vec<Verified>) -> Result<Vec<Verified>> {
         // Where history is not shared they are all redacted, and the join must not wait for
         // authors.
+        let source = self.peer_clients.source(&self.room, self.resident.clone());
         join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
-        let is_bare = |it: &&Verified| it.body() == Body::Redacted && it.state_key().is_none();
-        bare.extend(support.iter().filter(is_bare).map(|message| message.hash()));
-        room.store_outliers(support).await?;
-        room.receive(news, resident.clone(), Arrival::Pushed).await?;
-        if !history.events.is_empty() {
-            room.backfill(participation, history).await?;
-        }
+        let unstored = self.room.store_outliers(support).await?;
+        self.room.receive(news, self.resident.clone(), Arrival::Pushed).await?;
+        Ok(unstored)
     }
-    tracing::info!(room = %room.id(), %resident, events, "the feed has ended");
-    // The resident may lack content that our user may read, as one who was invited. Any of these
-    // may be shown later, whether or not it is history yet.
-    join_all(bare.into_iter().map(|message| source.note_redacted_copy(message))).await;
-    Ok(())
+}
+
+/// The messages that came without their content.
+fn bare_messages(events: &[Verified]) -> impl Iterator<Item = EventHash> {
+    let is_bare = |it: &&Verified| it.body() == Body::Redacted && it.state_key().is_none();
+    events.iter().filter(is_bare).map(|message| message.hash())
 }
