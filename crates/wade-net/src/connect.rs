@@ -13,7 +13,7 @@ use rustls::pki_types::ServerName as CertificateName;
 use tokio::{net::TcpStream, sync::Semaphore, time};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use wade_tasks::spawn_worker;
+use wade_tasks::{shake_hands, spawn_worker};
 
 use crate::{
     Error, Network, Settings, SetupError, Stream,
@@ -83,7 +83,9 @@ impl Connector {
         let secured = async {
             let tcp = self.first_to_accept(&route.addresses).await?;
             tcp.set_nodelay(true).map_err(Error::unreachable)?;
-            self.tls.connect(name, tcp).await.map_err(Error::unreachable)
+            let tls = self.tls.clone();
+            let secured = shake_hands(async move { tls.connect(name, tcp).await }).await;
+            secured.map_err(Error::unreachable)
         };
         self.open(secured, authority).await
     }

@@ -13,9 +13,11 @@
 //! This crate never knows what a task does.
 
 mod backoff;
+mod handshakes;
 mod spawn;
 
 pub use self::{
     backoff::Backoff,
+    handshakes::shake_hands,
     spawn::{blocking, failed_service, joined, spawn, spawn_service, spawn_worker},
 };

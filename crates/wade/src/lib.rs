@@ -10,7 +10,6 @@ mod catching_up;
 mod data_dir;
 mod doctor;
 mod embedded;
-mod handshake_limiter;
 mod health;
 mod home;
 mod https;

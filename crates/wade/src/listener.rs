@@ -25,8 +25,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
-
-use crate::handshake_limiter::HandshakeLimiter;
+use wade_tasks::shake_hands;
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
@@ -74,17 +73,13 @@ impl Listener {
 
     /// Returns once `stop` has fired and the connections have ended or had their grace.
     pub(crate) async fn serve(self, router: Router, budgets: Connections, stop: CancellationToken) {
-        let (connections, handshake_limiter) = (TaskTracker::new(), HandshakeLimiter::new());
+        let connections = TaskTracker::new();
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection::new(remote, &budgets, router, stop);
-                    connections.spawn(connection.open(
-                        stream,
-                        self.tls.clone(),
-                        handshake_limiter.clone(),
-                    ));
+                    connections.spawn(connection.open(stream, self.tls.clone()));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -118,23 +113,20 @@ impl Connection {
         Self { remote, account: budgets.open(remote.ip()), router, stop }
     }
 
-    async fn open(
-        self,
-        stream: TcpStream,
-        tls: Option<TlsAcceptor>,
-        handshake_limiter: HandshakeLimiter,
-    ) {
+    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
-            // Boxed, so that its memory is freed when it ends.
-            let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, async {
+            let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
-                handshake_limiter.pass().await;
                 let buffer = Some(sizes::REQUEST_HEAD);
-                let accept = tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
-                accept.await.map(Box::new)
-            }));
+                let accept = async move {
+                    let accept =
+                        tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
+                    accept.await.map(Box::new)
+                };
+                shake_hands(accept).await
+            });
             match self.stop.run_until_cancelled(handshake).await {
                 Some(stream) => self.serve(stream??).await,
                 None => Ok(()),

@@ -1,0 +1,67 @@
+//! Threads of their own for a crowd of TLS handshakes.
+//!
+//! A newcomer shakes hands with every server of its room within a second. Tasks run in the order in
+//! which they became ready, so each step of the join itself would wait behind all of those. The
+//! kernel instead runs a thread that has slept ahead of one that is busy (journal/the-joins-round-trips.md).
+
+use std::{num::NonZero, sync::LazyLock, thread};
+
+use tokio::{
+    runtime::{self, Runtime},
+    sync::Semaphore,
+    task::JoinSet,
+};
+
+use crate::spawn::{Boxed, joined};
+
+/// So many may be under way on the caller's threads, which spares them the trips to another.
+/// Most of their time is spent waiting for the network.
+static IN_PLACE: Semaphore = Semaphore::const_new(12);
+
+const MAX_THREADS: usize = 4;
+
+/// It only runs tasks. Their sockets stay with the runtime that opened them.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.min(MAX_THREADS)).thread_name("handshakes");
+    builder.build().expect("it opens no files")
+});
+
+/// Runs `handshake`, on another thread if many are under way. It must use no timer, and it ends if
+/// the caller is dropped.
+pub fn shake_hands<T: Send + 'static>(
+    handshake: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> {
+    // Boxed at once, so that its memory is freed when it ends and is no part of the caller's.
+    run(Box::pin(handshake))
+}
+
+async fn run<T: Send + 'static>(handshake: Boxed<T>) -> T {
+    if let Ok(_place) = IN_PLACE.try_acquire() {
+        return handshake.await;
+    }
+    let mut task = JoinSet::new();
+    task.spawn_on(handshake, THREADS.handle());
+    joined(async { task.join_next().await.expect("it has a task") }).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Barrier;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_few_of_a_crowd_run_on_the_callers_thread() {
+        static ALL_BEGUN: LazyLock<Barrier> = LazyLock::new(|| Barrier::new(100));
+        let crowd = JoinSet::from_iter((0..100).map(|_| {
+            shake_hands(async {
+                ALL_BEGUN.wait().await;
+                thread::current().id()
+            })
+        }));
+        let threads = crowd.join_all().await;
+        assert_eq!(threads.iter().filter(|&&id| id == thread::current().id()).count(), 12);
+    }
+}
