@@ -22,8 +22,8 @@ use super::{
 };
 
 /// What comes sooner after the last commit waits, and shares the next. So do the frames and the
-/// syncs that follow from it (journal/gossip.md).
-const SHORTEST_TICK: Duration = Duration::from_millis(100);
+/// syncs that follow from it (journal/what-a-delivery-costs.md).
+const SHORTEST_TICK: Duration = Duration::from_millis(150);
 
 /// A server that is slow to take a tick's events, for whatever reason, takes more at a time. That
 /// costs it less for each (journal/gossip.md).
