@@ -62,6 +62,7 @@ is the machine's load average.
 ## Delivery
 
 - [Why flooding, and not a tree](gossip.md)
+- [What a delivery costs, and why it had grown](what-a-delivery-costs.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)

@@ -168,7 +168,7 @@ each:
 - An event is shared and not copied, and a sync takes members from the cache.
 
 I had expected the allocator and the wake-ups to matter, and neither did. Only the size of a batch does, so the tick is
-now twelve times what the last one's work took, between 100 and 200 ms.
+now twelve times what the last one's work took, between 100 and 200 ms. The shortest [has since become 150](what-a-delivery-costs.md).
 
 ## What failed
 
