@@ -22,6 +22,8 @@ The rule is that **a third server may delay only its own events.**
 | a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
 | the same, on a slow link (`wild-short`, seed 7: 6 s) | all those whose events were in the backlog | A Wade peer says with its heads whether any of the backlog is ours. |
 | a second user after a lost disk, through a plain resident (seeds 72 and 78: 18 s) | the dead, whose keys the resync was seeking | When such a user sends, the resident's `make_join` shows whether it counts a join of theirs, and if so they join again. |
+| a newcomer's first reading (seed 9009: 4.6 s) | a resident that was paused before it had told the room of the join, so that nobody pushed us anything | When a page of its feed is a second late, we push our join ourselves. The slowest join of that seed then takes 2.2 s. |
+| the same, in `chaos` | any absent server with an event in a page of the feed, which waited a second for its key | A page [goes on after 400 ms](the-joins-round-trips.md#late-joins-on-busy-machines), and the rest of it follows. |
 
 ## Pushing to all
 

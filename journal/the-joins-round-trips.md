@@ -138,6 +138,27 @@ this:
 Four was my guess, and it starved them: a turn is 61 other tasks. These runs do not show that 64 is better than no limit
 at all.
 
+## Late joins on busy machines
+
+Four runs of `chaos` out of five broke the 3 s. To trace that we cut it down to 170 real servers, seven minutes and fewer faults, which keeps two machines about 80% busy, and
+read the late newcomers' logs. There were two causes.
+
+- **The limit on handshakes did too little.** A newcomer that gets a fraction of a core needs some 200 ms for a turn of 64, and each step of the join waited for a turn: one answered
+  its client 370 ms after it had joined. A crowd of handshakes, ours and theirs, now runs on threads of its own, and the limit is gone. Up to twelve stay where they are, to spare them the trips.
+- **Each page of the feed waited a second** for the key of any server that was away, and among fifty signers one usually is. Many joins read just a second after they had returned. A page now
+  goes on after 400 ms with what has verified.
+
+| of 35 joins, in seconds | seed | machines busy | returned, median | read, median | heard, median | joins that broke the promise |
+|---|---|---|---|---|---|---|
+| before | 9101 | 84% | 0.84 | 1.45 | 1.42 | 3 |
+| **after** | 9101 | 77% | 0.72 | 1.23 | 1.31 | none |
+| before | 9102 | 83% | 0.87 | 1.57 | 1.54 | 1 |
+| **after** | 9102 | 72% | 0.71 | 1.27 | 1.35 | none |
+
+The two changes were not measured apart. The builds before were also optimized for size, which [cost CPU](what-a-delivery-costs.md), so some of the gain is that of quieter machines.
+
+Not tried: a newcomer that leaves its first message to gossip, as it once did. That would spare it a handshake with each server, but it is what [keeps it heard](never-kept-waiting.md#pushing-to-all) in a partition.
+
 ## Whether it still stands
 
 Yes. The figures of the first two sections are from a machine at a load of 115 to 190 on 32 cores. But a join [no longer

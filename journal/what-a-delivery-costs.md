@@ -16,7 +16,7 @@ A fifth of the code was destructors, which are compiled again in each unit that 
 | the linker folds equal functions | 68 | Not in. |
 | work is boxed before it is spawned, and so are requests | 62 | In. |
 | and the crates above the engine are optimized for size | 47 | Not in. It cost all that the savings below had gained, and more. |
-| and one unit of code generation for each crate, in place of that | 49 | The longest step of a build takes twice as long. |
+| and one unit of code generation for each crate, in place of that | 49 | The longest step of a build takes twice as long, and the whole takes less CPU. |
 
 The rest was two things.
 
