@@ -59,7 +59,7 @@ In `deep-fork` the backlog of 11,000 events takes 3 s to come in, and yet messag
 | A pull ended at the heads that the peer had named. What it had made since came by push, behind a second copy of the whole backlog. | up to 3 s | A pull goes on to the end of the peer's log, and copies are acknowledged without being checked again. |
 | Every 2 s, and after any page that pushes had brought first, another peer had the turn. It first had to trace our events. | 2.2 s | A turn is 10 s, and such a page counts as progress. One such pause of 1.1 s remained, which we did not explain. |
 
-The three were changed together. The longest stall went from 8.3 and 9.1 s to between 6.1 and 7.1 s.
+The three were changed together. On one machine the longest stall went from 8.3 s to between 6.1 and 7.1 s. On two it stayed at 9.1 s.
 
 ### A room that knows that it is behind
 
@@ -85,20 +85,20 @@ server in a busy room is strained all the time, so a healed partition would have
 
 ## Whether it still stands
 
-In part. Each figure is from one run.
+In part.
 
-**`raid`,** on quiet machines, keeps up: sends have a p99 of 15 to 41 ms, and newcomers have full state after 4 to 9 s. Seed 1
-kept every promise. Two runs of seed 8401 each broke one, over a single message: see [the guarantees](../docs/guarantees.md).
+**`raid`** has kept every promise on [five seeds in a row](../docs/performance.md#raid-deep-fork-and-overload-3cd78a1-to-543b5a5). The margin is small. Three newcomers that join at
+once and share their cores still fall over 3 s behind for a moment.
 
-**`deep-fork`** has the right state everywhere 9.7 s after the heal on quiet machines, and the longest stall is 10.7 s. That is no
-better than before the listings, when three runs stalled for 5.7 to 10.1 s. We have not found out why. The goal of 1 s would
-take 11,000 events a second on two cores. In a cut-down run we took about 3,000, and then spent 4 s on other servers' merges.
+**`deep-fork`** has the right state everywhere 6 to 9 s after the heal, and its longest stall is as long. The goal of 1 s would take 11,000 events a second
+on two cores, and we take 2,000 to 4,000. In one run of six, 672 messages were passed just after the pull had ended, and stayed out of a sync. We had not seen
+that in the runs just before these changes, and have not traced it. Over a slow link the origin's second copy of the backlog would still hold up its live messages.
 
 **`overload` has not passed.** Sixty servers on eight cores stay level at 420 events a second, and at 570 they keep 89% of their
 throughput. Twice the level rate for two minutes can be cleared in one more only if a room that is behind goes 1.4 times as
-fast as a level one, and it goes about 1.15 times as fast. In the one full run that outlasted the surge, 167,584 of
-7 million deliveries were still outstanding seven minutes after it. That was not traced. Its build, like those of the figures for
-seed 8401 and `deep-fork`, had a bug that could leave a pending event asleep. The rest of what is known to be wrong:
+fast as a level one, and it goes about 1.15 times as fast. In the first full run that outlasted the surge, 167,584 of
+7 million deliveries were still outstanding seven minutes after it. In a later run it was 336,545, and the last of them came at
+only 600 a second though the cores were full. That is not traced. The rest of what is known to be wrong:
 
 - A server that keeps up, among others that do not, still shows messages past missing ones. The check counts each message that
   it so leaves out of a sync as never delivered. In a cut-down run that made "level again" 74 s, where the last late message

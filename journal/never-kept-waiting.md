@@ -52,7 +52,7 @@ comes, and goes only into `/messages` (limit 7 of [the design](../docs/design.md
 | Pass it after 1.5 s, but not while all that waits came from one server | Chosen. A few hundred events can be fetched in that time, and a conversation between two servers keeps every message. |
 
 While other servers' messages are being shown, the gap is most likely closing, and the wait is up to 2.4 s. In `raid` a newcomer's
-join feed takes about two seconds, and with 1.5 s two runs of three lost some messages from a sync.
+join feed takes about two seconds, and with 1.5 s both runs lost some messages from a sync.
 
 A newcomer has spent part of its 3 s on the join, so its first messages wait only until 2.2 s after the user asked to join.
 That ends once the user has been shown a message from beyond the servers that they joined through.
