@@ -1,5 +1,7 @@
 //! Messages that are shown before the state there is known.
 
+use std::time::Duration;
+
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::RoomVersion;
@@ -82,6 +84,35 @@ fn a_banned_user_gets_nothing_shown_not_even_by_way_of_a_join_that_waits() {
     server.wait_a_moment();
 
     assert_eq!(server.shown(Display::Quiet), shown);
+}
+
+#[test]
+fn what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost() {
+    let mut model = room();
+    let her_join = model.order[model.order.len() - 2].clone();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    let (start, old_auth) = (model.order.len(), [her_join]);
+    model.add(member("@bo:far", "@bo:far", "join"));
+    model.add_after(message(MALLORY, "this brings her old join"), &model.heads(), &old_auth);
+    follow(&mut server, &model, start);
+    let lost = [model.add(message(FOUNDER, "lost"))];
+    let spam = model.add_after(message(MALLORY, "spam"), &lost, &old_auth);
+    let [honest, other] =
+        [FOUNDER, "@bo:far"].map(|sender| model.add_after(message(sender, "hello"), &lost, &[]));
+    [&spam, &honest, &other].into_iter().for_each(|id| server.push(&model, id));
+    server.wait_for(Duration::from_secs(5));
+    server.wait_a_moment();
+    assert!([&spam, &honest].iter().all(|id| server.shown(Display::Live).contains(id)));
+
+    while let Some((event, _)) = server.engine.status().boundary_events.get_min() {
+        server.supply_state(&model, event);
+    }
+
+    let (status, shown) = (server.engine.status(), server.shown(Display::Live));
+    assert!(!status.state.is_partial() && status.missing.contains_key(&lost[0]));
+    assert_eq!([&honest, &spam].map(|id| shown.contains(id)), [true, false]);
 }
 
 #[test]

@@ -23,7 +23,7 @@ use ruma::{
     EventId, OwnedEventId,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot};
 use wade_store::rooms::Display;
 
 use super::authorize::AuthMode;
@@ -130,6 +130,21 @@ impl Engine {
             }
             _ => self.withdraw(event),
         }
+    }
+
+    /// Partial state may have omitted a ban, and the state before an early message may never come.
+    pub(crate) fn withdraw_early_messages_of_the_banned(&mut self) -> Result<()> {
+        for id in self.pending.ids() {
+            let Some((index, meta)) = self.buffer.find_meta(&id)? else { continue };
+            if meta.shown_early.is_some() && meta.log_index.is_none() {
+                let sender = Slot::member(self.buffer.event(index)?.sender());
+                let member = self.current.state().get(&self.buffer, sender)?;
+                if member.is_some_and(|it| it.membership == Some(Membership::Ban)) {
+                    self.withdraw(index)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the current state is a poor guide to who may see `message`. While we are out it

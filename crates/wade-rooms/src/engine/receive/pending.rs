@@ -417,6 +417,10 @@ impl Pending {
         }
     }
 
+    pub(crate) fn ids(&self) -> Vec<OwnedEventId> {
+        self.events.keys().cloned().collect()
+    }
+
     pub(crate) fn look_at_all(&mut self) {
         let mut all: Vec<_> =
             self.events.iter().map(|(id, w)| (w.event.depth(), id.clone())).collect();
