@@ -75,6 +75,7 @@ The fifth was seed 9501 at `9a03d9f5`, on six machines of 8 cores: 15 Wade serve
 promises, and missed the goal of 5 s for a takeover.** [The table of its figures](../docs/performance.md#failover) is with the other runs.
 
 - From the loss of a process to the next acknowledged message took 5.26 s at the median of 15, and 6.57 s at worst. The lease accounts for up to 3 s of that.
+  Most of the rest was the first send, which [has since become about a second faster](two-databases.md#a-takeover) on one machine.
 - No send failed for good. The slowest waited 14.5 s, which is about what a lost primary costs.
 - Eight joins met a fault of their only resident, and took 4.8 to 14.7 s. The promise of 3 s does not cover them. Two were answered with 502 and got in at a
   retry. The four that the promise covers could speak within a second.

@@ -80,6 +80,23 @@ A proxy that adds the delay showed the same on one machine, and the trace of rou
 
 My wrong guess was that the first row would be enough. I had tried it against a cold start, and not against a cold start with a backlog.
 
+Later [a takeover took 5.3 s](right-to-write.md#the-run-that-kept-every-promise), and I guessed that the start had grown. It had not: from taking the lease to being ready is about 55 round trips, half
+of them for the room's hashes, and 0.5 s. The *first send* then took nearly 2 s. Samples of the writer's stack showed why:
+
+| the writer waited for | now |
+|---|---|
+| each event since the table of senders' last events was flushed, up to 8,192, one after the other | They are read 256 together, several parts at once. |
+| the auth chain of the power levels, 241 events deep, to resolve its first fork. Each event took two round trips, which the reads in bulk made slow. | A start follows that chain before it reads in bulk. It also keeps the hashes that it reads anyway, so an event takes one round trip. |
+
+| seconds from each of three kills | the next message is acknowledged | the hundredth |
+|---|---|---|
+| before | 5.8, 5.1, 5.5 | 6.1, 5.2, 6.0 |
+| with the first row | 5.2, 5.2, 3.9 | 5.5, 5.3, 5.7 |
+| with both | 4.6, 4.5, 3.6 | 4.9, 4.6, 4.5 |
+
+These are only hints: one run each, of the full-size room at 300 messages a second without joins, with everything on four loaded cores and the database 2.5 ms away. `failover` has not been run
+on six machines since. The chain still costs a round trip for each change of the power levels, and a start follows only the last 256. The writer's allowance for a resolution counts reads, whether or not they wait for a network.
+
 ### The ceiling of one process
 
 256 clients that each send as fast as they are answered, for 15 s, to a server on four quiet cores, with PostgreSQL on two others and 0.65 ms away:

@@ -24,6 +24,7 @@ mod partial;
 mod random;
 mod removals;
 mod returns;
+mod round_trips;
 mod server;
 mod soft_failure;
 mod stalled_timeline;

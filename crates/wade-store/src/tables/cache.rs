@@ -124,6 +124,11 @@ impl RowCache {
         Ok(read)
     }
 
+    /// Keeps a block that was read while no flush could be under way.
+    pub(super) fn put(&self, table: Table, room: RoomNumber, number: u64, block: Vec<u8>) {
+        self.0.insert(Key::Block(table, room, number), [block].into());
+    }
+
     /// Whether it can take more without pushing out what has really been asked for.
     pub(crate) fn has_spare_room(&self) -> bool {
         self.0.weight() < BYTES / 4 * 3

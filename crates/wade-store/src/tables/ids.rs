@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::EventIndex;
 
-use super::Table;
+use super::{RowCache, Table};
 use crate::{
     Database, Result, Transaction,
     numbers::RoomNumber,
@@ -63,11 +63,12 @@ impl SweepStep {
 }
 
 impl Ids {
-    pub(crate) fn load(database: &dyn Database) -> Result<Self> {
+    /// It leaves the hashes that it reads in `cache`, since no event can be read without some.
+    pub(crate) fn load(database: &dyn Database, cache: Option<&RowCache>) -> Result<Self> {
         let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";
         let rooms = parallel::map(database, database.query(sql, &[])?, |row| {
             let (room, swept): (RoomNumber, u64) = Row::read(row)?;
-            unswept_entries(database, room, swept).map(|entries| (room, swept, entries))
+            unswept_entries(database, cache, room, swept).map(|entries| (room, swept, entries))
         })?;
         let (mut entries, mut ends) = (Vec::new(), BTreeMap::new());
         for (room, swept, its) in rooms {
@@ -150,7 +151,12 @@ impl Ids {
 }
 
 /// Works out the entries of a room's events, from the block that has the first unswept one.
-fn unswept_entries(database: &dyn Database, room: RoomNumber, swept: u64) -> Result<Vec<Entry>> {
+fn unswept_entries(
+    database: &dyn Database,
+    cache: Option<&RowCache>,
+    room: RoomNumber,
+    swept: u64,
+) -> Result<Vec<Entry>> {
     let (layout, mut entries) = (Table::Hashes.layout(), Vec::new());
     let mut first = layout.block_of(swept);
     loop {
@@ -163,6 +169,9 @@ fn unswept_entries(database: &dyn Database, room: RoomNumber, swept: u64) -> Res
             layout.open(number, &block, |index, hash| {
                 entries.push((fingerprint(hash), room, EventIndex(index as u32)));
             })?;
+            if let Some(cache) = cache {
+                cache.put(Table::Hashes, room, number, block);
+            }
         }
         if is_last {
             return Ok(entries);

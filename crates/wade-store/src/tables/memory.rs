@@ -60,8 +60,8 @@ pub(crate) struct Written {
 impl Memory {
     /// No commit may be under way.
     pub(crate) fn load(database: &dyn Database) -> Result<Self> {
-        let (position, ids) = (StreamPosition::default(), Ids::load(database)?);
         let cache = database.is_remote().then(Arc::default);
+        let (position, ids) = (StreamPosition::default(), Ids::load(database, cache.as_deref())?);
         let mut memory = Self { position, changes: Changes::default(), weight: 0, ids, cache };
         for row in database.query("SELECT position, changes FROM recent ORDER BY position", &[])? {
             let (position, changes): (_, Option<Packed<Changes>>) = Row::read(row)?;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, Graph, Membership, Pdu};
+use wade_graph::{EventHash, Membership, Pdu};
 use wade_store::{
     Batch,
     rooms::{Display, LastShown, LogIndex, SenderKey},
@@ -23,6 +23,9 @@ use crate::{
         saved::{Part, Saved},
     },
 };
+
+/// How many events are read together when the records are rebuilt.
+const EVENTS_AT_ONCE: usize = 256;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Skips {
@@ -184,15 +187,21 @@ impl Engine {
         Ok(self.sender_order.unflushed.insert(last_shown))
     }
 
+    /// The first event after a start waits for this, and there may be thousands of rows.
     fn read_unflushed(&self, skips: Skips) -> Result<LastShownBySender> {
         let (cache, rest) = (self.cache(), skips.flushed_until..self.log.end());
         let all = (rest.end.0 - rest.start.0) as usize;
         let rows = cache.store.log(cache.number, rest, Direction::Forward, Display::Live, all)?;
-        let spoken = rows.into_iter().map(|row| {
-            let event = self.buffer.event(row.event)?;
-            Ok((SenderKey::of(event.sender()), last_shown(&event, row.log_index)))
-        });
-        spoken.collect()
+        let parts =
+            cache.store.map_in_parallel(rows.chunks(EVENTS_AT_ONCE), |rows| -> Result<_> {
+                let indexes = Vec::from_iter(rows.iter().map(|row| row.event));
+                let events = cache.store.events(cache.number, &cache.id, &indexes)?;
+                let shown = events.iter().zip(rows).map(|(event, row)| {
+                    (SenderKey::of(event.sender()), last_shown(event, row.log_index))
+                });
+                Ok(Vec::from_iter(shown))
+            })?;
+        Ok(parts.into_iter().flatten().collect())
     }
 }
 
