@@ -163,6 +163,7 @@ the specification alone. Each change has a test in which the violation next to t
 | A message need not be shown if its sender's join lost to a join rule, even if they then left (seed 10001702). | Right: the specification soft-fails it, and the room had removed its sender (limit 3). The proposal excused all that such a user ever said. A message is excused only if its sender is out both in the room without that message and in the room without their leaves. |
 | A passive server may drop its own user because of heads that only it holds (seed 10120321). | Right (limit 4), if the oracle has the user out even with every sound event added to those heads. Then nothing that we could send would help. |
 | A dead moderator's use of power cannot be owed if only ordinary members have the event and the key (seed 20104558). | Refused: no limit covers it, and those members are honest and in reach. Their word would let any member take over a room whose power levels name a dead server, so it too is a gap in the design, and such seeds still fail. |
+| The simulator does not look at the order of `/messages`. | Right. A scroll back now fails if an event comes before one of its ancestors. |
 
 Reading the checks again found one that could not fail. The wait for the next message was judged only if a next message was
 ever shown, so a timeline that stopped for good passed. It now counts as a wait until the end.

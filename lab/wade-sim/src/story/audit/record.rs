@@ -118,6 +118,16 @@ impl Record {
         self.walk(events, |_| true)
     }
 
+    /// The first of `events` that is followed by one of its ancestors, and that ancestor.
+    pub(super) fn first_before_an_ancestor(&self, events: &[Id]) -> Option<(&Pdu, &Pdu)> {
+        events.iter().enumerate().find_map(|(at, &id)| {
+            let early = self.get(id)?;
+            let ancestry = self.ancestry([id]);
+            let late = events[at + 1..].iter().find(|later| ancestry.contains(later))?;
+            Some((&early.pdu, &self[*late].pdu))
+        })
+    }
+
     fn walk(
         &self,
         from: impl IntoIterator<Item = Id>,

@@ -80,6 +80,10 @@ impl Reader<'_> {
         let create = timeline.0.iter().position(|event| event["type"] == "m.room.create");
         let (me, before) = (&self.person.client.id, create.unwrap_or(0));
         ensure!(before == 0, "order: {me} finds {before} events before the room's creation");
+        let ids = Vec::from_iter(timeline.0.iter().map(|it| Id::of(&text(&it["event_id"]))));
+        if let Some((early, late)) = self.record.first_before_an_ancestor(&ids) {
+            bail!("order: {me} finds {early} before its ancestor {late}");
+        }
         Ok(())
     }
 

@@ -180,3 +180,16 @@ fn a_head_that_cannot_spread_excuses_its_holder_only_if_it_undoes_the_join() {
     assert!(!is_excused(&room, 1, &passive), "another server has the head");
     assert!(!is_excused(&room, 0, &active), "the head can spread");
 }
+
+#[test]
+fn history_may_order_branches_either_way_and_no_event_before_its_ancestor() {
+    let (mut room, join) = Room::found();
+    let [one, other] = [(); 2].map(|()| room.message(&join, &join));
+    let child = room.message(&one, &join);
+    let record = room.record(&Hosts::default());
+    let is_in_order =
+        |events: [&Pdu; 3]| record.first_before_an_ancestor(&events.map(Pdu::id)).is_none();
+
+    assert!(is_in_order([&one, &child, &other]) && is_in_order([&other, &one, &child]));
+    assert!(!is_in_order([&child, &other, &join]));
+}
