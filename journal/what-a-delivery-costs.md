@@ -40,7 +40,7 @@ from twelve of 36 servers of each build, at 37.5 messages a second.
 | all | 27,884 | 32,932 | Tracing spans, which are spread over all parts, are 565 of them. |
 
 What is left does work that is wanted, and no part of it is over 2%. Nearly half of a delivery's cost is paid once for each [tick](gossip.md), so the shortest tick
-is now 150 ms and not 100. **That is a trade and no saving:** in a busy room a message takes longer to be visible everywhere. In a quiet one it still waits for nothing.
+is now 150 ms and not 100. **That is a trade and no saving:** in `peak-300` the median message takes 0.59 s to be visible everywhere, where it took 0.46. In a quiet one it still waits for nothing.
 
 ## What failed
 
@@ -50,4 +50,5 @@ is now 150 ms and not 100. **That is a trade and no saving:** in a busy room a m
 
 ## Whether it still stands
 
-Yes. [docs/performance.md](../docs/performance.md) has the runs.
+Yes. In [three pairs of runs](../docs/performance.md#against-736b8f4) a delivery costs 5 to 13% less than at `736b8f4`. A server at the peak still holds 18 MiB more, about as much as the binary has grown, and
+a newcomer's full state in `lone-join` was later in seven pairs of eight, by 15% at the median, on machines too unsteady to be sure of that. The one pair of profiles that we took of that newcomer was no help: in it the new build was the faster.
