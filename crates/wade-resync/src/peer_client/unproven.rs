@@ -99,6 +99,7 @@ impl PeerClient {
         let (way, mut proven) = (self.by(Route::BetterCopy).way_in(), 0);
         for copy in self.clients.verifier.verify(&way, copies).await.into_iter().flatten() {
             if let Some(event) = doubtful.iter().find(|event| event.hash() == copy.hash()) {
+                tracing::info!(room = %self.room.id(), event = %event.id(), "its key has turned up");
                 self.room.authenticate(event.index, Authenticity::Proven(copy.into())).await?;
                 proven += 1;
             }
