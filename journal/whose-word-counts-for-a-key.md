@@ -76,7 +76,7 @@ lets any server split a room for good by joining, speaking and going away.
 Whether an event needs power is judged by the current levels, since the ones that it cites may not be here yet. That is not safe for the events
 whose effect depends on the cited levels: power events, which resolution orders by them, and redactions. Those never qualify.
 
-That cured about half of the class. In most of the rest a witness held the event and had no key to give, because it had that only second-hand or had lost it.
+In most of the seeds that still failed for a key, a witness held the event and had no key to give, because it had that only second-hand or had lost it.
 
 | | |
 |---|---|
@@ -92,6 +92,17 @@ So one and the same key must verify both, and nothing is taken in this way befor
 
 A server also no longer serves what it takes for a forgery, or holds only because some resident sent it.
 A dead moderator's use of power is still lost where no notary or witness has the key. The log says so, and it is listed as a [defect](../docs/guarantees.md#saved).
+
+These are fresh seeds with the twist `deaths`, and their failures of every kind. Other cures came with each build but the second.
+
+| | seeds, about | failed |
+|---|---|---|
+| before | 4,100 | 15 |
+| with members' keys | 8,000 | 21 |
+| with any event on a witness's word | 19,500 | 18 |
+| with no power on anybody's word (`1ed0909` and later) | 16,800 | 4 |
+
+Two of those four are a dead moderator's use of power.
 
 ## Whether it still stands
 
