@@ -97,6 +97,10 @@ cache, against 122 s and 126 s without, so it is gone. My first synthetic runs w
 for the smaller room and unfinished after ten minutes for the larger. The fault was theirs: each event cited its
 sender's last one, however old, and so merged an old state. A server that really did that would be slow to check.
 
+Ruling 3 sets aside an event from outside the room, and which events those are depends on what a server knew when they came. So the
+oracle tests a server's state where it differs from the resolution of all heads: it must be the resolution of all accepted events but
+some at the tips, each of which that very state does not allow, and whose server has no joined user in it. Servers must still agree.
+
 The oracle has two limits. The state at the heads of a generated room is the generator's word. And where ruma refuses a
 power-level change that Synapse allows (ruling 2), the oracle accepts it, but cannot reach into `resolve` to do the same
 there: if such an event is ever in conflict, it gives no verdict.

@@ -2,10 +2,11 @@
 //! full state never counts in it.
 //!
 //! Every server must end with the oracle's state for the events it holds (ruling 3), and every client
-//! with its server's. What was shown during partial state and then rejected must be withdrawn (ruling 6).
+//! with its server's. Servers may set events aside as that ruling allows, but must then agree all the same.
+//! What was shown during partial state and then rejected must be withdrawn (ruling 6).
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     mem,
 };
 
@@ -75,10 +76,19 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
             by_state.entry(state).or_default().push((server, participation, holdings));
         }
     }
-    for (state, servers) in by_state {
-        let mut state = FinalState::read(case, state)?;
+    // For each state that the oracle expected, the first state that it found right, and whose that was.
+    let mut agreed = HashMap::new();
+    for (set, servers) in by_state {
+        let mut state = FinalState::read(case, set)?;
         for (server, participation, holdings) in servers {
-            judge_server(case, participation, holdings, &mut state, findings)?;
+            if let Some(expected) =
+                judge_server(case, participation, holdings, &mut state, findings)?
+                && let (theirs, other) = *agreed.entry(expected).or_insert((set, server))
+                && theirs != set
+            {
+                let complaint = format!("{server} and {other} have set different events aside");
+                findings.violation(Converge, complaint);
+            }
             let followers: Vec<&Stream> = (streams.iter())
                 .filter(|stream| stream.client.server == server)
                 .filter(|stream| stream.following.is_some_and(|last| participation.spans(last)))
@@ -120,24 +130,34 @@ fn judge_impersonations(case: &Case, streams: &[Stream], findings: &mut Findings
     }
 }
 
+/// If the server has settled in a state that is right, returns the digest of its state with nothing set aside.
 fn judge_server(
     case: &Case,
     participation: &Participation,
     holdings: &Holdings,
     state: &mut FinalState,
     findings: &mut Findings,
-) -> Result<(), Error> {
+) -> Result<Option<u128>, Error> {
     let (oracle, server) = (case.oracle, &holdings.audit.server);
     findings.judged(Converge, 1, "final states of servers");
     let founding = oracle.first_heads.iter().copied().filter(|_| participation.join.is_none());
-    let expected = oracle.current_state(holdings.held.iter().map(Ix).chain(founding))?;
+    let held = || holdings.held.iter().map(Ix).chain(founding.clone());
+    let expected = oracle.current_state(held())?;
     let difference = state.differences.entry(expected.digest()).or_insert_with(|| {
         let expected = expected.events().map(|ix| oracle.graph[ix].event.short_id).collect();
         difference(case, &state.ids, &expected)
     });
+    let mut difference = difference.as_ref();
+    if let Some(claim) = difference.and_then(|_| oracle.state_of(state.ids.iter().copied())) {
+        let heads = |aside: &BTreeSet<Ix>| oracle.heads(held().filter(|ix| !aside.contains(ix)));
+        if oracle.is_left_by_setting_aside(&claim, heads)? {
+            findings.excused(Converge, "states without events from outside the room");
+            difference = None;
+        }
+    }
     // Otherwise nobody knows which events the state was of, and `coverage` fails the run for that.
     let had_settled = holdings.audit.taken_in_meanwhile == 0;
-    if let Some(difference) = difference.as_ref().filter(|_| had_settled) {
+    if let Some(difference) = difference.filter(|_| had_settled) {
         let complaint = format!("the state of {server} is not that of the events it holds");
         if participation.join.is_none() && has_gap(case, holdings) {
             // It serves the events that wait for their parents, but they cannot count yet (ruling 4).
@@ -152,7 +172,7 @@ fn judge_server(
         let events = describe(case, rejected);
         findings.violation(Converge, format!("{server} shows the rejected {events} in /messages"));
     }
-    Ok(())
+    Ok((had_settled && difference.is_none()).then(|| expected.digest()))
 }
 
 fn has_gap(case: &Case, holdings: &Holdings) -> bool {

@@ -5,6 +5,7 @@ mod authorize;
 mod event;
 mod graph;
 mod resolve;
+mod set_aside;
 mod state;
 mod whole_room;
 
@@ -26,7 +27,10 @@ pub use self::{
     resolve::Confirmation,
     whole_room::{NamedState, WholeRoom},
 };
-use crate::{Error, history::History};
+use crate::{
+    Error,
+    history::{History, Id},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -176,9 +180,24 @@ impl Oracle {
         self.order.iter().rev().copied()
     }
 
-    /// The current state of a server that holds these events: the resolution over every accepted
-    /// one that has no accepted descendant, hidden or not (ruling 3).
+    /// The state that consists of these events, if they are all state events of different slots.
+    pub(crate) fn state_of(&self, events: impl IntoIterator<Item = Id>) -> Option<State> {
+        let mut state = State::default();
+        for id in events {
+            let ix = self.graph.find(id)?;
+            let key = self.graph[ix].key.filter(|&key| state.get(key).is_none())?;
+            state.set(key, Some(ix));
+        }
+        Some(state)
+    }
+
+    /// The current state of a server that holds these events and has set none aside (ruling 3).
     pub(crate) fn current_state(&self, held: impl IntoIterator<Item = Ix>) -> Result<State, Error> {
+        self.resolve(&self.heads(held), Role::Final)
+    }
+
+    /// Those of these events that are accepted and have no accepted descendant, hidden or not.
+    pub(crate) fn heads(&self, held: impl IntoIterator<Item = Ix>) -> Vec<Ix> {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         enum Mark {
             Unknown,
@@ -202,7 +221,7 @@ impl Oracle {
                 marks[parent.at()] = marks[parent.at()].max(mark);
             }
         }
-        self.resolve(&heads, Role::Final)
+        heads
     }
 
     pub(crate) fn descends(&self, later: Ix, earlier: Ix) -> bool {

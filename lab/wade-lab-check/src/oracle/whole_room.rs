@@ -1,6 +1,6 @@
 //! The oracle, for a caller that has every event of a small room and no recorded history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::RawValue;
 
@@ -43,6 +43,22 @@ impl WholeRoom {
             ((kind.to_string(), state_key.clone()), graph[ix].event.short_id)
         };
         Ok(self.0.resolve(&events, Role::Final)?.entries().map(entry).collect())
+    }
+
+    /// Whether `claim` is the state once some events at the tips are set aside, as ruling 3 allows.
+    ///
+    /// `heads` gives the heads of the accepted events that are not among its argument.
+    pub fn is_left_by_setting_aside(
+        &self,
+        claim: &NamedState,
+        heads: impl Fn(&BTreeSet<Id>) -> Vec<Id>,
+    ) -> Result<bool, Error> {
+        let Some(claim) = self.0.state_of(claim.values().copied()) else { return Ok(false) };
+        let graph = &self.0.graph;
+        self.0.is_left_by_setting_aside(&claim, |aside| {
+            let aside = aside.iter().map(|&ix| graph[ix].event.short_id).collect();
+            heads(&aside).into_iter().filter_map(|id| graph.find(id)).collect()
+        })
     }
 
     /// Repeats every resolution so far on whole states, and fails if one comes out differently.

@@ -175,3 +175,36 @@ fn without_join_rules_the_invited_may_join_and_strangers_may_not() {
         oracle.confirm().unwrap();
     }
 }
+
+/// Dan leaves, and then sets the topic on old parents. Every server holds that, and none counts it.
+fn with_a_topic_set_aside(dans_server: &str) -> (Story, Id) {
+    let (mut story, dan) = (Story::honest(), format!("@dan:{dans_server}"));
+    let (events, room) = (&mut story.events, &mut story.room);
+    room.heads.push(room.get("m.room.topic", "").expect("it was set").clone());
+    let join = events.member(room, &dan, &dan, "join");
+    let topic = events.topic(&mut room.clone(), &dan);
+    let leave = events.member(room, &dan, &dan, "leave");
+    for server in [HUB, FAR, NEWCOMER] {
+        listed(&mut story.audits[server].served).extend([join, topic, leave]);
+        story.final_state(server).push(leave);
+        let state = IdSet::Listed(vec![leave]);
+        story.syncs[server].push((ms(9700), RoomUpdate { state, ..Default::default() }));
+    }
+    (story, topic)
+}
+
+#[test]
+fn an_event_may_be_set_aside_only_if_its_server_is_out_of_the_room() {
+    let (story, _) = with_a_topic_set_aside("gone");
+    assert_eq!(story.judge().findings.promises[&Converge].violations, 0);
+    let (story, _) = with_a_topic_set_aside("crowd");
+    story.assert_breaks(Converge, "the state of hub is not that of the events it holds");
+}
+
+#[test]
+fn servers_that_set_different_events_aside_are_caught() {
+    let ((mut story, late), early) = (with_a_topic_set_aside("gone"), Story::honest().id("topic"));
+    story.final_state(FAR).retain(|&id| id != early);
+    story.final_state(FAR).push(late);
+    story.assert_breaks(Converge, "have set different events aside");
+}

@@ -184,7 +184,15 @@ fn final_state(
             break;
         }
     }
-    best.map(|(_, state)| state).context("the oracle allows no state")
+    let (mut most, mut best) = best.context("the oracle allows no state")?;
+    for claim in BTreeSet::from_iter(claims.iter().copied()) {
+        let votes = claims.iter().filter(|&&it| it == claim).count();
+        if votes > most && record.is_left_by_setting_aside(claim)? {
+            world.count("states without events from outside the room");
+            (most, best) = (votes, claim.clone());
+        }
+    }
+    Ok(best)
 }
 
 pub(super) async fn state_for(world: &World, client: &Client) -> Result<NamedState> {

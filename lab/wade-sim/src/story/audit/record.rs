@@ -122,7 +122,8 @@ impl Record {
     pub(super) fn first_before_an_ancestor(&self, events: &[Id]) -> Option<(&Pdu, &Pdu)> {
         events.iter().enumerate().find_map(|(at, &id)| {
             let early = self.get(id)?;
-            let ancestry = self.ancestry([id]);
+            // Nobody can know what an event descended from once its every copy is destroyed (limit 1).
+            let ancestry = self.walk([id], |it| !it.holders.is_empty());
             let late = events[at + 1..].iter().find(|later| ancestry.contains(later))?;
             Some((&early.pdu, &self[*late].pdu))
         })
@@ -225,6 +226,22 @@ impl Record {
     /// only if some events are not sound. Those may count or not, as a peer can tell the state
     /// before one, and a server may or may not know what a lost event descended from.
     pub(super) fn final_states(&self) -> impl Iterator<Item = Result<NamedState>> {
+        self.readings().map(|(also, sees_through_losses)| self.resolve(also, sees_through_losses))
+    }
+
+    /// Whether `claim` is one of the final states once events from outside the room are set aside.
+    pub(super) fn is_left_by_setting_aside(&self, claim: &NamedState) -> Result<bool> {
+        for (also, sees_through_losses) in self.readings() {
+            let heads = |aside: &BTreeSet<Id>| self.heads(&also, aside, sees_through_losses);
+            if self.oracle.is_left_by_setting_aside(claim, heads)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Which events that are not sound count, and whether descent through a lost event is known.
+    fn readings(&self) -> impl Iterator<Item = (Vec<Id>, bool)> {
         let is_doubtful = |entry: &&Entry| {
             entry.verdict == Verdict::Accepted
                 && entry.fate != Fate::Sound
@@ -237,19 +254,22 @@ impl Record {
         for (at, &one) in doubtful.iter().enumerate() {
             choices.extend(doubtful[..at].iter().map(|&other| vec![one, other]));
         }
-        let readings = choices.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]);
-        readings.map(|(counted, sees_through_losses)| self.resolve(counted, sees_through_losses))
+        choices.into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
     }
 
-    /// The current state by ruling 3: the resolution of the accepted events without an accepted
-    /// descendant, among the sound ones and `also`.
+    /// The current state by ruling 3, if the sound events and `also` count and none is set aside.
     fn resolve(&self, also: Vec<Id>, sees_through_losses: bool) -> Result<NamedState> {
+        Ok(self.oracle.state_after(self.heads(&also, &BTreeSet::new(), sees_through_losses))?)
+    }
+
+    /// The accepted events without an accepted descendant, among the sound ones and `also` but for `aside`.
+    fn heads(&self, also: &[Id], aside: &BTreeSet<Id>, sees_through_losses: bool) -> Vec<Id> {
         let sound = self.entries().filter(|it| it.fate == Fate::Sound).map(|it| it.pdu.id());
-        let mut heads = BTreeSet::from_iter(sound.chain(also));
-        heads.retain(|&id| self[id].verdict == Verdict::Accepted);
+        let mut heads = BTreeSet::from_iter(sound.chain(also.iter().copied()));
+        heads.retain(|id| self[*id].verdict == Verdict::Accepted && !aside.contains(id));
         let parents = heads.iter().flat_map(|&id| self[id].pdu.prev_events.clone());
         let behind = self.walk(parents, |it| sees_through_losses || !it.holders.is_empty());
-        Ok(self.oracle.state_after(heads.difference(&behind).copied())?)
+        heads.difference(&behind).copied().collect()
     }
 }
 

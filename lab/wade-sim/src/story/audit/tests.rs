@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ruma::{room_version_rules::RoomVersionRules, signatures::reference_hash};
 use serde_json::{Value, json, value::to_raw_value};
+use wade_lab_check::history::Id;
 
 use super::record::{Fate, Holding, Hosts, Record, Surviving};
 use crate::pdu::{MEMBER, MESSAGE, Pdu};
@@ -15,6 +16,8 @@ const BOB: &str = "@bob:s1";
 #[derive(Default)]
 struct Room {
     events: Vec<Pdu>,
+    /// Those of which `s0` has no copy after all.
+    destroyed: Vec<Id>,
 }
 
 impl Room {
@@ -81,7 +84,8 @@ impl Room {
             holding: Holding::Stored,
             content: pdu.content.clone(),
         };
-        let copies = BTreeMap::from_iter(self.events.iter().map(|it| (it.id(), vec![copy(it)])));
+        let kept = self.events.iter().filter(|pdu| !self.destroyed.contains(&pdu.id()));
+        let copies = BTreeMap::from_iter(kept.map(|it| (it.id(), vec![copy(it)])));
         let pdus = self.events.iter().map(|pdu| (pdu.id(), pdu.clone())).collect();
         Record::new("11", pdus, copies, hosts).unwrap()
     }
@@ -192,4 +196,40 @@ fn history_may_order_branches_either_way_and_no_event_before_its_ancestor() {
 
     assert!(is_in_order([&one, &child, &other]) && is_in_order([&other, &one, &child]));
     assert!(!is_in_order([&child, &other, &join]));
+}
+
+#[test]
+fn only_what_a_state_shuts_out_may_be_set_aside_to_reach_it() {
+    let is_allowed = |outsider: &str, is_cited: bool| {
+        let (mut room, join) = Room::found();
+        let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+        let ban = room.member(FOUNDER, outsider, "ban", &[&join], &[&founder]);
+        let after = room.message(&ban, &join);
+        let entry = room.member(outsider, outsider, "join", &[&public], &[&public]);
+        let guest = format!("@guest:{}", outsider.split_once(':').unwrap().1);
+        let invite = room.member(outsider, &guest, "invite", &[&entry], &[&entry]);
+        let leave = room.member(&guest, &guest, "leave", &[&invite], &[&invite]);
+        if is_cited {
+            room.message(&leave, &join);
+            room.member(BOB, BOB, "join", &[&leave, &after], &[&public, &join]);
+        }
+        let record = room.record(&Hosts::default());
+        record.is_left_by_setting_aside(&record.state_before(&after).unwrap()).unwrap()
+    };
+    assert!(is_allowed("@mallory:s2", false));
+    assert!(!is_allowed("@mallory:s1", false), "her server has a joined user");
+    assert!(!is_allowed("@mallory:s2", true), "a member's event descends from hers");
+}
+
+#[test]
+fn no_order_is_demanded_across_an_event_whose_every_copy_is_destroyed() {
+    let (mut room, join) = Room::found();
+    let first = room.message(&join, &join);
+    let lost = room.message(&first, &join);
+    let last = room.message(&lost, &join);
+    let is_in_order =
+        |record: Record| record.first_before_an_ancestor(&[last.id(), first.id()]).is_none();
+    assert!(!is_in_order(room.record(&Hosts::default())));
+    room.destroyed.push(lost.id());
+    assert!(is_in_order(room.record(&Hosts::default())));
 }
