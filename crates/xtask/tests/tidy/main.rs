@@ -7,6 +7,7 @@ mod licences;
 mod links;
 mod lints;
 mod orphans;
+mod packed_types;
 mod tasks;
 
 use std::{

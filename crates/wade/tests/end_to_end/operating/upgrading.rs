@@ -7,6 +7,8 @@
 //! SAVE_DATABASES_AS=0.2.0 cargo test --test end_to_end upgrading
 //! ```
 
+mod unfinished;
+
 use std::{
     collections::BTreeMap,
     env, fs,
@@ -42,12 +44,12 @@ fn saved_folders() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/databases")
 }
 
-fn named_server(world: &World) -> Server {
-    let (mut server, pem) = (Server::new(world), world.folder("tls").join("both.pem"));
-    fs::write(&pem, world.issue(NAME, -1..90)).unwrap();
+fn named_server(world: &World, name: &str) -> Server {
+    let (mut server, pem) = (Server::new(world), world.folder(name).join("both.pem"));
+    fs::write(&pem, world.issue(&format!("{name} 127.0.0.1"), -1..90)).unwrap();
     fs::create_dir(server.data_dir()).unwrap();
     fs::write(server.data_dir().join("signing.key"), KEY).unwrap();
-    server.set("server_name", NAME).set("federation.tls_cert", &pem).set("federation.tls_key", pem);
+    server.set("server_name", name).set("federation.tls_cert", &pem).set("federation.tls_key", pem);
     server
 }
 
@@ -161,7 +163,7 @@ async fn upgrade_on(store: &str, new_world: fn() -> World) {
         None => world.folder("saved"),
     };
     let (database, memory) = (format!("{store}.zst"), format!("{store}.json.zst"));
-    let mut server = named_server(&world);
+    let mut server = named_server(&world, NAME);
     let known = live(&world, &mut server).await;
     fs::create_dir_all(&ours).unwrap();
     let save = |name, bytes: Vec<u8>| fs::write(ours.join(name), zstd::encode_all(&*bytes, 19)?);
@@ -174,7 +176,7 @@ async fn upgrade_on(store: &str, new_world: fn() -> World) {
         println!("opening {}", folder.display());
         let read = |name| zstd::decode_all(&*fs::read(folder.join(name)).unwrap()).unwrap();
         let world = new_world();
-        let server = named_server(&world);
+        let server = named_server(&world, NAME);
         restore_database(&server, read(&database));
         check(&server.started().await, serde_json::from_slice(&read(&memory)).unwrap()).await;
     }
