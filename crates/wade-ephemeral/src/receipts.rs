@@ -152,7 +152,8 @@ fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
 /// `None` if the room lacks the event, and `Some(None)` if it has it outside the log.
 async fn log_index(room: &Room, id: OwnedEventId) -> Result<Option<Option<LogIndex>>> {
     let find = move |view: &View| {
-        view.find(&id)?.map(|event| Ok(view.meta(event.index)?.log_index)).transpose()
+        let meta = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
+        Ok(meta.map(|meta| meta.log_index.or(meta.shown_early)))
     };
     room.read(find).await
 }

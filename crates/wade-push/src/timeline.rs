@@ -1,4 +1,4 @@
-//! Rooms' live events, parsed once and shared by all the users who evaluate them.
+//! Rooms' live and late events, parsed once and shared by all the users who evaluate them.
 
 use std::{ops::Range, sync::Arc};
 
@@ -93,7 +93,7 @@ impl Timelines {
 }
 
 fn read(view: &View, rows: Range<LogIndex>) -> Result<Vec<Arc<TimelineEvent>>> {
-    let entries = view.log(rows, Direction::Forward, Display::Live, BLOCK_ROWS as usize)?;
+    let entries = view.log(rows, Direction::Forward, Display::Late, BLOCK_ROWS as usize)?;
     entries.iter().filter_map(|entry| parse(view, entry).transpose()).collect()
 }
 

@@ -31,6 +31,8 @@ pub struct Status {
     pub position: StreamPosition,
     pub state: RoomState,
     pub log_end: LogIndex,
+    /// The earliest row that is shown, is in no timeline, and has had no gap notice yet.
+    pub untold_from: Option<LogIndex>,
     /// How much of the log has expired.
     pub horizon: crate::Horizon,
     /// How many of our own users are joined.

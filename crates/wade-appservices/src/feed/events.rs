@@ -77,23 +77,35 @@ impl<'a> Window<'a> {
             return Ok(None);
         }
 
+        let mut offer = |LogEntry { log_index, event, state }, step: &mut Step| -> Result<()> {
+            if (by_name
+                || interest.by_event(&event)
+                || interest.by_members(view, state, log_index)?)
+                && view.is_for_clients(&event)?
+                && !self.is_outdated(&event)?
+            {
+                self.add(event, state, step)?;
+            }
+            Ok(())
+        };
+        for row in self.reinstated()?.into_iter().filter(|&row| row >= from) {
+            if step.is_full() {
+                return Ok(Some(row));
+            }
+            step.count_rows(1);
+            for entry in view.log(row..row.next(), Direction::Forward, Display::Late, 1)? {
+                offer(entry, step)?;
+            }
+        }
         let mut rows = self.rows().start.max(from)..self.rows().end;
         while !rows.is_empty() {
             if step.is_full() {
                 return Ok(Some(rows.start));
             }
-            let page = view.log(rows.clone(), Direction::Forward, Display::Live, PAGE)?;
+            let page = view.log(rows.clone(), Direction::Forward, Display::Late, PAGE)?;
             rows.start = page.get(PAGE - 1).map_or(rows.end, |last| last.log_index.next());
             step.count_rows(page.len());
-            for LogEntry { log_index, event, state } in page {
-                if (by_name
-                    || interest.by_event(&event)
-                    || interest.by_members(view, state, log_index)?)
-                    && view.is_for_clients(&event)?
-                {
-                    self.add(event, state, step)?;
-                }
-            }
+            page.into_iter().try_for_each(|entry| offer(entry, step))?;
         }
 
         let entries = member_changes(interest)?.into_iter().filter_map(|change| change.new);
@@ -109,6 +121,24 @@ impl<'a> Window<'a> {
 
     fn rows(&self) -> Range<LogIndex> {
         self.start.map_or(LogIndex::MIN, |mark| mark.log_end)..self.end.log_end
+    }
+
+    /// The rows of earlier windows that a correction has brought back in this one.
+    fn reinstated(&self) -> Result<Vec<LogIndex>> {
+        if self.start.is_none_or(|mark| mark.withdrawals == self.end.withdrawals) {
+            return Ok(Vec::new());
+        }
+        let mut rows = self.view.reinstated(self.positions.start, self.positions.end)?;
+        rows.retain(|&row| row < self.rows().start);
+        Ok(rows)
+    }
+
+    /// A bridge gives the last event in a slot the last word, so a late one must be the room's.
+    fn is_outdated(&self, event: &Event) -> Result<bool> {
+        let Some(slot) = event.slot() else { return Ok(false) };
+        let standing = self.end.state.known().get(&self.view, slot)?;
+        Ok(standing.is_none_or(|it| it.event != event.index)
+            && self.view.live_entry(event.index)?.is_none())
     }
 
     /// Names the events that were withdrawn, and returns the state events that stand in their place.
@@ -133,9 +163,10 @@ impl<'a> Window<'a> {
         &self,
         events: impl IntoIterator<Item = EventIndex>,
     ) -> Result<BTreeSet<EventIndex>> {
-        let mut found = BTreeSet::new();
+        let (mut found, reinstated) = (BTreeSet::new(), self.reinstated()?);
+        let is_sent = |row| self.rows().contains(&row) || reinstated.contains(&row);
         for event in events {
-            if self.view.live_entry(event)?.is_none_or(|it| !self.rows().contains(&it.log_index)) {
+            if self.view.news_entry(event)?.is_none_or(|it| !is_sent(it.log_index)) {
                 found.insert(event);
             }
         }

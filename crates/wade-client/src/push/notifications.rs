@@ -86,7 +86,7 @@ fn recent<'s>(
 /// `None` if the event has just been withdrawn.
 fn listed(room: &Room, session: &Session, found: Notification) -> Result<Option<Listed>> {
     let (view, row) = (room.view(), found.log_index..found.log_index.next());
-    let Some(entry) = view.log(row, Direction::Forward, Display::Live, 1)?.pop() else {
+    let Some(entry) = view.log(row, Direction::Forward, Display::Late, 1)?.pop() else {
         return Ok(None);
     };
     let viewer = Viewer::joined(&view, session.clone(), Default::default());

@@ -29,6 +29,7 @@ pub(crate) enum Token {
 pub(crate) struct Bookmark {
     pub at: HistoryIndex,
     pub first_row: LogIndex,
+    pub synced_until: LogIndex,
     pub synced_from: LogIndex,
     pub as_of: StreamPosition,
 }
@@ -36,7 +37,8 @@ pub(crate) struct Bookmark {
 impl Bookmark {
     /// In a scroll that began at no token, and so leaves nothing out.
     pub(crate) fn new(at: HistoryIndex, as_of: StreamPosition) -> Self {
-        Self { at, first_row: LogIndex::MIN, synced_from: LogIndex::MAX, as_of }
+        let (first_row, synced_until) = (LogIndex::MIN, LogIndex::MIN);
+        Self { at, first_row, synced_until, synced_from: LogIndex::MAX, as_of }
     }
 }
 
@@ -73,10 +75,14 @@ impl Token {
                 Some(Self::Stream(moment(position, run), memory))
             }
             ("t", &[place, position, run]) => Some(Self::Place(row(place), moment(position, run))),
-            ("p", &[anchor, depth, at, first_row, synced_from, as_of, position, run]) => {
+            (
+                "p",
+                &[anchor, depth, at, first_row, synced_from, as_of, position, run, ref more @ ..],
+            ) if more.len() <= 1 => {
                 let bookmark = Bookmark {
                     at: HistoryIndex { anchor: row(anchor), depth, row: row(at) },
                     first_row: row(first_row),
+                    synced_until: row(more.first().copied().unwrap_or(0)),
                     synced_from: row(synced_from),
                     as_of: StreamPosition(as_of),
                 };
@@ -163,11 +169,12 @@ impl fmt::Display for Token {
             }
             Self::Depth(depth) => write!(f, "t{depth}--1"),
             Self::Page(
-                Bookmark { at, first_row, synced_from, as_of },
+                Bookmark { at, first_row, synced_until, synced_from, as_of },
                 Moment { position, run },
             ) => {
                 write!(f, "p{}_{}_{}_", at.anchor.0, at.depth, at.row.0)?;
-                write!(f, "{}_{}_{}_{}_{run}", first_row.0, synced_from.0, as_of.0, position.0)
+                write!(f, "{}_{}_{}_{}_{run}", first_row.0, synced_from.0, as_of.0, position.0)?;
+                if synced_until > first_row { write!(f, "_{}", synced_until.0) } else { Ok(()) }
             }
         }
     }

@@ -37,6 +37,10 @@ impl Viewer {
         Self { slot, joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
     }
 
+    pub(crate) fn is_joined(&self) -> bool {
+        self.joined_until == LogIndex::MAX
+    }
+
     pub(crate) fn ignoring_nobody(self) -> Self {
         Self { ignored: IgnoredUsers::default(), ..self }
     }

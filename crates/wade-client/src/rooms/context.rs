@@ -47,7 +47,8 @@ impl Surroundings {
     ) -> Result<Self> {
         let as_of = viewer.view.store().latest_moment()?.position;
         let rows = LogIndex::MIN..viewer.log_end()?;
-        let scroll = Scroll { rows, synced_from: LogIndex::MAX, as_of };
+        let scroll =
+            Scroll { rows, synced_until: LogIndex::MIN, synced_from: LogIndex::MAX, as_of };
         let side = |range, direction, limit| {
             viewer.scroll(&scroll, range, direction, filter, limit).map(|page| page.entries)
         };

@@ -108,6 +108,7 @@ struct Pager {
     request: messages::Request,
     /// As in [`Scroll`].
     rows: Range<LogIndex>,
+    synced_until: LogIndex,
     synced_from: LogIndex,
     /// Where the page before ended.
     resumes: Option<Bookmark>,
@@ -116,6 +117,7 @@ struct Pager {
 impl Pager {
     /// Also gives the range between the tokens. A token from a sync divides events by when they came,
     /// so one that came after it and belongs before it is on both sides, unless a sync has it.
+    /// So is one that came before it, if the sync that was `limited` for it came later.
     fn new(
         room: Room,
         viewer: Viewer,
@@ -129,10 +131,15 @@ impl Pager {
             Direction::Backward => (to, from),
         };
         let everything = HistoryIndex::before(LogIndex::MIN);
-        let (start, first_row) = match start {
-            None => (everything, LogIndex::MIN),
-            Some(Token::Page(bookmark, _)) => (bookmark.at, bookmark.first_row),
-            Some(token) => (everything, token.place(&viewer.view)?),
+        let (start, first_row, synced_until) = match start {
+            None => (everything, LogIndex::MIN, LogIndex::MIN),
+            Some(Token::Page(it, _)) => (it.at, it.first_row, it.synced_until),
+            Some(token @ Token::Stream(since, _)) => {
+                let place = token.place(&viewer.view)?;
+                let noticed_from = viewer.view.noticed_from(since.position)?;
+                (everything, noticed_from.map_or(place, |row| row.min(place)), place)
+            }
+            Some(token) => (everything, token.place(&viewer.view)?, LogIndex::MIN),
         };
         let (end, synced_from) = match end {
             None => (HistoryIndex::before(reach), LogIndex::MAX),
@@ -140,7 +147,8 @@ impl Pager {
             Some(token) => token.place(&viewer.view).map(|it| (HistoryIndex::before(it), it))?,
         };
         let resumes = if let Some(Token::Page(bookmark, _)) = from { Some(bookmark) } else { None };
-        let pager = Self { room, viewer, request, rows: first_row..reach, synced_from, resumes };
+        let rows = first_row..reach;
+        let pager = Self { room, viewer, request, rows, synced_until, synced_from, resumes };
         Ok((pager, start..end.min(HistoryIndex::before(reach))))
     }
 
@@ -167,8 +175,8 @@ impl Pager {
     ) -> Result<HistoryPage> {
         let pager = self.clone();
         let read = self.room.read(move |_| {
-            let Self { viewer, request, rows, synced_from, .. } = &*pager;
-            let scroll = Scroll { rows: rows.clone(), synced_from: *synced_from, as_of };
+            let Self { ref viewer, ref request, ref rows, synced_until, synced_from, .. } = *pager;
+            let scroll = Scroll { rows: rows.clone(), synced_until, synced_from, as_of };
             viewer.scroll(&scroll, range, request.dir, &request.filter, limit)
         });
         Ok(read.await?)
@@ -243,9 +251,11 @@ impl Pager {
 
     /// It keeps what `from` has left out, and not what `to` has: the next request may have another.
     fn bookmark(&self, at: HistoryIndex, as_of: StreamPosition) -> Bookmark {
-        let Self { ref rows, synced_from, .. } = *self;
+        let Self { ref rows, synced_until, synced_from, .. } = *self;
         match self.request.dir {
-            Direction::Forward => Bookmark { first_row: rows.start, ..Bookmark::new(at, as_of) },
+            Direction::Forward => {
+                Bookmark { first_row: rows.start, synced_until, ..Bookmark::new(at, as_of) }
+            }
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, as_of) },
         }
     }

@@ -216,6 +216,21 @@ pub(super) fn left(
 }
 
 impl Window<'_> {
+    /// Whether events have been shown that no timeline has, and it is time to tell the client.
+    pub(super) fn lacks_late_events(&self) -> Result<bool> {
+        let (Some(since), Some(at_since)) = (self.ask.position(), self.at_since) else {
+            return Ok(false);
+        };
+        let view = &self.viewer.view;
+        if self.viewer.is_joined() {
+            let may_have_notice = at_since.withdrawals != self.end.withdrawals;
+            return Ok(may_have_notice && view.noticed_from(since)?.is_some());
+        }
+        // This is the last that the client hears of the room, so it cannot wait for the notice.
+        let mut rows = view.noticed_from(since)?.into_iter().chain(view.status().untold_from);
+        Ok(rows.any(|row| row < self.end.log_end))
+    }
+
     /// It names what was withdrawn after `since`.
     fn entry(
         &self,

@@ -61,7 +61,8 @@ impl Timeline {
         let is_cut = matches!(window.start, Start::Returning { .. })
             && shown_until == LogIndex::MIN
             && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
-        let mut timeline = Self { entries, limited: has_earlier || is_cut, start };
+        let mut timeline =
+            Self { entries, limited: has_earlier || is_cut || window.lacks_late_events()?, start };
         timeline.cut_after(timeline.last_farewell(window));
         timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {

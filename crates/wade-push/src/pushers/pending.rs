@@ -95,10 +95,16 @@ impl Pending {
         now: StreamPosition,
     ) -> Result<bool> {
         let Some(mark) = view.mark(now)? else { return Ok(false) };
-        let start = view.mark(since)?.map(|mark| mark.log_end).unwrap_or_default();
-        for notification in recipient.unread(view, start, mark, MAX_PER_ROOM)? {
+        let at_since = view.mark(since)?;
+        let start = at_since.map(|mark| mark.log_end).unwrap_or_default();
+        let is_corrected = at_since.is_some_and(|it| it.withdrawals != mark.withdrawals);
+        let reinstated = if is_corrected { view.reinstated(since, now)? } else { Vec::new() };
+        let first = reinstated.first().map_or(start, |&row| row.min(start));
+        let mut unread = recipient.unread(view, first, mark, MAX_PER_ROOM)?;
+        unread.retain(|it| it.log_index >= start || reinstated.contains(&it.log_index));
+        for notification in unread {
             let row = notification.log_index..notification.log_index.next();
-            for entry in view.log(row, Direction::Forward, Display::Live, 1)? {
+            for entry in view.log(row, Direction::Forward, Display::Late, 1)? {
                 let event = view.shown(entry.event)?.event;
                 let state = naming_state(view, mark.state, event.sender())?;
                 self.pushes.push(Push {

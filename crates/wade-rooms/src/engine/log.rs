@@ -78,6 +78,11 @@ impl Log {
         self.extent.join_boundary = JoinBoundary::at(first);
     }
 
+    /// Changes the mark, for something that adds no row.
+    pub(crate) fn count_correction(&mut self) {
+        self.extent.withdrawals += 1;
+    }
+
     pub(crate) fn end_import(&mut self) {
         self.extent.floor = self.extent.end;
     }
@@ -109,8 +114,8 @@ impl Engine {
         let earlier = self.row_of(event.index)?;
         let display = match earlier.map(|row| row.display) {
             None => display,
-            Some(Display::Hidden) => display.min(Display::Quiet),
-            Some(Display::Quiet | Display::Live) => Display::Hidden,
+            Some(Display::Hidden) => display.min(Display::Late),
+            Some(_) => Display::Hidden,
         };
         let log_index = self.append_row(event.index, display);
         let is_shown_early = self.early_row(event.index)?.is_some();
@@ -152,7 +157,7 @@ impl Engine {
             self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
             let (room, event) = (self.cache().number, self.buffer.event(event)?);
             self.buffer.batch.add_withdrawal(room, event.id());
-            self.log.extent.withdrawals += 1;
+            self.log.count_correction();
         }
         Ok(())
     }
@@ -164,7 +169,13 @@ impl Engine {
             && !is_dummy(&event)
             && !self.is_refused_by_policy(event.id())?
         {
-            self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
+            let is_history = row.log_index < LogIndex::start_of(row.log_index.participation())
+                || row.log_index >= self.log.start() && self.is_boundary_event(&event);
+            let display = if is_history { Display::Quiet } else { Display::Late };
+            self.buffer.set_log_row(LogRow { display, ..row });
+            self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
+            self.log.count_correction();
+            self.gap_notices.owe(row.log_index);
             let withdrawn = self.buffer.meta(event.index)?.shown_early;
             self.order_new_row(&event, withdrawn)?;
         }

@@ -11,6 +11,7 @@ mod backfill;
 mod buffer;
 mod copying;
 mod expiry;
+mod gap_notices;
 mod history_order;
 mod loader;
 mod log;
@@ -27,6 +28,7 @@ use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
 use self::{
     backfill::history::Gaps,
     buffer::WriteBuffer,
+    gap_notices::GapNotices,
     history_order::HistoryOrder,
     log::Log,
     partial_state::{
@@ -75,6 +77,7 @@ pub(crate) struct Engine {
     buffer: WriteBuffer,
     log: Log,
     history_order: HistoryOrder,
+    gap_notices: GapNotices,
     horizon: Saved<Horizon>,
 
     // Receiving.
@@ -155,6 +158,7 @@ impl Engine {
             catching_up: Saved::load(&cache, "catching up")?,
             horizon: Saved::load(&cache, "horizon")?,
             history_order: HistoryOrder::load(&cache)?,
+            gap_notices: GapNotices::load(&cache)?,
             log,
             identity,
             buffer: WriteBuffer::load(cache)?,
@@ -177,13 +181,13 @@ impl Engine {
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order,
+            history_order, gap_notices,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order,
+            history_order, gap_notices,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -209,12 +213,14 @@ impl Engine {
             || may_resume
             || self.reauth.has_work()
             || self.history_order.has_work()
+            || self.gap_notices.is_due()
             || self.needs_background_merge()
     }
 
     /// When there will be more to do without any new input, as of a turn that ended `now`.
     pub(crate) fn next_due(&self, now: Instant) -> Option<Instant> {
-        [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now)]
+        let notice = self.gap_notices.next_due();
+        [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now), notice]
             .into_iter()
             .flatten()
             .min()
@@ -231,6 +237,7 @@ impl Engine {
         self.follow_removals()?;
         self.refresh_acl()?;
         self.refresh_policy()?;
+        self.give_gap_notice_if_due();
         self.save_parts();
         let mark = self.mark();
         let is_news = mark != self.log.marked().1;
@@ -251,6 +258,7 @@ impl Engine {
             position,
             state: self.state(),
             log_end: self.log.end(),
+            untold_from: self.gap_notices.untold_from(),
             horizon: *self.horizon,
             local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),

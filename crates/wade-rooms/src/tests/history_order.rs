@@ -234,7 +234,7 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
 
 fn everything(server: &Server) -> Scroll {
     let (as_of, end) = (server.view().store().position(), server.engine.status().log_end);
-    Scroll { rows: LogIndex::MIN..end, synced_from: end, as_of }
+    Scroll { rows: LogIndex::MIN..end, synced_until: LogIndex::MIN, synced_from: end, as_of }
 }
 
 fn read(server: &Server, scroll: Scroll, direction: Direction) -> Vec<OwnedEventId> {

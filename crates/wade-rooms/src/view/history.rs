@@ -16,6 +16,8 @@ use crate::Result;
 pub struct Scroll {
     /// The rows to be shown, wherever they have been moved.
     pub rows: Range<LogIndex>,
+    /// Before this row, the live ones are left out: the user has them from a sync.
+    pub synced_until: LogIndex,
     /// From this row on, the live ones are left out: the user has them from a sync.
     pub synced_from: LogIndex,
     /// Later moves are ignored. See [`View::order_from`].
@@ -66,6 +68,8 @@ impl View {
                 }
                 None => store.log_row(room, index.row)?.filter(|row| scroll.shows(row)),
             };
+            let row = row
+                .filter(|row| row.display != Display::Live || row.log_index >= scroll.synced_until);
             shown.extend(row.map(|row| (index, row)));
         }
         self.preload(shown.iter().map(|(_, row)| row.event))?;
@@ -101,7 +105,7 @@ impl Scroll {
     fn shows(&self, row: &LogRow) -> bool {
         match row.display {
             Display::Hidden => false,
-            Display::Quiet => true,
+            Display::Quiet | Display::Late => true,
             Display::Live => row.log_index < self.synced_from,
         }
     }

@@ -144,6 +144,20 @@ impl View {
         Ok(self.cache.store.withdrawals(self.cache.number, since, until)?)
     }
 
+    /// The earliest row that a gap notice after `since` is about, if there has been any.
+    pub fn noticed_from(&self, since: StreamPosition) -> Result<Option<LogIndex>> {
+        Ok(self.cache.store.noticed_from(self.cache.number, since)?)
+    }
+
+    /// The rows that a correction brought back after `since` and up to `until`.
+    pub fn reinstated(
+        &self,
+        since: StreamPosition,
+        until: StreamPosition,
+    ) -> Result<Vec<LogIndex>> {
+        Ok(self.cache.store.reinstatements(self.cache.number, since, until)?)
+    }
+
     /// Up to `limit` entries from one end of `range`: [`Display::Live`] ones for a sync, and
     /// with [`Display::Quiet`] all that `/messages` has. What has expired is left out.
     pub fn log(
@@ -179,6 +193,11 @@ impl View {
     /// back does not.
     pub fn live_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
         self.entry_shown(event, Display::Live)
+    }
+
+    /// The same for an event that is news, in a timeline or too late for one.
+    pub fn news_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
+        self.entry_shown(event, Display::Late)
     }
 
     fn entry_shown(&self, event: EventIndex, at_least: Display) -> Result<Option<LogEntry>> {

@@ -1,6 +1,6 @@
 //! The order in which a room shows its events, and how far that had come at each commit.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use serde::{Deserialize, Serialize};
@@ -54,14 +54,35 @@ impl LogIndex {
     }
 }
 
-/// Where an event in the log is shown, from least to most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Where an event in the log is shown. From least to most: hidden, quiet, late, live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Display {
     /// Nowhere: it is rejected, soft-failed, withdrawn, or history that nobody has scrolled to.
     Hidden,
-    /// In `/messages` and `/event`, but not in a sync timeline, where it would be out of order.
+    /// In `/messages` and `/event` alone, as history.
     Quiet,
     Live,
+    /// As news, which notifies and goes to bridges, but in no sync timeline, where it would be out of order.
+    Late,
+}
+
+impl Ord for Display {
+    fn cmp(&self, other: &Self) -> Ordering {
+        // The order of the variants is that of their numbers on disk.
+        let rank = |display: &Self| match display {
+            Self::Hidden => 0,
+            Self::Quiet => 1,
+            Self::Late => 2,
+            Self::Live => 3,
+        };
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Display {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 column_type!(LogIndex as Integer:
@@ -83,7 +104,8 @@ pub struct Mark {
     /// Just past the last row of the log.
     pub log_end: LogIndex,
     pub state: RoomState,
-    /// How many events have been withdrawn so far, which can change when nothing else does.
+    /// How many withdrawals, reinstatements and gap notices there have been. Each of those can come
+    /// when nothing else changes.
     pub withdrawals: u64,
 }
 

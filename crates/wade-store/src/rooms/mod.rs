@@ -4,6 +4,7 @@ mod erasures;
 mod event_meta;
 mod events;
 mod expiry;
+mod late_rows;
 mod log;
 mod memberships;
 mod moved_rows;

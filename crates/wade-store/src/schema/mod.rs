@@ -39,6 +39,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("imports.sql"),
     include_str!("accounts_by_lowercase.sql"),
     include_str!("moved_rows.sql"),
+    include_str!("late_rows.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -29,6 +29,11 @@ impl Ancestry {
         Self { next: ancestors.iter().cloned().collect(), wants_all: false }
     }
 
+    /// Whether `event`, which is in the frontier, is known to be an ancestor.
+    pub(crate) fn includes(&self, event: &Pdu) -> bool {
+        self.next.contains(event.id())
+    }
+
     /// Gives those of its parents that this shows to be ancestors.
     pub(crate) fn pass<'a>(&mut self, event: &'a Pdu) -> Vec<&'a OwnedEventId> {
         if self.next.contains(event.id()) { self.add_parents(event) } else { Vec::new() }

@@ -23,7 +23,7 @@ use crate::{
     JoinBoundary, Result,
     cache::ReadCache,
     engine::{
-        Engine,
+        Engine, is_dummy,
         saved::{Part, Saved},
     },
     full_state::full,
@@ -265,6 +265,9 @@ impl Engine {
                 if self.row_of(event.index)?.is_none_or(|row| row.display == Display::Hidden) {
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
+                    if display != Display::Hidden && self.is_owed_unasked(&gap, &event) {
+                        self.gap_notices.owe(self.log.end());
+                    }
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
                 for parent in event.prev_events() {
@@ -285,6 +288,16 @@ impl Engine {
         // A user is waiting to read the page, so its order is not left to later turns.
         self.move_rows(MOST_UNASKED as usize)?;
         Ok(outcome)
+    }
+
+    /// Whether backfill has found a message that is no known ancestor of our join. It is fetched
+    /// whether or not anybody scrolls, and a client may have scrolled past its place already.
+    fn is_owed_unasked(&self, gap: &Gap, event: &Event) -> bool {
+        let fetched = LogIndex::start_of(gap.oldest.participation()).0.saturating_sub(gap.oldest.0);
+        event.state_key().is_none()
+            && !is_dummy(event)
+            && fetched <= MOST_UNASKED
+            && !gap.ancestry.includes(event)
     }
 
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added

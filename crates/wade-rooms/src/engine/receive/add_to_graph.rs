@@ -40,6 +40,9 @@ impl Engine {
         if display == Display::Live {
             self.record_shown(event, log_index)?;
             self.record_progress(event);
+        } else if display != Display::Hidden && event.state_key().is_none() {
+            // A change of state reaches clients without a timeline.
+            self.gap_notices.owe(log_index);
         }
         let below_join = self.is_below_join(event)?;
         if (below_join || self.is_boundary_event(event))
@@ -150,7 +153,11 @@ impl Engine {
             || self.is_lost_and_overtaken(event)
             || self.author(event) == Author::Theirs && self.predates_senders_rejoin(event)?
             || self.log.end() > self.log.floor() && self.is_overtaken(event)?;
-        Ok(if is_late { Display::Quiet } else { Display::Live })
+        Ok(match is_late {
+            true if is_history => Display::Quiet,
+            true => Display::Late,
+            false => Display::Live,
+        })
     }
 
     fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {

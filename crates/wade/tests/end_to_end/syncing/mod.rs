@@ -4,6 +4,7 @@ mod account_data;
 mod corrections;
 mod filters;
 mod follower;
+mod late;
 mod partial;
 mod sliding;
 mod stream;

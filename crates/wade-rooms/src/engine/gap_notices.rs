@@ -1,0 +1,75 @@
+//! Telling clients that their timelines lack something.
+//!
+//! An event that is shown after its successors goes into no sync timeline. A *gap notice* makes the
+//! next sync `limited`, so that a client scrolls back and finds it. Most clients then drop the
+//! timeline that they have, so one notice covers all that has come since the one before.
+
+use std::time::{Duration, Instant};
+
+use wade_store::{Batch, rooms::LogIndex};
+
+use super::{
+    Engine,
+    saved::{Part, Saved},
+};
+use crate::{Result, cache::ReadCache};
+
+/// The least time between two notices in a room.
+const PAUSE: Duration = Duration::from_secs(5);
+
+pub(crate) struct GapNotices {
+    /// The earliest row that clients have yet to be told of.
+    untold_from: Saved<Option<LogIndex>>,
+    paused_until: Option<Instant>,
+    /// The time of this turn.
+    now: Option<Instant>,
+}
+
+impl GapNotices {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self { untold_from: Saved::load(cache, "untold rows")?, paused_until: None, now: None })
+    }
+
+    /// `row` is shown, and some client's timeline lacks it.
+    pub(crate) fn owe(&mut self, row: LogIndex) {
+        if self.untold_from.is_none_or(|first| row < first) {
+            *self.untold_from = Some(row);
+        }
+    }
+
+    pub(crate) fn untold_from(&self) -> Option<LogIndex> {
+        *self.untold_from
+    }
+
+    pub(crate) fn set_time(&mut self, now: Instant) {
+        self.now = Some(now);
+        self.paused_until.take_if(|until| *until <= now);
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        self.untold_from.is_some() && self.paused_until.is_none()
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Instant> {
+        self.untold_from.and(self.paused_until)
+    }
+}
+
+impl Part for GapNotices {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.untold_from.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// Only for a commit.
+    pub(super) fn give_gap_notice_if_due(&mut self) {
+        if self.gap_notices.is_due()
+            && let Some(first_row) = self.gap_notices.untold_from.take()
+        {
+            self.gap_notices.paused_until = self.gap_notices.now.map(|now| now + PAUSE);
+            self.buffer.batch.add_gap_notice(self.buffer.cache.number, first_row);
+            self.log.count_correction();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A message that comes too late for the timeline is not kept from anybody.
+
+use serde_json::{Value, json};
+use wade_graph::Verified;
+
+use super::{follower::Follower, sliding::Slider};
+use crate::{
+    appservices::bridge::{self, Bridge},
+    harness::{Puppet, Server, User, World, escape, eventually, texts},
+    joining::{Pen, pdu, public_room, push},
+};
+
+/// Sam's "Three" has been shown, and his "One" and "Two" are still on their way.
+struct Scene {
+    _world: World,
+    hub: Server,
+    bridge: Bridge,
+    sams_server: Puppet,
+    _other: Puppet,
+    room: String,
+    ada: User,
+    late: [Verified; 2],
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let mut hub = Server::new(&world);
+        let bridge = Bridge::start(hub.client()).await;
+        hub.set("appservices.registrations", [bridge.register(&world, "")]).start().await;
+        let ((ada, room), sams_server, other) =
+            tokio::join!(public_room(&hub), Puppet::new(&world), Puppet::new(&world));
+        let bot = hub.client().with_token(bridge::AS_TOKEN);
+        bot.post(&format!("/rooms/{room}/join"), json!({})).await.ok();
+        let sam = Pen::of(&sams_server, &hub, &ada, &room).await;
+        let grace = Pen::of(&other, &hub, &ada, &room).await;
+        let start = ada.say(&room, "Go").await;
+        let [one, two] = ["One", "Two"].map(|text| sam.message(text, &start));
+        let parents = [one.id().as_str(), two.id().as_str()];
+        let three =
+            sam.at_depth(1001).merge("m.room.message", None, json!({ "body": "Three" }), &parents);
+        let reply = grace.at_depth(1002).message("Four", three.id().as_str());
+        push(&sams_server, &hub, &[pdu(&three)]).await.ok();
+        push(&other, &hub, &[pdu(&reply)]).await.ok();
+        ada.sees(&room, reply.id().as_str()).await;
+        Self { _world: world, hub, bridge, sams_server, _other: other, room, ada, late: [one, two] }
+    }
+
+    async fn deliver(&self, nth: usize) {
+        push(&self.sams_server, &self.hub, &[pdu(&self.late[nth])]).await.ok();
+    }
+
+    /// What lies between two tokens, a message at a time.
+    async fn between(&self, dir: &str, from: &str, to: &str) -> Vec<String> {
+        let (mut bodies, mut from) = (Vec::new(), Some(from.to_owned()));
+        while let Some(token) = from {
+            let query = format!("dir={dir}&limit=1&from={}&to={}", escape(&token), escape(to));
+            let page = self.ada.get(&format!("/rooms/{}/messages?{query}", self.room)).await.ok();
+            bodies.extend(texts(&page["chunk"], "/content/body"));
+            from = page["end"].as_str().map(str::to_owned);
+        }
+        bodies
+    }
+}
+
+fn is_limited(entry: &Value) -> bool {
+    entry["timeline"]["limited"] == true
+}
+
+#[tokio::test]
+async fn a_late_message_makes_each_kind_of_sync_limited_notifies_and_reaches_a_bridge() {
+    let scene = Scene::new().await;
+    let Scene { bridge, room, ada, late, .. } = &scene;
+    let (mut follower, mut slider) = (Follower::lazy(ada, room), Slider::new(ada, 1));
+    let unread = |entry: &Value| entry["unread_notifications"]["notification_count"].as_u64();
+    let before = unread(&follower.sync().await).unwrap();
+    slider.now().await;
+
+    scene.deliver(0).await;
+
+    let entry = follower.sync().await;
+    assert!(is_limited(&entry), "{entry}");
+    assert_eq!(texts(&entry["timeline"]["events"], "/event_id"), [""; 0]);
+    assert_eq!(unread(&entry), Some(before + 1));
+    assert_eq!(slider.now().await["rooms"][room]["limited"], true);
+    assert!(follower.sync().await.is_null());
+    bridge.receives_event(late[0].id().as_str()).await;
+}
+
+#[tokio::test]
+async fn the_notice_for_a_second_one_outlasts_a_crash_and_filling_the_gap_finds_it() {
+    for crashes in [false, true] {
+        let mut scene = Scene::new().await;
+        let mut follower = Follower::lazy(&scene.ada, &scene.room);
+        scene.deliver(0).await;
+        follower.sync().await;
+
+        scene.deliver(1).await;
+        scene.ada.say(&scene.room, "Five").await;
+        let mut since = follower.since.clone().unwrap();
+        let mut entry = follower.sync().await;
+        if crashes {
+            scene.hub.crash_and_restart().await;
+        }
+        // Unless this machine is slow, the notice has had to wait and the token is past the message.
+        if !is_limited(&entry) {
+            since = follower.since.clone().unwrap();
+            entry = follower.until(is_limited).await;
+        }
+
+        let prev_batch = entry["timeline"]["prev_batch"].as_str().unwrap();
+        assert_eq!(scene.between("b", prev_batch, &since).await, ["Two"]);
+        assert_eq!(scene.between("f", &since, prev_batch).await, ["Two"]);
+        let has_both = async || {
+            let messages = scene.bridge.messages();
+            ["One", "Two"].iter().all(|text| messages.iter().any(|it| it == text)).then_some(())
+        };
+        eventually("the bridge has both", has_both).await;
+    }
+}
