@@ -115,10 +115,10 @@ These rules hold for every push:
   healed partition last twice as long. This adds an eighth, and still tries a dead server only about
   a hundred times in its first day. A request from the peer ends the back-off.
 - **Cursors are saved once a second.** A crash repeats a little, and a repeat is harmless.
-- **A transaction's ID is a hash of its events.** A counter would have to be durable, or after a
-  restart a peer could answer new events from its cache of an old ID.
-- **A body refused as too large or malformed is halved**, and a single such event is passed over,
-  since otherwise it would block everything behind it for ever.
+- **A transaction's ID is a hash of its events and a nonce.** A counter would have to be durable. Only the repeat of a
+  failed request keeps its nonce, or a peer [would answer from its cache](bugs/a-repeated-push-was-answered-from-memory.md).
+- **What a peer fails on is halved**, and a single such event is [put aside](bugs/one-item-blocked-a-peers-queue.md) and
+  retried by itself, since otherwise it would block everything behind it for ever.
 
 ### A newcomer's key holds up whoever brings its join (`a51bd32`)
 

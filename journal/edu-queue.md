@@ -31,7 +31,8 @@ Only the last of each pair was built (`2e50102`).
 A row for each destination, in transactions of their own.
 
 - The rows are written in the batch of whatever caused them, so a sender is answered only when they are on disk.
-- A peer's transactions alternate between our events and everything else. Neither can starve the other.
+- A peer's transactions alternate between our events and everything else. Neither can starve the other, and an EDU that the peer
+  always fails on is [put aside](bugs/one-item-blocked-a-peers-queue.md).
 - Peers that have no open connection and are owed only EDUs wait in a line of their own, at half the usual rate. An event for one of
   them takes it out of that line. `an_event_does_not_wait_behind_edus_for_thousands_of_peers` shows the event going at once with 2,400 waiting.
 - A transaction's ID covers its EDUs and their places in the queue. A repeat has the same ID, and a second "is typing" does not.

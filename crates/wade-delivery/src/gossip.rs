@@ -27,7 +27,8 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use wade_limits::members;
 use wade_protocol::gossip::Role;
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Room, Rooms};
@@ -39,11 +40,16 @@ use crate::{
     roster::{Rosters, Servers, Survey},
 };
 
+/// The streams that we write in all rooms together. Each keeps a connection for good, and most of
+/// those that members may open must be left for their requests.
+const MAX_STREAMS: usize = members::CONNECTIONS.total / 3;
+
 /// Clones share their rooms.
 #[derive(Clone)]
 pub struct Gossip {
     parts: Arc<Parts>,
     hubs: Arc<Mutex<HashMap<OwnedRoomId, Hub>>>,
+    stream_places: Arc<Semaphore>,
 }
 
 /// What the relays of all rooms use.
@@ -87,7 +93,8 @@ impl Route {
 
 impl Gossip {
     pub fn new(parts: Parts) -> Self {
-        Self { parts: parts.into(), hubs: Arc::default() }
+        let stream_places = Semaphore::new(MAX_STREAMS).into();
+        Self { parts: parts.into(), hubs: Arc::default(), stream_places }
     }
 
     /// Starts a driver for each room that is or becomes large.
@@ -121,8 +128,9 @@ impl Gossip {
         server: OwnedServerName,
         role: Role,
     ) -> Option<mpsc::Receiver<Bytes>> {
+        let place = self.stream_places.clone().try_acquire_owned().ok()?;
         let (answer, stream) = oneshot::channel();
-        self.hub(room).inputs.try_send(Input::Asked { server, role, answer }).ok()?;
+        self.hub(room).inputs.try_send(Input::Asked { server, role, place, answer }).ok()?;
         stream.await.ok()
     }
 

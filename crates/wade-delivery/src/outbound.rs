@@ -14,9 +14,11 @@ mod load;
 mod machine;
 mod outbox;
 mod pace;
+mod refused;
 mod report;
 mod sender;
 mod stretches;
+mod suspects;
 #[cfg(test)]
 mod tests;
 
@@ -43,6 +45,7 @@ use wade_tasks::{spawn, spawn_service};
 
 use self::{
     delegates::Delegates,
+    link::Outcome,
     links::Intervals,
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
@@ -95,9 +98,23 @@ impl Delivery {
             ),
         );
         spawn_service("new EDUs to deliver", follow_edus(edus.clone(), inputs.clone()));
+        let (refusers, refusing) = mpsc::unbounded_channel();
+        for peer in store.read(Store::refusing_destinations).await? {
+            refusers.send(peer).ok();
+        }
+        let sender = Arc::new(Sender::new(
+            us.clone(),
+            store.clone(),
+            rooms.clone(),
+            transport.clone(),
+            digests,
+            edus,
+        ));
+        spawn_service("refused events and EDUs", refused::retry(sender.clone(), refusing));
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
-            sender: Arc::new(Sender::new(us, rooms.clone(), transport.clone(), digests, edus)),
+            sender,
+            refusers,
             delegates: delegates.clone(),
             consignments: FuturesOrdered::new(),
             last_queued: None,
@@ -173,6 +190,8 @@ async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {
 struct Driver {
     machine: Machine,
     sender: Arc<Sender>,
+    /// Told of each peer for which something has been put aside.
+    refusers: mpsc::UnboundedSender<OwnedServerName>,
     delegates: Delegates,
     consignments: FuturesOrdered<JoinHandle<Input>>,
     /// Ends when the latest consignment is on its way, which the next must not overtake.
@@ -202,10 +221,13 @@ impl Driver {
 
     fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Send(peer, contents) => {
-                let sender = self.sender.clone();
+            Effect::Send(peer, contents, caution) => {
+                let (sender, refusers) = (self.sender.clone(), self.refusers.clone());
                 self.report(async move {
-                    let outcome = sender.send(&peer, contents).await;
+                    let outcome = sender.send(&peer, contents, caution).await;
+                    if matches!(outcome, Outcome::PutAside) {
+                        refusers.send(peer.clone()).ok();
+                    }
                     Input::Ended(peer, outcome)
                 });
             }

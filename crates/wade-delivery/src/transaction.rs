@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Response;
+use http::{Response, StatusCode};
 use ruma::{
     MilliSecondsSinceUnixEpoch, ServerName,
     serde::{Base64, base64::UrlSafe},
@@ -11,7 +11,7 @@ use ruma::{
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use wade_edus::{Bundle, Edu};
-use wade_net::{Limits, Transport};
+use wade_net::{Limits, Refusal, Transport};
 
 /// The specification's limit for a transaction.
 pub(crate) const MAX_PDUS: u32 = 50;
@@ -26,15 +26,30 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    /// The same copies get the same ID and others never do, even across restarts. Event IDs would
-    /// not do: whoever had us carry a spoiled copy would have the true one taken for a repeat.
+    /// One with an ID that no other has. A peer answers an ID that it knows from memory, even if it
+    /// dropped the events the first time.
     pub(crate) fn new<'a>(
         origin: &ServerName,
         pdus: impl IntoIterator<Item = &'a RawValue>,
     ) -> Self {
+        Self::with_nonce(origin, rand::random(), pdus)
+    }
+
+    /// The same copies with the same `nonce` get the same ID, which is for repeating a request that
+    /// has failed.
+    pub(crate) fn with_nonce<'a>(
+        origin: &ServerName,
+        nonce: u64,
+        pdus: impl IntoIterator<Item = &'a RawValue>,
+    ) -> Self {
         let pdus = Vec::from_iter(pdus.into_iter().map(RawValue::get)).join(",");
-        let digest = Sha256::digest(&pdus);
+        let digest = Sha256::new().chain_update(nonce.to_be_bytes()).chain_update(&pdus).finalize();
         Self::with_digest(&digest, ["{", &origin_fields(origin), r#","pdus":["#, &pdus, "]}"])
+    }
+
+    /// If a peer takes this and fails on another, the fault lies in what the other holds.
+    pub(crate) fn empty(origin: &ServerName) -> Self {
+        Self::new(origin, [])
     }
 
     /// A transaction of EDUs alone.
@@ -64,6 +79,12 @@ impl Transaction {
     }
 }
 
+/// Whether a peer means that it will take the same transaction later.
+pub(crate) fn says_busy(refusal: &Refusal) -> bool {
+    [StatusCode::TOO_MANY_REQUESTS, StatusCode::INSUFFICIENT_STORAGE].contains(&refusal.status)
+        || refusal.retry_after.is_some()
+}
+
 fn origin_fields(origin: &ServerName) -> String {
     let now = MilliSecondsSinceUnixEpoch::now().get();
     format!(r#""origin":"{origin}","origin_server_ts":{now}"#)
@@ -79,7 +100,7 @@ mod tests {
     fn a_spoiled_copy_that_we_carry_does_not_use_up_the_true_ones_id() {
         let target = |json: &str| {
             let pdu: &RawValue = serde_json::from_str(json).unwrap();
-            Transaction::new(server_name!("us"), [pdu]).target
+            Transaction::with_nonce(server_name!("us"), 1, [pdu]).target
         };
         let true_copy = r#"{"signatures":"good"}"#;
         assert_eq!(target(true_copy), target(true_copy));

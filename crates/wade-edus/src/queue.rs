@@ -131,9 +131,13 @@ impl EduQueue {
 
     /// What to send next. Its durable EDUs come again until they are [removed](Self::remove).
     pub async fn next(&self, destination: &ServerName) -> Result<Bundle> {
+        self.next_few(destination, MAX_EDUS).await
+    }
+
+    /// [`Self::next`], but no more than `most`.
+    pub async fn next_few(&self, destination: &ServerName, most: usize) -> Result<Bundle> {
         let name = destination.to_owned();
-        let durable =
-            self.store.read(move |store| store.queued_edus(&name, MAX_EDUS as u32)).await?;
+        let durable = self.store.read(move |store| store.queued_edus(&name, most as u32)).await?;
         let mut transient = self.waiting.lock().transient.remove(destination).unwrap_or_default();
         transient.retain(|(expiry, _)| Instant::now() < *expiry);
         let nonce = if transient.is_empty() { 0 } else { rand::random() };
@@ -141,7 +145,7 @@ impl EduQueue {
         let durable = durable.into_iter().map(|(key, json)| (Some(key), Edu(json.into())));
         let mut all = durable.chain(transient.into_iter().map(|(_, edu)| (None, edu)));
         let (mut edus, mut bytes) = (Vec::new(), 0);
-        while edus.len() < MAX_EDUS && bytes < BUNDLE_BYTES {
+        while edus.len() < most && bytes < BUNDLE_BYTES {
             let Some((key, edu)) = all.next() else { return Ok(Bundle { edus, nonce }) };
             bytes += edu.json().len();
             edus.push((key, edu));
@@ -152,7 +156,28 @@ impl EduQueue {
         Ok(Bundle { edus, nonce })
     }
 
-    /// Ends the sending of `bundle`, which `destination` has taken or will never take.
+    /// Takes what is durable in `bundle` out of the queue, and keeps it among the
+    /// [refused](Self::refused).
+    pub async fn put_aside(&self, destination: &ServerName, bundle: &Bundle) -> Result<()> {
+        let mut batch = Batch::default();
+        for key in bundle.edus.iter().filter_map(|(key, _)| *key) {
+            batch.note_refused_edu(destination, key);
+        }
+        self.store.commit(batch).await.map(drop)
+    }
+
+    /// A bundle for each of up to `most` EDUs that were put aside, the least often refused first.
+    pub async fn refused(&self, destination: &ServerName, most: u32) -> Result<Vec<Bundle>> {
+        let name = destination.to_owned();
+        let refused = self.store.read(move |store| store.refused_edus(&name, most)).await?;
+        let alone = |(key, json): (_, String)| Bundle {
+            edus: vec![(Some(key), Edu(json.into()))],
+            nonce: 0,
+        };
+        Ok(refused.into_iter().map(alone).collect())
+    }
+
+    /// Ends the sending of `bundle`, which `destination` has taken.
     pub async fn remove(&self, destination: &ServerName, bundle: &Bundle) -> Result<()> {
         let mut batch = Batch::default();
         bundle
@@ -197,11 +222,5 @@ impl Bundle {
         let keys = self.edus.iter().filter_map(|(key, _)| *key);
         let keys = keys.map(|EduKey { position, number }| format!("{}.{number},", position.0));
         keys.chain([self.nonce.to_string()]).collect()
-    }
-
-    /// A bundle for each EDU.
-    pub fn split(self) -> impl Iterator<Item = Self> {
-        let Self { edus, nonce } = self;
-        (0..).zip(edus).map(move |(n, edu)| Self { edus: vec![edu], nonce: nonce.wrapping_add(n) })
     }
 }

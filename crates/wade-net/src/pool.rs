@@ -14,10 +14,27 @@ use tokio::{
 };
 use wade_tasks::spawn_service;
 
-use crate::connect::{Connection, MAX_CONNECTIONS};
+use crate::{
+    Error,
+    connect::{Connection, MAX_CONNECTIONS},
+};
 
-/// Requests in flight to one server, so that a silent one cannot take every socket.
-const MAX_PER_SERVER: usize = 32;
+/// How long an answer may go on. Each kind has turns of its own, so that no request waits for an
+/// answer that lasts far longer than its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Length {
+    Short,
+    Spooled,
+    Download,
+    Endless,
+}
+
+/// Requests in flight to one server, by [`Length`], so that a silent one cannot take every socket.
+/// Together they stay well below the connections that a Wade server allows a member.
+const MAX_PER_SERVER: [usize; 4] = [32, 32, 16, 64];
+
+/// Endless answers from all servers together, which must leave sockets for everything else.
+const MAX_ENDLESS: usize = MAX_CONNECTIONS / 4;
 
 const MAX_IDLE_PER_SERVER: usize = 8;
 
@@ -32,11 +49,12 @@ type Servers = Mutex<HashMap<OwnedServerName, Arc<Server>>>;
 pub(crate) struct Pool {
     servers: Arc<Servers>,
     idle_places: Arc<Semaphore>,
+    endless_places: Arc<Semaphore>,
     sweeper: Once,
 }
 
 struct Server {
-    turns: Arc<Semaphore>,
+    turns: [Arc<Semaphore>; 4],
     idle: Mutex<Vec<Idle>>,
 }
 
@@ -50,26 +68,37 @@ struct Idle {
 pub(crate) struct Turn {
     server: Arc<Server>,
     _permit: OwnedSemaphorePermit,
+    _endless_place: Option<OwnedSemaphorePermit>,
 }
 
 impl Pool {
     pub(crate) fn new() -> Self {
         let idle_places = Arc::new(Semaphore::new(MAX_IDLE));
-        Self { servers: Arc::default(), idle_places, sweeper: Once::new() }
+        let endless_places = Arc::new(Semaphore::new(MAX_ENDLESS));
+        Self { servers: Arc::default(), idle_places, endless_places, sweeper: Once::new() }
     }
 
-    pub(crate) async fn turn(&self, name: &ServerName) -> Turn {
+    /// An endless answer gets a turn at once or not at all, since none may ever come free.
+    pub(crate) async fn turn(&self, name: &ServerName, length: Length) -> Result<Turn, Error> {
         self.sweeper.call_once(|| {
             spawn_service("idle connections", sweep(Arc::downgrade(&self.servers)));
         });
         let server = Arc::clone(self.servers.lock().entry(name.to_owned()).or_insert_with(|| {
             Arc::new(Server {
-                turns: Semaphore::new(MAX_PER_SERVER).into(),
+                turns: MAX_PER_SERVER.map(|turns| Semaphore::new(turns).into()),
                 idle: Mutex::default(),
             })
         }));
-        let permit = server.turns.clone().acquire_owned().await.expect("it is never closed");
-        Turn { server, _permit: permit }
+        let turns = server.turns[length as usize].clone();
+        if length == Length::Endless {
+            let take = |places: Arc<Semaphore>| {
+                places.try_acquire_owned().map_err(|_| Error::local("too many streams are open"))
+            };
+            let _endless_place = Some(take(self.endless_places.clone())?);
+            return Ok(Turn { server, _permit: take(turns)?, _endless_place });
+        }
+        let permit = turns.acquire_owned().await.expect("it is never closed");
+        Ok(Turn { server, _permit: permit, _endless_place: None })
     }
 
     /// Ends a turn whose answer was read to its end, which leaves the connection fit for another.

@@ -28,7 +28,7 @@ use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},
     discovery::{DefaultPorts, Discovery},
-    pool::{Pool, Turn},
+    pool::{Length, Pool, Turn},
     x_matrix,
 };
 
@@ -259,7 +259,8 @@ impl Transport {
         limits: Limits,
     ) -> BoxFuture<'a, Result<Response<Bytes>, Error>> {
         let answer = async move {
-            let Exchange { response, connection, turn } = self.exchange(server, request).await?;
+            let Exchange { response, connection, turn } =
+                self.exchange(server, request, Length::Short).await?;
             let response = self.read_charged(server, response, limits.max_bytes).await?;
             self.keep(turn, connection);
             Ok(response)
@@ -292,14 +293,15 @@ impl Transport {
         request: impl FederationRequest,
         limits: SpoolLimits,
     ) -> Result<Begun, Error> {
-        let exchange = self.exchange(server, self.encode(server, request)?);
+        let exchange = self.exchange(server, self.encode(server, request)?, Length::Spooled);
         let exchange =
             time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
         Ok(Begun { transport: self.clone(), exchange, limits })
     }
 
     /// Sends `request`, whose answer may never end. Its headers, and then its first chunk, must come
-    /// within `beginning`, and each later chunk within `silence`.
+    /// within `beginning`, and each later chunk within `silence`. It fails at once if too many such
+    /// answers are open.
     pub async fn listen(
         &self,
         server: &ServerName,
@@ -309,7 +311,7 @@ impl Transport {
     ) -> Result<Listening, Error> {
         let mut request = self.encode(server, request)?;
         request.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("identity"));
-        let exchange = time::timeout(beginning, self.exchange(server, request));
+        let exchange = time::timeout(beginning, self.exchange(server, request, Length::Endless));
         Ok(Listening {
             exchange: exchange.await.or(Err(Error::TimedOut))??,
             timeout: beginning,
@@ -339,16 +341,18 @@ impl Transport {
         &'a self,
         server: &'a ServerName,
         request: Request<Bytes>,
+        length: Length,
     ) -> BoxFuture<'a, Result<Exchange, Error>> {
-        self.exchange_in_turn(server, request).boxed()
+        self.exchange_in_turn(server, request, length).boxed()
     }
 
     async fn exchange_in_turn(
         &self,
         server: &ServerName,
         request: Request<Bytes>,
+        length: Length,
     ) -> Result<Exchange, Error> {
-        let turn = self.0.pool.turn(server).await;
+        let turn = self.0.pool.turn(server, length).await?;
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
         let (response, connection) = if let Some(mut connection) = self.idle_connection(&turn)

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::{OwnedServerName, ServerName};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     task::{AbortHandle, Id, JoinSet},
     time,
 };
@@ -45,6 +45,7 @@ pub(super) enum Input {
     Asked {
         server: OwnedServerName,
         role: Role,
+        place: OwnedSemaphorePermit,
         answer: oneshot::Sender<mpsc::Receiver<Bytes>>,
     },
     /// A neighbour's stream has begun.
@@ -129,10 +130,10 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let now = Instant::now();
         match input {
-            Input::Asked { server, role, answer } => {
+            Input::Asked { server, role, place, answer } => {
                 let is_host = self.neighbours.is_host(&server);
                 if is_host || role == Role::Guest && self.neighbours.admit(now, &server) {
-                    answer.send(self.tail.open(server.clone())).ok();
+                    answer.send(self.tail.open(server.clone(), place)).ok();
                     self.write_due = Some(now);
                     if !is_host {
                         self.follow(server, Role::Host);

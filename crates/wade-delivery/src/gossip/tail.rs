@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName, events::TimelineEventType};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use wade_graph::Event;
 use wade_keys::KeyRing;
 use wade_protocol::Extension;
@@ -43,6 +43,7 @@ struct Reader {
     is_behind: bool,
     /// It has been told of the log up to here. `None` until it has had our heads.
     told_until: Option<LogIndex>,
+    _place: OwnedSemaphorePermit,
 }
 
 /// What one reader is to get.
@@ -57,9 +58,13 @@ impl Tail {
     }
 
     /// A new stream for `server`, which ends any that it had.
-    pub(super) fn open(&mut self, server: OwnedServerName) -> mpsc::Receiver<Bytes> {
+    pub(super) fn open(
+        &mut self,
+        server: OwnedServerName,
+        _place: OwnedSemaphorePermit,
+    ) -> mpsc::Receiver<Bytes> {
         let (frames, stream) = mpsc::channel(MAX_UNSENT_FRAMES);
-        self.readers.insert(server, Reader { frames, is_behind: true, told_until: None });
+        self.readers.insert(server, Reader { frames, is_behind: true, told_until: None, _place });
         stream
     }
 

@@ -1,4 +1,4 @@
-//! One peer's transactions: one at a time, each repeated until it is taken.
+//! One peer's transactions: one at a time, with a rest after each failure.
 
 use std::{
     mem,
@@ -36,8 +36,16 @@ pub(super) enum Outcome {
     Failed {
         retry_after: Option<Duration>,
     },
-    /// The peer is there, and will never take this body: it finds it too large or malformed.
-    Indigestible,
+    /// The peer takes an empty transaction, and has no room for this one at the moment.
+    Deferred {
+        retry_after: Duration,
+    },
+    /// The peer takes an empty transaction, and fails on something among these events or EDUs.
+    Indigestible {
+        count: u32,
+    },
+    /// It fails on the one event or EDU, which is now kept elsewhere.
+    PutAside,
 }
 
 /// What starting a transaction is likely to cost, and how likely it is to be of use.
@@ -56,8 +64,6 @@ pub(super) struct Link {
     phase: Phase,
     /// In flight, or failed and to be repeated unchanged.
     batch: Batch,
-    /// How many PDUs the next batch may have, if we have learned anything of that.
-    capacity: Option<u32>,
     answered: Option<Instant>,
     failing_since: Option<Instant>,
     /// When it was last owed something in a small room.
@@ -131,7 +137,7 @@ impl Link {
     /// The batch to send: the one that failed, or what `pack` makes of up to so many PDUs.
     pub(super) fn start(&mut self, pack: impl FnOnce(u32) -> Batch) -> Option<Batch> {
         if self.batch.is_empty() {
-            self.batch = pack(self.capacity.unwrap_or(FIRST_PDUS));
+            self.batch = pack(if self.answered.is_some() { MAX_PDUS } else { FIRST_PDUS });
         }
         self.is_alive = false;
         self.phase = if self.batch.is_empty() { Phase::Idle } else { Phase::Sending };
@@ -144,22 +150,27 @@ impl Link {
     }
 
     pub(super) fn end(&mut self, now: Instant, outcome: Outcome) -> Ending {
-        if let Outcome::Failed { retry_after } = outcome {
-            return Ending {
-                backoff_until: Some(self.rest(now, retry_after)),
-                ..Ending::default()
-            };
-        }
-        (self.phase, self.answered, self.failing_since) = (Phase::Idle, Some(now), None);
-        let batch = mem::take(&mut self.batch);
-        let size: u32 = batch.iter().map(|(_, range)| range.end.0 - range.start.0).sum();
-        if matches!(outcome, Outcome::Indigestible) && size > 1 {
-            self.capacity = Some(size / 2);
-            return Ending { returned: batch, ..Ending::default() };
-        }
-        // An event that is indigestible even alone is passed over, lest it block all the others.
-        self.capacity = Some(self.capacity.map_or(MAX_PDUS, |pdus| (pdus * 2).min(MAX_PDUS)));
-        Ending { done: batch, ..Ending::default() }
+        let retry_after = match outcome {
+            Outcome::Failed { retry_after } => retry_after,
+            Outcome::Deferred { retry_after } => {
+                self.is_alive = true;
+                Some(retry_after)
+            }
+            Outcome::Taken | Outcome::PutAside | Outcome::Indigestible { .. } => {
+                (self.phase, self.answered, self.failing_since) = (Phase::Idle, Some(now), None);
+                let batch = self.give_up_batch();
+                return match outcome {
+                    Outcome::Indigestible { .. } => Ending { returned: batch, ..Ending::default() },
+                    _ => Ending { done: batch, ..Ending::default() },
+                };
+            }
+        };
+        Ending { backoff_until: Some(self.rest(now, retry_after)), ..Ending::default() }
+    }
+
+    /// What is in flight or has failed, which will then not be repeated.
+    pub(super) fn give_up_batch(&mut self) -> Batch {
+        mem::take(&mut self.batch)
     }
 
     /// The new end of the peer's rest, if this brings it forward.

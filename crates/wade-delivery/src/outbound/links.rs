@@ -15,6 +15,7 @@ use super::{
     load::Share,
     pace::Paced,
     report::PeerReports,
+    suspects::{Caution, Line, Suspects},
 };
 use crate::transaction::MAX_PDUS;
 
@@ -64,7 +65,9 @@ struct Peer {
     /// between the events that we carry and EDUs.
     was_sent_our_own: bool,
     edus_went_after_shares: bool,
-    is_sending_edus: bool,
+    /// The lines that have something in the transaction in flight.
+    sending: Vec<Line>,
+    suspects: Suspects,
     wronged: Option<Instant>,
     last_started: Option<Instant>,
     /// How long it took over the last transaction that it took.
@@ -134,7 +137,7 @@ impl Links {
         &mut self,
         now: Instant,
         mut owed: impl FnMut(&OwnedRoomId, &OwnedServerName) -> Option<Range<OutboxIndex>>,
-    ) -> Option<(OwnedServerName, Contents)> {
+    ) -> Option<(OwnedServerName, Contents, Option<Caution>)> {
         while self.resting.first().is_some_and(|(until, _)| *until <= now) {
             let (_, name) = self.resting.pop_first()?;
             self.enqueue(now, name);
@@ -143,7 +146,7 @@ impl Links {
             while let Some(name) = queue.pop(now) {
                 let Some(peer) = self.peers.get_mut(&name) else { continue };
                 if let Some(contents) = peer.start(now, |room| owed(room, &name)) {
-                    return Some((name, contents));
+                    return Some((name, contents, peer.caution(now)));
                 }
             }
         }
@@ -154,7 +157,7 @@ impl Links {
             if peer.link.is_free(now)
                 && let Some(contents) = peer.start(now, |room| owed(room, &name))
             {
-                return Some((name, contents));
+                return Some((name, contents, peer.caution(now)));
             }
         }
         None
@@ -175,10 +178,16 @@ impl Links {
         if matches!(outcome, Outcome::Taken) {
             peer.last_took = peer.last_started.map(|started| now - started);
         }
-        let ending = peer.link.end(now, outcome);
-        let was_sending_edus = mem::take(&mut peer.is_sending_edus);
+        let mut ending = peer.link.end(now, outcome);
+        for line in mem::take(&mut peer.sending) {
+            peer.suspects.note(now, &line, outcome);
+            peer.has_edus |= line == Line::Edus && !matches!(outcome, Outcome::Taken);
+            // Its rooms go to the back of the queue, so that the others have their turns.
+            if peer.suspects.caution(now, &line).is_some() {
+                ending.returned.extend(peer.link.give_up_batch());
+            }
+        }
         if let Some(until) = ending.backoff_until {
-            peer.has_edus |= was_sending_edus;
             peer.shares.clear();
             self.resting.insert((until, name.clone()));
         } else if peer.is_owed_events() || peer.has_edus {
@@ -215,6 +224,11 @@ impl Peer {
         self.link.has_batch() || !self.due.is_empty() || !self.shares.is_empty()
     }
 
+    /// For the transaction that has just been started.
+    fn caution(&self, now: Instant) -> Option<Caution> {
+        self.suspects.caution(now, self.sending.first()?)
+    }
+
     fn start(
         &mut self,
         now: Instant,
@@ -224,26 +238,33 @@ impl Peer {
         self.shares.retain(|share| !share.has_expired(now));
         let gives_way =
             mem::take(&mut self.was_sent_our_own) && (!self.shares.is_empty() || self.has_edus);
-        let pack = |mut room_left| {
+        let pack = |mut room_left: u32| {
             let mut batch = Batch::new();
             while room_left > 0
                 && !gives_way
                 && let Some(room) = self.due.pop_front()
             {
                 let Some(Range { start, end }) = owed(&room) else { continue };
-                let count = (end.0 - start.0).min(room_left);
-                room_left -= count;
+                let caution = self.suspects.caution(now, &Line::Room(room.clone()));
+                if caution.is_some() && !batch.is_empty() {
+                    self.due.push_front(room);
+                    break;
+                }
+                let most = caution.map_or(room_left, |caution| caution.most.min(room_left));
+                let count = (end.0 - start.0).min(most);
+                room_left = if caution.is_some() { 0 } else { room_left - count };
                 batch.push((room, start..OutboxIndex(start.0 + count)));
             }
             batch
         };
         if let Some(batch) = self.link.start(pack) {
             self.was_sent_our_own = true;
+            self.sending = batch.iter().map(|(room, _)| Line::Room(room.clone())).collect();
             return Some(Contents::Own(batch));
         }
         if self.has_edus && (self.shares.is_empty() || !self.edus_went_after_shares) {
-            (self.has_edus, self.is_sending_edus, self.edus_went_after_shares) =
-                (false, true, true);
+            (self.has_edus, self.edus_went_after_shares) = (false, true);
+            self.sending = vec![Line::Edus];
             self.link.start_without_a_batch();
             return Some(Contents::Edus);
         }

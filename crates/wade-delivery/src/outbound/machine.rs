@@ -21,6 +21,7 @@ use super::{
     load::Share,
     outbox::{DelegatedRange, News, Next, Outbox},
     report::PeerReports,
+    suspects::Caution,
 };
 use crate::transaction::MAX_PDUS;
 
@@ -58,7 +59,7 @@ pub(super) enum Input {
 #[derive(Debug)]
 pub(super) enum Effect {
     /// Send one transaction, and report with [`Input::Ended`].
-    Send(OwnedServerName, Contents),
+    Send(OwnedServerName, Contents, Option<Caution>),
     /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
     Save(OwnedRoomId, Cursors),
     /// Report with [`Input::Consigned`].
@@ -157,8 +158,8 @@ impl Machine {
             return Some(effect);
         }
         let owed = |id: &_, peer: &_| self.rooms.get_mut(id)?.outbox.next_for(peer);
-        if let Some((peer, contents)) = self.links.poll(now, owed) {
-            return Some(Effect::Send(peer, contents));
+        if let Some((peer, contents, caution)) = self.links.poll(now, owed) {
+            return Some(Effect::Send(peer, contents, caution));
         }
         let doubt = |(id, peer): &Subject| self.rooms.get_mut(id)?.outbox.doubt(peer);
         self.doubts.poll(now, doubt).map(|(subject, range)| Effect::Inquire(subject, range))

@@ -1,154 +1,261 @@
 //! Turning events or EDUs into a transaction, and the peer's answer into an outcome.
 
-use http::StatusCode;
+use std::{collections::HashMap, time::Duration};
+
+use bytes::Bytes;
+use http::Response;
+use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
-use wade_edus::{Bundle, EduQueue};
-use wade_net::{Refusal, Transport};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use wade_edus::{EduQueue, MAX_EDUS};
+use wade_net::{Error, Transport};
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{Disclosed, Rooms};
+use wade_rooms::{Disclosed, OutboxIndex, Result, Rooms};
+use wade_store::Store;
 
 use super::{
     link::{Batch, Outcome},
     links::Contents,
     load::Share,
     stretches::Stretches,
+    suspects::Caution,
 };
-use crate::transaction::Transaction;
+use crate::transaction::{Transaction, says_busy};
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
+/// A transaction this small costs less than its connection, and never waits for the memory that
+/// peers which hang on large ones are holding.
+const WORTH_CHARGING: usize = 32 << 10;
+
+/// For a peer that is busy and does not say for how long.
+const DEFERRAL: Duration = Duration::from_secs(1);
+
+/// How many refused events, and how many EDUs, are tried in one go.
+const RETRIED_AT_ONCE: u32 = 32;
 
 pub(super) struct Sender {
     origin: OwnedServerName,
+    store: Store,
     rooms: Rooms,
     transport: Transport,
     digests: Digests,
     edus: EduQueue,
     pub(super) stretches: Stretches,
     bytes: Semaphore,
+    /// For each peer whose last transaction of our events failed, the nonce to repeat it with.
+    nonces: Mutex<HashMap<OwnedServerName, u64>>,
+}
+
+pub(super) enum Retried {
+    NoneLeft,
+    SomeTaken,
+    NoneTaken,
 }
 
 impl Sender {
     pub(super) fn new(
         origin: OwnedServerName,
+        store: Store,
         rooms: Rooms,
         transport: Transport,
         digests: Digests,
         edus: EduQueue,
     ) -> Self {
         let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
-        Self { origin, rooms, transport, digests, edus, stretches, bytes }
+        let nonces = Mutex::default();
+        Self { origin, store, rooms, transport, digests, edus, stretches, bytes, nonces }
     }
 
-    pub(super) async fn send(&self, peer: &ServerName, contents: Contents) -> Outcome {
-        match contents {
-            Contents::Own(batch) => self.send_own(peer, batch).await,
-            Contents::Carried(shares) => self.send_carried(peer, shares).await,
-            Contents::Edus => self.send_edus(peer).await.unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot use the queue of EDUs");
-                Outcome::Failed { retry_after: None }
-            }),
+    pub(super) async fn send(
+        &self,
+        peer: &ServerName,
+        contents: Contents,
+        caution: Option<Caution>,
+    ) -> Outcome {
+        if caution.is_some()
+            && let Err(error) = self.probe(peer).await
+        {
+            return failure(peer, &error);
         }
-    }
-
-    /// EDUs that the peer refuses together are tried singly. One that it refuses alone is dropped,
-    /// or it would block all the others for ever.
-    async fn send_edus(&self, peer: &ServerName) -> wade_store::Result<Outcome> {
-        let bundle = self.edus.next(peer).await?;
-        match self.send_bundle(peer, &bundle).await {
-            failed @ Outcome::Failed { .. } => return Ok(failed),
-            Outcome::Indigestible if bundle.edus().len() > 1 => {
-                for single in bundle.split() {
-                    if let failed @ Outcome::Failed { .. } = self.send_bundle(peer, &single).await {
-                        return Ok(failed);
-                    }
-                    self.edus.remove(peer, &single).await?;
-                }
+        let outcome = match contents {
+            Contents::Own(batch) => self.send_own(peer, batch, caution).await,
+            Contents::Carried(shares) => Ok(self.send_carried(peer, shares).await),
+            Contents::Edus => self.send_edus(peer, caution).await,
+        };
+        outcome.unwrap_or_else(|error| {
+            tracing::error!(%peer, %error, "cannot use what waits for a peer");
+            match caution {
+                Some(_) => Outcome::Deferred { retry_after: DEFERRAL },
+                None => Outcome::Failed { retry_after: None },
             }
-            Outcome::Taken | Outcome::Indigestible => self.edus.remove(peer, &bundle).await?,
-        }
-        Ok(Outcome::Taken)
+        })
     }
 
-    async fn send_bundle(&self, peer: &ServerName, bundle: &Bundle) -> Outcome {
-        if bundle.edus().len() == 0 {
-            return Outcome::Taken;
+    /// Sends some of what was put aside for `peer`, each by itself.
+    pub(super) async fn retry_refused(&self, peer: &ServerName) -> Result<Retried> {
+        let name = peer.to_owned();
+        let events = self.store.read(move |it| it.refused_events(&name, RETRIED_AT_ONCE)).await?;
+        let edus = self.edus.refused(peer, RETRIED_AT_ONCE).await?;
+        if events.is_empty() && edus.is_empty() {
+            return Ok(Retried::NoneLeft);
+        } else if self.probe(peer).await.is_err() {
+            return Ok(Retried::NoneTaken);
         }
-        let _memory =
-            self.bytes.acquire_many(bundle.edus().map(|edu| edu.json().len() as u32).sum()).await;
-        let answer = Transaction::of_edus(&self.origin, bundle).send(&self.transport, peer).await;
-        answer.map_or_else(|error| failure(peer, &error), |_| Outcome::Taken)
+        let mut retried = Retried::NoneTaken;
+        for (room, index) in events {
+            let alone = vec![(room.clone(), index..OutboxIndex(index.0 + 1))];
+            let events = self.load(peer, alone).await?;
+            let transaction = Transaction::new(&self.origin, events.iter().map(Disclosed::json));
+            let mut change = wade_store::Batch::default();
+            if transaction.send(&self.transport, peer).await.is_ok() {
+                change.remove_refused_event(peer, &room, index);
+                retried = Retried::SomeTaken;
+            } else {
+                change.note_refused_event(peer, &room, index);
+            }
+            self.store.commit(change).await?;
+        }
+        for edu in edus {
+            if Transaction::of_edus(&self.origin, &edu).send(&self.transport, peer).await.is_ok() {
+                self.edus.remove(peer, &edu).await?;
+                retried = Retried::SomeTaken;
+            } else {
+                self.edus.put_aside(peer, &edu).await?;
+            }
+        }
+        Ok(retried)
     }
 
+    async fn send_edus(&self, peer: &ServerName, caution: Option<Caution>) -> Result<Outcome> {
+        let most = caution.map_or(MAX_EDUS, |caution| caution.most as usize);
+        let bundle = self.edus.next_few(peer, most).await?;
+        let count @ 1.. = bundle.edus().len() as u32 else { return Ok(Outcome::Taken) };
+        let _memory = self.memory(bundle.edus().map(|edu| edu.json().len()).sum()).await;
+        let transaction = Transaction::of_edus(&self.origin, &bundle);
+        let outcome = self.attempt(peer, transaction, count, caution).await.err();
+        match outcome {
+            None => self.edus.remove(peer, &bundle).await?,
+            Some(Outcome::PutAside) => self.edus.put_aside(peer, &bundle).await?,
+            Some(_) => {}
+        }
+        Ok(outcome.unwrap_or(Outcome::Taken))
+    }
+
+    /// What a peer fails on is left to its origin, which pushes it again.
     async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
         let pdus =
             || shares.iter().flat_map(|share| share.payload().iter()).map(|(_, json)| &**json);
-        let _memory = self.bytes.acquire_many(bytes_of(pdus())).await;
+        let _memory = self.memory(bytes_of(pdus())).await;
         match Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await {
             Ok(_) => shares.into_iter().for_each(Share::was_taken),
+            // Another server's event must not earn the peer a rest that our own would share.
+            Err(Error::Refused(it)) if !says_busy(&it) && self.probe(peer).await.is_ok() => {}
             Err(error) => return failure(peer, &error),
         }
         Outcome::Taken
     }
 
-    async fn send_own(&self, peer: &ServerName, batch: Batch) -> Outcome {
-        let mut events = match self.load(peer, batch).await {
-            Ok(events) => events,
-            Err(error) => {
-                tracing::error!(%error, "cannot read an outbox");
-                return Outcome::Failed { retry_after: None };
-            }
-        };
-        // We broadcast a peer's joins and leaves for it, and it has those already.
-        events.retain(|event| event.sender().server_name() != peer);
+    async fn send_own(
+        &self,
+        peer: &ServerName,
+        batch: Batch,
+        caution: Option<Caution>,
+    ) -> Result<Outcome> {
+        let events = self.load(peer, batch.clone()).await?;
         if events.is_empty() {
-            return Outcome::Taken;
+            return Ok(Outcome::Taken);
         }
         let landmark = self.digests.landmark_for(peer, &events).await;
-        let _memory =
-            self.bytes.acquire_many(bytes_of(events.iter().map(|event| event.json()))).await;
+        let _memory = self.memory(bytes_of(events.iter().map(Disclosed::json))).await;
 
-        let pdus = events.iter().map(|event| event.json());
-        let mut transaction = Transaction::new(&self.origin, pdus);
+        let nonce = self.nonces.lock().remove(peer).unwrap_or_else(rand::random);
+        let pdus = events.iter().map(Disclosed::json);
+        let mut transaction = Transaction::with_nonce(&self.origin, nonce, pdus);
         drop(events);
         if let Some(landmark) = &landmark {
             transaction = transaction.with(&landmark.parameter());
         }
+        let count = batch.iter().map(|(_, range)| range.end.0 - range.start.0).sum();
         // What the peer says of single events is not read: sending them again would not change it.
-        match (transaction.send(&self.transport, peer).await, landmark) {
+        match (self.attempt(peer, transaction, count, caution).await, landmark) {
             (Ok(answer), Some(landmark)) => self.digests.hear(peer, landmark, answer.body()).await,
             (Ok(_), None) => {}
-            (Err(error), _) => return failure(peer, &error),
+            (Err(Outcome::PutAside), _) => {
+                let mut change = wade_store::Batch::default();
+                batch.iter().for_each(|(room, it)| change.note_refused_event(peer, room, it.start));
+                self.store.commit(change).await?;
+                return Ok(Outcome::PutAside);
+            }
+            (Err(outcome), _) => {
+                self.nonces.lock().insert(peer.to_owned(), nonce);
+                return Ok(outcome);
+            }
         }
-        Outcome::Taken
+        Ok(Outcome::Taken)
     }
 
-    async fn load(&self, peer: &ServerName, batch: Batch) -> wade_rooms::Result<Vec<Disclosed>> {
+    /// Sends `count` events or EDUs. With `caution`, the peer has just taken an empty transaction.
+    async fn attempt(
+        &self,
+        peer: &ServerName,
+        transaction: Transaction,
+        count: u32,
+        caution: Option<Caution>,
+    ) -> Result<Response<Bytes>, Outcome> {
+        let send = async || {
+            let error = match transaction.clone().send(&self.transport, peer).await {
+                Ok(answer) => return Ok(Ok(answer)),
+                Err(error) => error,
+            };
+            match (caution, error.refusal().filter(|refusal| says_busy(refusal))) {
+                (None, _) => Err(failure(peer, &error)),
+                (Some(Caution { believes_busy: true, .. }), Some(busy)) => {
+                    Err(Outcome::Deferred { retry_after: busy.retry_after.unwrap_or(DEFERRAL) })
+                }
+                (Some(_), _) if count > 1 => Err(Outcome::Indigestible { count }),
+                (Some(_), _) => Ok(Err(error)),
+            }
+        };
+        if let Ok(answer) = send().await? {
+            return Ok(answer);
+        }
+        // One failure may be chance, and what is put aside loses its place in the order.
+        self.probe(peer).await.map_err(|error| failure(peer, &error))?;
+        send().await?.map_err(|error| {
+            tracing::warn!(%peer, %error, "a peer fails on one event or EDU, which is put aside");
+            Outcome::PutAside
+        })
+    }
+
+    async fn probe(&self, peer: &ServerName) -> Result<(), Error> {
+        Transaction::empty(&self.origin).send(&self.transport, peer).await.map(drop)
+    }
+
+    async fn memory(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if bytes <= WORTH_CHARGING {
+            return None;
+        }
+        self.bytes.acquire_many(bytes as u32).await.ok()
+    }
+
+    async fn load(&self, peer: &ServerName, batch: Batch) -> Result<Vec<Disclosed>> {
         let mut events = Vec::new();
         for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };
             events.extend(self.stretches.for_peer(&room, range, peer).await?);
         }
+        // We broadcast a peer's joins and leaves for it, and it has those already.
+        events.retain(|event| event.sender().server_name() != peer);
         Ok(events)
     }
 }
 
-fn bytes_of<'a>(pdus: impl Iterator<Item = &'a RawValue>) -> u32 {
-    pdus.map(|json| json.get().len() as u32).sum()
+fn bytes_of<'a>(pdus: impl Iterator<Item = &'a RawValue>) -> usize {
+    pdus.map(|json| json.get().len()).sum()
 }
 
-fn failure(peer: &ServerName, error: &wade_net::Error) -> Outcome {
-    if error.refusal().is_some_and(is_about_the_body) {
-        tracing::warn!(%peer, %error, "a peer refuses the body of a transaction");
-        return Outcome::Indigestible;
-    }
+fn failure(peer: &ServerName, error: &Error) -> Outcome {
     tracing::debug!(%peer, %error, "a transaction failed");
     Outcome::Failed { retry_after: error.refusal().and_then(|refusal| refusal.retry_after) }
-}
-
-fn is_about_the_body(refusal: &Refusal) -> bool {
-    refusal.status == StatusCode::PAYLOAD_TOO_LARGE
-        || refusal.is("M_BAD_JSON")
-        || refusal.is("M_NOT_JSON")
 }

@@ -12,7 +12,7 @@ use wade_rooms::{LogIndex, OutboxIndex};
 use wade_store::{Cursors, rooms::Span};
 
 use super::{
-    link::Outcome::{self, Indigestible, Taken},
+    link::Outcome::{self, Deferred, Indigestible, PutAside, Taken},
     links::{Contents, Intervals},
     machine::{Effect, Input, Machine},
     outbox::{DelegateUse, News},
@@ -112,12 +112,14 @@ impl Story {
                     self.saved.push((room.clone(), cursors));
                     self.machine.handle(self.now, Input::Saved(room));
                 }
-                Some(Effect::Send(peer, Contents::Own(batch))) => {
+                Some(Effect::Send(peer, Contents::Own(batch), _)) => {
                     let stretches =
                         batch.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
                 }
-                Some(Effect::Send(peer, Contents::Edus)) => sent.extend(sent_edus(peer.as_str())),
+                Some(Effect::Send(peer, Contents::Edus, _)) => {
+                    sent.extend(sent_edus(peer.as_str()))
+                }
                 Some(other) => self.others.push(other),
                 None => match self.machine.wake_at().filter(|at| *at <= deadline) {
                     Some(at) => self.now = at,
@@ -233,15 +235,42 @@ fn a_sign_of_life_does_not_override_a_request_to_wait() {
 
 #[test]
 fn one_indigestible_event_holds_up_no_other() {
-    let (mut story, mut taken) = (Story::new(), Vec::new());
-    let mut in_flight = story.outbox(20, &["a"]);
+    let (mut story, mut taken, mut put_aside) = (Story::new(), Vec::new(), Vec::new());
+    story.outbox(20, &["a"]);
+    story.outage("a", SECOND / 4);
+    let mut in_flight = story.wait(SECOND);
     while let Some((_, stretches)) = in_flight.pop() {
         let range = stretches[0].1.clone();
-        let outcome = if range.contains(&5) { Indigestible } else { Taken };
-        taken.extend(range.filter(|_| matches!(outcome, Taken)));
+        let outcome = match range.len() as u32 {
+            _ if !range.contains(&5) => Taken,
+            1 => PutAside,
+            count => Indigestible { count },
+        };
+        taken.extend(range.clone().filter(|_| matches!(outcome, Taken)));
+        put_aside.extend(range.filter(|_| matches!(outcome, PutAside)));
         in_flight = story.answer("a", outcome);
     }
     assert_eq!(taken, Vec::from_iter((0..20).filter(|&index| index != 5)));
+    assert_eq!(put_aside, [5]);
+}
+
+#[test]
+fn a_room_that_a_peer_has_no_place_for_holds_up_neither_another_nor_edus() {
+    let mut story = Story::new();
+    story.outbox(3, &["a"]);
+    story.outage("a", SECOND / 4);
+    for _ in 0..1000 {
+        assert_eq!(story.wait(SECOND), sent("a", 0..3));
+        story.answer("a", Deferred { retry_after: SECOND });
+    }
+    story.wait(SECOND);
+    story.room("!other", 1, &[("a", 0, None)]);
+    story.edus(&["a"]);
+    story.answer("a", Deferred { retry_after: SECOND });
+
+    assert_eq!(story.wait(SECOND), sent_edus("a"));
+    assert_eq!(story.answer("a", Taken), [("a".to_owned(), vec![("!other".to_owned(), 0..1)])]);
+    assert_eq!(story.answer("a", Taken), sent("a", 0..3));
 }
 
 #[test]

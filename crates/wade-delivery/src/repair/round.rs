@@ -23,7 +23,7 @@ use super::{
     Shared,
     machine::{Outcome, RoundKind},
 };
-use crate::transaction::{MAX_PDUS, Transaction};
+use crate::transaction::{MAX_PDUS, Transaction, says_busy};
 
 /// What one visit may cost. The next goes on from there.
 pub(super) const MAX_PAGES: usize = 2000;
@@ -266,7 +266,7 @@ impl Round {
 
     /// Pushes what the peer lacks of `stretch`, parents first.
     async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
-        let mut outcome = Outcome::Level;
+        let (mut outcome, mut has_taken_all) = (Outcome::Level, true);
         for _ in 0..MAX_PAGES {
             let (server, known, within) = (self.peer.clone(), heads.to_vec(), stretch.clone());
             let find = move |view: &View| {
@@ -282,8 +282,11 @@ impl Round {
             };
             let Missed { events, end, has_more } = self.room.read(find).await?;
             if !events.is_empty() {
-                self.send(&events).await?;
-                outcome = Outcome::Assisted(end);
+                // The next visit begins with what it has failed on.
+                has_taken_all &= self.send_page(&events).await?;
+                if has_taken_all {
+                    outcome = Outcome::Assisted(end);
+                }
             }
             if !has_more {
                 break;
@@ -295,9 +298,31 @@ impl Round {
 
     async fn send(&self, events: &[Disclosed]) -> Result<()> {
         for some in events.chunks(MAX_PDUS as usize) {
-            self.send_transaction(some).await?;
+            self.send_page(some).await?;
         }
         Ok(())
+    }
+
+    /// Passes over any event that the peer fails on although it takes an empty transaction. Says
+    /// whether there was none.
+    async fn send_page(&self, events: &[Disclosed]) -> Result<bool> {
+        let (mut parts, mut has_taken_all) = (vec![events], true);
+        while let Some(part) = parts.pop() {
+            let Err(failure) = self.send_transaction(part).await else { continue };
+            if failure.refusal().is_some_and(says_busy) {
+                return Err(failure);
+            }
+            self.send_transaction(&[]).await?;
+            if part.len() > 1 {
+                let (earlier, later) = part.split_at(part.len() / 2);
+                parts.extend([later, earlier]);
+            } else {
+                tracing::warn!(room = %self.room.id(), "an event is passed over for now: {failure}");
+                has_taken_all = false;
+                time::sleep(PUSH_PAUSE).await;
+            }
+        }
+        Ok(has_taken_all)
     }
 
     async fn send_transaction(&self, events: &[Disclosed]) -> Result<()> {
@@ -308,7 +333,8 @@ impl Round {
         loop {
             match transaction.clone().send(&self.shared.peer_clients.transport, peer).await {
                 Err(error)
-                    if error.refusal().is_some() && attempts.next() < Some(PUSH_ATTEMPTS) =>
+                    if error.refusal().is_some_and(says_busy)
+                        && attempts.next() < Some(PUSH_ATTEMPTS) =>
                 {
                     time::sleep(PUSH_PAUSE).await;
                 }

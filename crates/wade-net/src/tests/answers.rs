@@ -159,3 +159,28 @@ async fn a_spooled_answer_that_stalls_times_out() {
     let answer = begun.spool(tempfile::tempfile().unwrap());
     assert!(matches!(answer.await, Err(Error::TimedOut)));
 }
+
+#[tokio::test]
+async fn answers_that_go_on_and_on_keep_no_other_request_waiting() {
+    let answer = async |head: Parts| match head.method == http::Method::PUT {
+        true => Body::from("{}"),
+        false => Body::from_stream(stream::pending::<Result<Bytes, Infallible>>()),
+    };
+    let ((transport, name), minute) = (peer(any(answer)).await, Duration::from_mins(1));
+    let (mut streams, mut spooled, mut downloads) = (Vec::new(), Vec::new(), Vec::new());
+    let refusal = loop {
+        match transport.listen(&name, Version::new(), minute, minute).await {
+            Ok(stream) => streams.push(stream),
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(refusal, Error::Local(_)) && streams.len() < 128, "{refusal}");
+    for _ in 0..16 {
+        downloads.push(transport.download(&name, "/file").await.unwrap());
+    }
+    for _ in 0..32 {
+        spooled.push(transport.begin(&name, Version::new(), GENEROUS).await.unwrap());
+    }
+
+    transport.put_canonical(&name, "/send", "{}".into(), Limits::up_to(100)).await.unwrap();
+}

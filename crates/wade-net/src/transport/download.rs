@@ -10,7 +10,7 @@ use super::{Exchange, Transport};
 use crate::{
     Error, Refusal, body,
     connect::{Connection, Route},
-    pool::Turn,
+    pool::{Length, Turn},
     x_matrix,
 };
 
@@ -95,7 +95,8 @@ impl Transport {
         server: &ServerName,
         request: Request<Bytes>,
     ) -> Result<Download, Error> {
-        let Exchange { response, connection, turn } = self.exchange(server, request).await?;
+        let Exchange { response, connection, turn } =
+            self.exchange(server, request, Length::Download).await?;
         Download::new(response, Some((self.clone(), turn, connection)))
     }
 }

@@ -29,6 +29,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM parked WHERE room_id = ?1",
     "DELETE FROM published_rooms WHERE room_id = ?1",
     "DELETE FROM receipts WHERE room_id = ?1",
+    "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",
 ];
 

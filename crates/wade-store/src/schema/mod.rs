@@ -40,6 +40,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("accounts_by_lowercase.sql"),
     include_str!("moved_rows.sql"),
     include_str!("late_rows.sql"),
+    include_str!("put_aside.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -221,3 +221,21 @@ async fn a_stream_ends_with_the_kick_though_a_ban_follows_in_the_same_commit() {
     let heard = String::from_utf8(heard).unwrap();
     assert!(heard.contains(r#""membership":"leave""#) && !heard.contains("riddance"), "{heard}");
 }
+
+#[tokio::test]
+async fn two_servers_that_gossip_in_more_rooms_than_there_are_streams_still_reach_each_other() {
+    let Scene { members, room: first, world: _world } = Scene::new(2, &[]).await;
+    let [hub, other] = &members[..] else { unreachable!() };
+    let mut rooms = vec![first];
+    for _ in 0..70 {
+        let room = hub.user.create_public_room().await;
+        other.user.join(&room, hub.name()).await;
+        converge(&other.user, &hub.user, &room).await;
+        rooms.push(room);
+    }
+    let talk = async |room: &String| {
+        other.gets(room, &hub.user.say(room, "Are you there?").await).await;
+        hub.gets(room, &other.user.say(room, "I am").await).await;
+    };
+    join_all([&rooms[0], &rooms[40], &rooms[70]].map(talk)).await;
+}

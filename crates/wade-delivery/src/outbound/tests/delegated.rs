@@ -59,7 +59,9 @@ impl Story {
     }
 
     fn carried(&mut self) -> Vec<Share> {
-        let Some(Effect::Send(_, Contents::Carried(shares))) = self.others.pop() else { panic!() };
+        let Some(Effect::Send(_, Contents::Carried(shares), _)) = self.others.pop() else {
+            panic!()
+        };
         shares
     }
 }

@@ -43,6 +43,8 @@ struct Inbox {
     is_down: bool,
     shut_out: Option<String>,
     refused: usize,
+    /// It answers with this status to any transaction that has this text in it.
+    fails_on: Option<(String, StatusCode)>,
     stream: String,
     /// Every request for an event, and every one that it does not serve, with its body.
     requests: Vec<String>,
@@ -213,6 +215,12 @@ impl Puppet {
         self.inbox.send_modify(|inbox| inbox.is_down = true);
     }
 
+    /// From now on it answers `status` to any transaction that has `text` in it.
+    pub(crate) fn fail_on(&self, text: &str, status: u16) {
+        let status = status.try_into().unwrap();
+        self.inbox.send_modify(|inbox| inbox.fails_on = Some((text.to_owned(), status)));
+    }
+
     /// Refuses that server's transactions from now on.
     pub(crate) fn shut_out(&self, server: &str) {
         self.inbox.send_modify(|inbox| inbox.shut_out = Some(server.to_owned()));
@@ -235,7 +243,7 @@ impl Puppet {
     }
 
     pub(crate) fn come_back(&self) {
-        self.inbox.send_modify(|inbox| inbox.is_down = false);
+        self.inbox.send_modify(|inbox| (inbox.is_down, inbox.fails_on) = (false, None));
     }
 
     pub(crate) async fn refuses_a_transaction(&self) {
@@ -248,6 +256,14 @@ impl Puppet {
         let mut inbox = self.inbox.subscribe();
         let arrival = inbox.wait_for(|inbox| inbox.events.iter().any(&wanted));
         in_time("an event is pushed", arrival).await.unwrap().events.clone()
+    }
+
+    /// Waits for an EDU that has `text` in it, and returns all that were sent so far.
+    pub(crate) async fn is_sent_edu_with(&self, text: &str) -> Vec<Value> {
+        let mut inbox = self.inbox.subscribe();
+        let arrival =
+            inbox.wait_for(|inbox| inbox.edus.iter().any(|edu| edu.to_string().contains(text)));
+        in_time(&format!("{text} is sent"), arrival).await.unwrap().edus.clone()
     }
 
     /// Waits for an EDU of `edu_type`, and returns all that were sent so far.
@@ -301,6 +317,10 @@ async fn receive(
         let origin = transaction["origin"].as_str().unwrap().to_owned();
         if inbox.is_down || inbox.shut_out.as_ref() == Some(&origin) {
             (status, inbox.refused) = (StatusCode::BAD_GATEWAY, inbox.refused + 1);
+        } else if let Some((text, refusal)) = &inbox.fails_on
+            && transaction.to_string().contains(text)
+        {
+            (status, inbox.refused) = (*refusal, inbox.refused + 1);
         } else {
             inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
             inbox.edus.extend(transaction["edus"].as_array().into_iter().flatten().cloned());

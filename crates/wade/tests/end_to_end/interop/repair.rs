@@ -156,3 +156,61 @@ async fn after_an_empty_disk_we_return_to_synapses_room_and_it_drops_the_lost_de
     eventually("Synapse has the new device", knows).await;
     assert_eq!(key_of(&sam, &bob).await, None);
 }
+
+/// Synapse acknowledges and drops the events of a room that it is still joining, and answers a
+/// transaction ID that it has seen from memory.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_greeting_that_synapse_dropped_while_it_was_joining_is_pushed_again() {
+    let world = World::new();
+    let (hub, (synapse, gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (ada, sam) = (hub.user("ada").await, User::register(synapse.client(), "sam").await);
+    // Synapse then has the hub's key, and asks only for the plain server's while it joins.
+    sam.join(&ada.create_public_room().await, hub.name()).await;
+    let (other, other_gate) = world.gated(Speaks::PlainMatrix).await;
+    let bob = other.user("bob").await;
+    let room = &bob.create_public_room().await;
+    ada.join(room, other.name()).await;
+    converge(&ada, &bob, room).await;
+    other_gate.hold("/_matrix/key/");
+    let pushes = || gate.requests().iter().filter(|it| it.contains("/send/")).count();
+
+    let greet = async {
+        has_membership(&ada, room, &sam, "join").await;
+        let before = pushes();
+        let greeting = ada.say(room, "Welcome").await;
+        eventually("it is pushed", async || (pushes() > before).then_some(())).await;
+        // The next transaction begins only when that one has been answered.
+        let messages = json!({ "messages": { &sam.id: { "*": {} } } });
+        ada.put("/sendToDevice/test/1", messages).await.ok();
+        eventually("it is answered", async || (pushes() > before + 1).then_some(())).await;
+        other_gate.release();
+        greeting
+    };
+    let (_, greeting) = tokio::join!(sam.join(room, hub.name()), greet);
+
+    assert_eq!(sam.event(room, &escape(&greeting)).await.status, 404, "it was not dropped");
+    sam.sees(room, &greeting).await;
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_key_request_that_synapse_fails_on_keeps_no_other_message_from_it() {
+    let world = World::new();
+    let (hub, (synapse, _gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (ada, sam) = (hub.user("ada").await, User::register(synapse.client(), "sam").await);
+    sam.join(&ada.create_public_room().await, hub.name()).await;
+    let to_sam = |content| json!({ "messages": { &sam.id: { &sam.device_id: content } } });
+    let request = json!({ "action": "request", "requesting_device_id": [] });
+    ada.put("/sendToDevice/m.room_key_request/0", to_sam(request)).await.ok();
+    for number in 1..=150 {
+        let path = format!("/sendToDevice/test/{number}");
+        ada.put(&path, to_sam(json!({ "number": number }))).await.ok();
+    }
+
+    let has_last = |sync: &serde_json::Value| {
+        let events = sync["to_device"]["events"].as_array()?;
+        events.iter().any(|event| event["content"]["number"] == 150).then_some(())
+    };
+    sam.sync_until("the last message comes", has_last).await;
+}
