@@ -77,12 +77,12 @@ pub(crate) async fn create(
         directory.publish(room.id(), &creator).await?;
     }
     successors.carry_over(&creator, room.id()).await;
+    // One invite that fails keeps back no other. The room exists by now, so the error names it.
+    let mut outcome = Ok(());
     for invite in invites_abroad {
-        // The room exists by now. After an error the client would make another.
-        if let Err(error) = memberships.set(&room, invite).await {
-            tracing::warn!(room = %room.id(), "an invite to a new room failed: {error}");
-        }
+        outcome = outcome.and(memberships.set(&room, invite).await.map(drop));
     }
+    outcome.map_err(|error| error.with_field("room_id", room.id().as_str()))?;
     Ok(Response::new(room.id().to_owned()))
 }
 

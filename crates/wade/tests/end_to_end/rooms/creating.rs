@@ -85,3 +85,15 @@ async fn a_room_that_cannot_be_made_leaves_no_trace() {
     assert_eq!(ada.get("/joined_rooms").await.ok()["joined_rooms"], json!([first]));
     ada.create_room(json!({ "room_alias_name": "free" })).await;
 }
+
+#[tokio::test]
+async fn an_invite_that_cannot_be_sent_fails_the_request_and_keeps_back_no_other() {
+    let world = World::new();
+    let (home, away, mut down) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let (ada, bob, cat) = tokio::join!(home.user("ada"), away.user("bob"), down.user("cat"));
+    down.kill();
+    let answer = ada.post("/createRoom", json!({ "invite": [cat.id, bob.id] })).await;
+    assert_ne!(answer.status, 200, "Cat was not invited");
+    let room = answer.body["room_id"].as_str().unwrap();
+    assert!(bob.sync(None).await["rooms"]["invite"][room].is_object());
+}
