@@ -18,7 +18,7 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{AppserviceUsers, Nonces, Reauthentication},
+    account::{Applications, AppserviceUsers, Nonces, Reauthentication},
     appservices,
     filters::Filters,
     lookups::Lookups,
@@ -34,6 +34,7 @@ wade_http::services! {
         account_data: AccountData,
         accounts: Accounts,
         aliases: Aliases,
+        applications: Arc<Applications>,
         appservices: Appservices,
         appservice_users: AppserviceUsers,
         backups: Backups,
@@ -183,6 +184,7 @@ impl Services {
                 lookups.clone(),
                 state_wait,
             ),
+            applications: Arc::default(),
             nonces: Arc::default(),
             state_wait,
             notifications,

@@ -111,3 +111,7 @@ pub const NOTARY_FETCHES: Rate = Rate {
 /// Memory for the keys of servers that are in none of our rooms. It holds those of about 4,000
 /// ordinary servers. They are never written to the disk.
 pub const CACHED_KEY_BYTES: usize = 8 * MIB;
+
+/// Registrations that wait for their second step: several thousand. One that is pushed out must
+/// start again.
+pub const REGISTRATION_BYTES: u64 = 4 * MIB as u64;

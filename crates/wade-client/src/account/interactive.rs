@@ -1,5 +1,6 @@
 //! User-interactive authentication. Every flow here has one stage, so there is no progress to
-//! remember. A session is a name and nothing more, unless single sign-on is to confirm it.
+//! remember. A session is a name and nothing more, unless single sign-on is to confirm it or
+//! it is that of a [registration](super::applications).
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
 //! Accounts: creating one, logging in to it, and managing it.
 
+mod applications;
 mod appservice;
 mod interactive;
 pub(crate) mod login;
@@ -9,6 +10,7 @@ pub(crate) mod shared_secret;
 pub(crate) mod sso;
 
 pub(crate) use self::{
+    applications::Applications,
     appservice::AppserviceUsers,
     interactive::{Interactive, Reauthentication},
     shared_secret::Nonces,

@@ -12,12 +12,12 @@ use ruma::api::client::{
     uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
-use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions};
+use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions, check_device_id};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 
 use super::{
-    AppserviceUsers,
+    Applications, AppserviceUsers,
     interactive::{Interactive, challenge, random_word},
 };
 use crate::{Settings, rate_limit::Limiters, settings::Registration};
@@ -82,18 +82,19 @@ enum Admitted<'a> {
 }
 
 pub(crate) async fn register(
-    (settings, accounts, tokens, sessions, limiters, appservice_users): (
+    (settings, accounts, tokens, sessions, (limiters, applications), appservice_users): (
         Arc<Settings>,
         Accounts,
         RegistrationTokens,
         Sessions,
-        Arc<Limiters>,
+        (Arc<Limiters>, Arc<Applications>),
         AppserviceUsers,
     ),
     address: Address,
     mut request: register::Request,
     raw: Incoming,
 ) -> Result<Interactive<register::Response>> {
+    request.device_id.as_deref().map(check_device_id).transpose()?;
     if request.login_type == Some(LoginType::ApplicationService) {
         let user_id = appservice_users.register(&raw).await?;
         return welcome(&sessions, user_id, address, request).await.map(Interactive::Done);
@@ -103,9 +104,10 @@ pub(crate) async fn register(
         return Err(MatrixError::forbidden("There are no guest accounts"));
     }
     limiters.registrations.admit(&address)?;
+    let session = applications.complete(&mut request)?;
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
-    let user_id = accounts.available(&request.username.take().unwrap_or_else(random_word)).await?;
-    let password = request.password.take();
+    let user_id = accounts.available(&request.username.clone().unwrap_or_else(random_word)).await?;
+    let password = request.password.clone();
     let admitted = match &request.auth {
         Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
         None => None,
@@ -116,8 +118,13 @@ pub(crate) async fn register(
         Some(Admitted::Admin { token }) => {
             accounts.create_admin(&user_id, password, token).await?;
         }
-        None => return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref()))),
+        None => {
+            let mut challenge = challenge(stage, request.auth.as_ref());
+            challenge.session = Some(applications.keep(session, request));
+            return Ok(Interactive::Challenged(challenge));
+        }
     }
+    applications.end(session);
     welcome(&sessions, user_id, address, request).await.map(Interactive::Done)
 }
 

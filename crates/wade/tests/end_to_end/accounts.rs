@@ -210,3 +210,22 @@ async fn the_capabilities_state_even_what_is_the_default() {
     let versions = answer["capabilities"]["m.room_versions"]["available"].as_object().unwrap();
     assert!(versions.contains_key("6") && versions.contains_key("12") && versions.len() == 7);
 }
+
+#[tokio::test]
+async fn a_registration_in_two_steps_makes_the_account_that_the_first_named() {
+    let mut server = World::new().wade().await;
+    let client = server.client();
+    let begin = async |name: &str| {
+        let body = json!({ "username": name, "password": PASSWORD, "device_id": "PHONE" });
+        let session = client.post("/register", body).await.body["session"].clone();
+        json!({ "auth": { "type": "m.login.dummy", "session": session } })
+    };
+    let (ada, bob) = (begin("ada").await, begin("bob").await);
+    assert_eq!(client.post("/register", ada.clone()).await.text("device_id"), "PHONE");
+    log_in(&client, "ada", PASSWORD).await.ok();
+
+    // A session that is over, or was forgotten, makes no account with an invented name.
+    client.post("/register", ada).await.refused(400, "M_INVALID_PARAM");
+    server.crash_and_restart().await;
+    client.post("/register", bob).await.refused(400, "M_INVALID_PARAM");
+}
