@@ -40,18 +40,17 @@ A row for each destination, in transactions of their own.
 - A received transaction is acknowledged only when each EDU's handler has returned. If our disk fails, the peer sends it again. An invalid EDU, or one of an
   unknown type, is passed over, because the protocol cannot refuse one alone.
 
-**Two bounds drop what was acknowledged,** against the general rule. One user may have 64 MiB waiting for other servers, and one device 4 MiB
-waiting from one source. Beyond that the oldest goes. Refusing the newest is worse in both cases: a few dead servers would stop a user from
-sharing keys in any room, and one abandoned phone would make us refuse every transaction of a large server, events included. A source
-can push out only its own messages, and all strangers are one source.
+**Nothing that was acknowledged is evicted.** At first the queue and each inbox had a quota, beyond which the oldest went, and that
+[lost room keys](bugs/an-inbox-evicts-room-keys.md). Refusing at a quota is no better: a dead server would stop a user from sharing keys in any room, and one abandoned
+phone would make us refuse every transaction of a large server. So senders have a rate, as they do for a room's messages, and only strangers have a quota too.
 
 **A sync's token has no part for to-device messages.** A sync returns all that are at or before its position. When they are more than a hundred,
 the rest are first moved to a later position, which costs one commit. The same rule then serves sliding sync, and survives lost answers.
 
 ## What failed
 
-The first plan was to return a device's whole backlog in one sync, to keep the token simple. The bound by source makes that as much as 4 MiB for each
-server in a room, so it was dropped before it was built.
+The first plan was to return a device's whole backlog in one sync, to keep the token simple. That can be
+of any size, so it was dropped before it was built.
 
 ## Whether it still stands
 

@@ -13,6 +13,6 @@ pub use self::{
     accounts::{Accounts, NOTICES_LOCALPART, PasswordProof, Role},
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
-    sessions::{Authenticated, NewSession, Sessions, Started},
+    sessions::{Authenticated, NewSession, Sessions, Started, check_device_id},
     tokens::{Tokens, hash as hash_token},
 };

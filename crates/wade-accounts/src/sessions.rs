@@ -73,15 +73,14 @@ impl Sessions {
 
     pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
         let device_id = new.device_id.unwrap_or_else(DeviceId::new);
-        if device_id.as_str().len() > ID_MAX_BYTES {
-            return Err(MatrixError::invalid_param("The device ID is too long"));
-        }
         let (devices, mut batch) = (self.devices(user).await?, Batch::default());
         if !devices.iter().any(|device| device.device_id == device_id) {
+            check_device_id(&device_id)?;
             devices.iter().skip(users::DEVICES - 1).for_each(|oldest| remove(&mut batch, oldest));
             batch.change_device_list(user, Some(&device_id));
         }
         let tokens = Tokens::new(new.wants_refresh_token.then_some(self.token_lifetime));
+        batch.retire_tokens(user, &device_id, users::RETIRED_TOKENS);
         batch.log_in(
             user,
             &device_id,
@@ -97,7 +96,7 @@ impl Sessions {
     /// The device that an access token stands for.
     pub async fn authenticate(&self, token: &str, address: Address) -> Result<Authenticated> {
         let (hash, now) = (hash(token), now());
-        let device = self.find(hash).await?.ok_or_else(|| unknown_token(false))?;
+        let Some(device) = self.find(hash).await? else { return Err(self.refusal(hash).await?) };
         if device.token_expiry.is_some_and(|expiry| expiry <= now) {
             return Err(unknown_token(true));
         }
@@ -133,6 +132,12 @@ impl Sessions {
         Ok(Authenticated { is_suspended, ..session })
     }
 
+    /// The answer to a token that does not work. Its successor may not have reached the client, or
+    /// not this request, and a hard logout would have it discard the keys of a device that lives on.
+    async fn refusal(&self, token: TokenHash) -> Result<MatrixError> {
+        Ok(unknown_token(self.store.read(move |store| store.is_retired_token(token)).await?))
+    }
+
     async fn find(&self, hash: TokenHash) -> Result<Option<Device>> {
         let (known, forgotten) = {
             let recent = self.recent.lock();
@@ -152,9 +157,10 @@ impl Sessions {
     /// Replaces both tokens of the device that `refresh_token` belongs to.
     pub async fn refresh(&self, refresh_token: &str) -> Result<Tokens> {
         let used = hash(refresh_token);
-        let user = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
-        let user = user.ok_or_else(|| unknown_token(false))?;
+        let owner = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
+        let Some((user, device)) = owner else { return Err(self.refusal(used).await?) };
         let (tokens, mut batch) = (Tokens::new(Some(self.token_lifetime)), Batch::default());
+        batch.retire_tokens(&user, &device, users::RETIRED_TOKENS);
         batch.refresh_tokens(used, tokens.hashes());
         self.commit(&user, batch).await?;
         Ok(tokens)
@@ -204,6 +210,14 @@ impl Sessions {
     }
 }
 
+/// Other servers cannot address an empty ID, and `*` stands for all of a user's devices.
+pub fn check_device_id(id: &DeviceId) -> Result<()> {
+    if matches!(id.as_str(), "" | "*") || id.as_str().len() > ID_MAX_BYTES {
+        return Err(MatrixError::invalid_param("That is not a valid device ID"));
+    }
+    Ok(())
+}
+
 fn remove(batch: &mut Batch, Device { user_id, device_id, .. }: &Device) {
     batch.remove_device(user_id, device_id);
     batch.change_device_list(user_id, Some(device_id));
@@ -215,7 +229,7 @@ fn shortened(name: String) -> String {
 
 /// After a soft logout, the client keeps its keys and may refresh its tokens.
 fn unknown_token(is_soft_logout: bool) -> MatrixError {
-    let why = if is_soft_logout { "The access token has expired" } else { "Unknown token" };
+    let why = if is_soft_logout { "The token has expired" } else { "Unknown token" };
     MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::UnknownToken, why)
         .with_field("soft_logout", is_soft_logout)
 }

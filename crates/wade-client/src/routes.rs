@@ -131,7 +131,8 @@ fn encryption(routes: Api) -> Api {
         .serve(encryption::keys::query)
         .serve(encryption::keys::claim)
         .serve(encryption::keys::changes)
-        .serve(encryption::to_device::send)
+        .serve_raw(Method::PUT, encryption::to_device::PATH, encryption::to_device::send)
+        .serve_raw(Method::PUT, encryption::to_device::OLD_PATH, encryption::to_device::send)
 }
 
 fn filters(routes: Api) -> Api {

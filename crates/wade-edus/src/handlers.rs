@@ -33,25 +33,53 @@ impl EduHandlers {
         C: DeserializeOwned,
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let handler = move |origin, content: &RawValue| {
+        self.register_raw(edu_type, move |origin, content| {
+            // The content may become a tree. The slack is for JSON that is not canonical.
+            if content.get().len() > 4 * sizes::EDU {
+                tracing::warn!(%origin, edu_type, "an EDU is too large to be read");
+                return Err(MatrixError::too_large("It is too large"));
+            }
             let content = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
-            Ok(handler(origin, content).boxed())
-        };
+            Ok(handler(origin, content))
+        });
+    }
+
+    /// The same for EDUs that must not be lost, whatever their size. `handler` is given the text,
+    /// and must read it in memory of about that size.
+    pub fn register_raw<F>(
+        &self,
+        edu_type: &'static str,
+        handler: impl Fn(OwnedServerName, &RawValue) -> Result<F> + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let handler = move |origin, content: &RawValue| Ok(handler(origin, content)?.boxed());
         let earlier = self.0.write().insert(edu_type, Arc::new(handler));
         assert!(earlier.is_none(), "there are two handlers for {edu_type}");
     }
 
     /// Handles a transaction's EDUs in order. An invalid one is passed over, since the protocol has
     /// no way to refuse it alone, and refusing the transaction would block all that comes after.
+    ///
+    /// An EDU that is over a limit fails the transaction, and its sender's later ones wait with it.
+    /// Other senders' are still handled, so that they wait for nobody.
     pub async fn dispatch(&self, origin: &ServerName, edus: Vec<Box<RawValue>>) -> Result<()> {
+        let (mut refused, mut outcome) = (Vec::new(), Ok(()));
         for edu in edus {
+            if !refused.is_empty() && refused.contains(&sender(&edu)) {
+                continue;
+            }
             match self.handle(origin, &edu).await {
-                Err(error) if is_passing(&error) => return Err(error),
+                Err(error) if error.status().is_server_error() => return Err(error),
+                Err(error) if error.status() == StatusCode::TOO_MANY_REQUESTS => {
+                    refused.push(sender(&edu));
+                    outcome = outcome.and(Err(error));
+                }
                 Err(error) => tracing::debug!(%origin, %error, "an EDU is invalid"),
                 Ok(()) => {}
             }
         }
-        Ok(())
+        outcome
     }
 
     async fn handle(&self, origin: &ServerName, edu: &RawValue) -> Result<()> {
@@ -61,10 +89,6 @@ impl EduHandlers {
             #[serde(borrow)]
             content: &'e RawValue,
         }
-        // Handlers parse their content into trees. The slack is for JSON that is not canonical.
-        if edu.get().len() > 4 * sizes::EDU {
-            return Err(MatrixError::too_large("It is too large"));
-        }
         let Envelope { edu_type, content } =
             serde_json::from_str(edu.get()).map_err(MatrixError::bad_json)?;
         let handler = self.0.read().get(edu_type.as_str()).cloned();
@@ -73,9 +97,16 @@ impl EduHandlers {
     }
 }
 
-/// Whether the same EDU may succeed later.
-fn is_passing(error: &MatrixError) -> bool {
-    error.status().is_server_error() || error.status() == StatusCode::TOO_MANY_REQUESTS
+fn sender(edu: &RawValue) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Envelope {
+        content: Content,
+    }
+    #[derive(Deserialize)]
+    struct Content {
+        sender: String,
+    }
+    serde_json::from_str(edu.get()).ok().map(|Envelope { content }| content.sender)
 }
 
 #[cfg(test)]

@@ -11,9 +11,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use ruma::{OwnedServerName, ServerName, UserId};
 use tokio::{sync::Notify, time::Instant};
-use wade_limits::users;
 use wade_store::{
     Batch, Result, Store, StreamPosition,
     edus::{EduKey, NewEdu},
@@ -21,8 +20,6 @@ use wade_store::{
 
 use crate::{Edu, MAX_EDUS};
 
-/// Added to each EDU's length, so that a user's quota also bounds their number.
-const COST_PER_EDU: u64 = 1024;
 /// A transaction takes no further EDU once it has this much, to pass proxies with a limit of 1 MiB.
 const BUNDLE_BYTES: usize = 512 * 1024;
 /// An EDU that is not durable is no longer news after this.
@@ -38,14 +35,12 @@ pub struct Durable {
 }
 
 impl Durable {
-    /// Queues it as the batch's EDU with that `number`, and gives its cost. A running server must
-    /// use [`EduQueue::commit`] instead, which keeps to the sender's quota and has it sent.
-    pub fn add_to(&self, batch: &mut Batch, sender: &UserId, number: u32) -> u64 {
+    /// Queues it as the batch's EDU with that `number`. A running server must use
+    /// [`EduQueue::commit`] instead, which has it sent.
+    pub fn add_to(&self, batch: &mut Batch, sender: &UserId, number: u32) {
         let (destination, subject, json) =
             (&*self.destination, self.subject.as_deref(), self.edu.json());
-        let cost = json.len() as u64 + COST_PER_EDU;
-        batch.queue_edu(NewEdu { destination, number, subject, sender, cost, json });
-        cost
+        batch.queue_edu(NewEdu { destination, number, subject, sender, json });
     }
 }
 
@@ -83,18 +78,17 @@ impl EduQueue {
     }
 
     /// Commits `batch` together with `edus`, which are sent on behalf of the local user `sender`.
+    ///
+    /// The queue refuses nothing and evicts nothing. The caller bounds what it adds, by a rate or by
+    /// giving subjects.
     pub async fn commit(
         &self,
         mut batch: Batch,
         sender: &UserId,
         edus: Vec<Durable>,
     ) -> Result<StreamPosition> {
-        let mut added = 0;
         for (number, edu) in (0..).zip(&edus) {
-            added += edu.add_to(&mut batch, sender, number);
-        }
-        if added > 0 {
-            self.make_room(&mut batch, sender.to_owned(), added).await?;
+            edu.add_to(&mut batch, sender, number);
         }
         let outcome = self.store.commit(batch).await;
         // Even a commit that fails may have reached the disk.
@@ -187,20 +181,6 @@ impl EduQueue {
             .for_each(|key| batch.remove_edu(destination, key));
         if !batch.is_empty() {
             self.store.commit(batch).await?;
-        }
-        Ok(())
-    }
-
-    async fn make_room(&self, batch: &mut Batch, sender: OwnedUserId, mut cost: u64) -> Result<()> {
-        let user = sender.clone();
-        let earlier = self.store.read(move |store| store.edu_costs(&user)).await?;
-        let first_too_many = earlier.into_iter().find(|(_, more)| {
-            cost += more;
-            cost > users::QUEUED_EDU_BYTES
-        });
-        if let Some((position, _)) = first_too_many {
-            tracing::warn!(%sender, "too much waits for unreachable servers, so the oldest EDUs are dropped");
-            batch.remove_edus_of(&sender, position);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod backups;
 mod checks;
 mod device_lists;
 mod identity_keys;
+mod json;
 mod locks;
 mod memo;
 mod one_time_keys;
@@ -31,7 +32,7 @@ pub use self::{
         SignatureFailures, SignedObjects, UserDevices,
     },
     one_time_keys::{ClaimAnswer, Claims, KeyStock, OneTimeKeys},
-    to_device::{Messages, ToDevice},
+    to_device::ToDevice,
 };
 
 /// The parts of this crate, each of which is cheap to clone.

@@ -66,6 +66,20 @@ impl Peers {
         strangers.into_iter().filter_map(refusal).collect()
     }
 
+    /// Charges `user` for those of `servers` that share no room with us: for all of them, or for none.
+    pub(crate) fn admit_strangers<'s>(
+        &self,
+        user: &UserId,
+        servers: impl Iterator<Item = &'s ServerName>,
+    ) -> Result<(), Exceeded> {
+        let strangers = BTreeSet::from_iter(servers.filter(|it| self.is_stranger(it))).len();
+        if strangers > 0 {
+            self.strangers_contacted.check_up_to_a_share(&user.to_owned(), strangers)?;
+            self.strangers_contacted.charge(&user.to_owned(), strangers);
+        }
+        Ok(())
+    }
+
     /// Our own users, and the others.
     pub(crate) fn partition<T>(&self, users: ByUser<T>) -> (ByUser<T>, ByUser<T>) {
         users.into_iter().partition(|(user, _)| self.is_local(user))

@@ -28,29 +28,35 @@ pub const BACKED_UP_KEYS: u32 = 500_000;
 
 /// One message to a device. It must fit into an EDU, together with its address.
 pub const TO_DEVICE_BYTES: usize = sizes::EDU - 2 * KIB;
-/// What waits for one device from one source: a local user, a server that shares a room with us,
-/// or all strangers together. That is about 3,000 room keys. Beyond it the source's oldest messages
-/// are dropped. Refusing new ones would let one abandoned device block all of a server's traffic.
-pub const TO_DEVICE_BYTES_PER_SOURCE: u64 = 4 * MIB as u64;
-/// Devices that one request or EDU reaches. Clients send to a few hundred at a time.
+/// The ID of another server's device. Synapse allows no more, and a message must fit into an EDU.
+pub const DEVICE_ID_BYTES: usize = 512;
+/// Devices that one request reaches. Clients send to a few hundred at a time.
 pub const TO_DEVICE_RECIPIENTS: usize = 10_000;
-/// What one request or EDU may come to once it is copied for each of those devices.
-pub const TO_DEVICE_TOTAL_BYTES: usize = 8 * MIB;
-/// Bytes that a server has us write into inboxes. A short EDU for all devices is copied for each.
-/// A member may send a room key to 50,000 devices a minute. A stranger only sends invitations.
+/// What a message costs for each device, beside its length. One for all devices is stored once.
+pub const TO_DEVICE_ROW_BYTES: usize = 128;
+/// What one user, of this server or of a member, may send: about 20,000 room keys a minute. Nothing
+/// bounds what waits, since an abandoned device or a dead server would then block its senders.
+pub const TO_DEVICE_FROM_USERS: Rate =
+    Rate::each("user_to_device_bytes", 32 * MIB, Duration::from_mins(1));
+/// The same for all the users of a server that shares a room with us.
 pub const TO_DEVICE_FROM_MEMBERS: Rate = Rate {
     quota: Quota { name: "member_to_device_bytes", each: 64 * MIB, light: MIB, total: 256 * MIB },
     period: Duration::from_mins(1),
 };
+/// The same for a stranger, which only sends invitations. It pays for each device's copy.
 pub const TO_DEVICE_FROM_STRANGERS: Rate = Rate {
     quota: Quota {
         name: "stranger_to_device_bytes",
-        each: TO_DEVICE_TOTAL_BYTES,
+        each: 8 * MIB,
         light: 64 * KIB,
         total: 32 * MIB,
     },
     period: Duration::from_mins(10),
 };
+/// What waits for one device from each user of a stranger, and from all of them. More is refused
+/// until the device has synced, or the server shares a room with us.
+pub const TO_DEVICE_WAITING_FROM_STRANGERS: Quota =
+    Quota { name: "stranger_inbox_bytes", each: 4 * MIB, light: 64 * KIB, total: 16 * MIB };
 /// The messages in one sync, as the specification recommends.
 pub const TO_DEVICE_PER_SYNC: u32 = 100;
 /// How many of a source's last message IDs are kept, to recognize a repeat. A server repeats only

@@ -93,6 +93,12 @@ impl<K: Clone + Eq + Hash> RateLimiter<K> {
         self.account(Instant::now(), caller, amount, |_| false)
     }
 
+    /// [`Self::check`] for what may be more than a whole share, and so could never be waited for.
+    /// That needs a whole share to be left, and overdraws the caller when it is charged.
+    pub fn check_up_to_a_share(&self, caller: &K, amount: usize) -> Result<(), Exceeded> {
+        self.check(caller, amount.min(self.rate.quota.each))
+    }
+
     /// Records a cost that has been incurred already, even if it overdraws the caller.
     pub fn charge(&self, caller: &K, amount: usize) {
         self.account(Instant::now(), caller, amount, |_| true).ok();

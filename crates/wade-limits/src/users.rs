@@ -30,13 +30,11 @@ pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::fr
 /// in for each run would otherwise make everybody encrypt for thousands of dead devices.
 pub const DEVICES: usize = 500;
 
+/// Replaced tokens of one device that are remembered, so that they get only a soft logout.
+pub const RETIRED_TOKENS: u32 = 200;
+
 /// Rooms put into the public directory. Every search of it reads the state of every room in it.
 pub const PUBLISHED_ROOMS: u64 = 200;
-
-/// Bytes of EDUs that wait for other servers. Beyond this the user's oldest are dropped, which are
-/// those for servers that have been away the longest. Refusing new ones would let a few dead servers
-/// silence the user in every encrypted room.
-pub const QUEUED_EDU_BYTES: u64 = 64 * MIB as u64;
 
 /// Reports that wait for the operator, from one user.
 pub const REPORTS: u64 = 1000;

@@ -86,14 +86,42 @@ impl Store {
         Ok(self.row(sql, params![token])?.map(device))
     }
 
-    pub fn owner_of_refresh_token(&self, token: TokenHash) -> Result<Option<OwnedUserId>> {
-        let sql =
-            "SELECT user_id FROM devices WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1";
-        self.value(sql, params![token])
+    pub fn owner_of_refresh_token(
+        &self,
+        token: TokenHash,
+    ) -> Result<Option<(OwnedUserId, OwnedDeviceId)>> {
+        let sql = "SELECT user_id, device_id FROM devices
+                   WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1";
+        self.row(sql, params![token])
+    }
+
+    /// Whether `token` was [retired](Batch::retire_tokens), and its device is still logged in.
+    pub fn is_retired_token(&self, token: TokenHash) -> Result<bool> {
+        let sql = "SELECT user_id FROM retired_tokens WHERE token_hash = ?1";
+        Ok(self.value::<OwnedUserId>(sql, params![token])?.is_some())
     }
 }
 
 impl Batch {
+    /// Remembers a device's tokens, which are about to be replaced, among its last `kept`.
+    pub fn retire_tokens(&mut self, user: &UserId, device: &DeviceId, kept: u32) {
+        self.push(
+            "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2
+             AND token_hash NOT IN (SELECT token_hash FROM retired_tokens
+                WHERE user_id = ?1 AND device_id = ?2 ORDER BY position DESC LIMIT ?3)",
+            params![user, device, kept],
+        );
+        for sql in [
+            "INSERT INTO retired_tokens SELECT token_hash, user_id, device_id, ?3 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2 ON CONFLICT DO NOTHING",
+            "INSERT INTO retired_tokens SELECT refresh_hash, user_id, device_id, ?3 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2 AND refresh_hash IS NOT NULL
+             ON CONFLICT DO NOTHING",
+        ] {
+            self.push_at_position(sql, params![user, device]);
+        }
+    }
+
     /// A device that exists keeps its name, and its earlier tokens stop working.
     pub fn log_in(
         &mut self,
@@ -146,6 +174,7 @@ impl Batch {
         self.remove_pushers_of(user, device);
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM fallback_keys WHERE user_id = ?1 AND device_id = ?2",
@@ -153,5 +182,6 @@ impl Batch {
         ] {
             self.push(sql, params![user, device]);
         }
+        self.remove_unused_to_device_bodies(user);
     }
 }

@@ -18,7 +18,6 @@ pub struct NewEdu<'e> {
     pub number: u32,
     pub subject: Option<&'e str>,
     pub sender: &'e UserId,
-    pub cost: u64,
     pub json: &'e str,
 }
 
@@ -68,18 +67,11 @@ impl Store {
         let edu = |(position, number, json)| (EduKey { position, number }, json);
         Ok(self.rows(sql, params![destination, limit])?.into_iter().map(edu).collect())
     }
-
-    /// What is left of the cost of each batch in which `sender` queued EDUs, newest first.
-    pub fn edu_costs(&self, sender: &UserId) -> Result<Vec<(StreamPosition, u64)>> {
-        let sql = "SELECT position, CAST(SUM(cost) AS BIGINT) FROM outgoing_edus WHERE sender = ?1
-                   GROUP BY position ORDER BY position DESC";
-        self.rows(sql, params![sender])
-    }
 }
 
 impl Batch {
     pub fn queue_edu(&mut self, edu: NewEdu<'_>) {
-        let NewEdu { destination, number, subject, sender, cost, json } = edu;
+        let NewEdu { destination, number, subject, sender, json } = edu;
         if let Some(subject) = subject {
             let sql = "DELETE FROM outgoing_edus WHERE destination = ?1 AND subject = ?2";
             self.push(sql, params![destination, subject]);
@@ -87,7 +79,7 @@ impl Batch {
         self.push_at_position(
             "INSERT INTO outgoing_edus (destination, number, subject, sender, cost, json, position)
              VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)",
-            params![destination, number, subject, sender, cost, json],
+            params![destination, number, subject, sender, json.len() as u64, json],
         );
     }
 
@@ -104,11 +96,5 @@ impl Batch {
             "DELETE FROM outgoing_edus WHERE destination = ?1 AND position = ?2 AND number = ?3",
             params![destination, key.position, key.number],
         );
-    }
-
-    /// Removes the EDUs that `sender` queued at or before `position`.
-    pub fn remove_edus_of(&mut self, sender: &UserId, position: StreamPosition) {
-        let sql = "DELETE FROM outgoing_edus WHERE sender = ?1 AND position <= ?2";
-        self.push(sql, params![sender, position]);
     }
 }

@@ -19,6 +19,7 @@ use crate::Appservice;
 
 /// The messages that one step takes, give or take those of one commit.
 const MESSAGES_PER_STEP: usize = 1000;
+const BYTES_PER_STEP: usize = 8 << 20;
 
 /// Adds the messages that came for the service's devices. If they are too many, `changes` is made
 /// to end earlier.
@@ -29,11 +30,19 @@ pub(super) fn add_messages(
 ) -> Result<()> {
     let (since, until, mut found) = (changes.since.position, &mut changes.until.position, vec![]);
     for (user, device) in &changes.devices {
-        let messages = store.to_device(user, device, since, MESSAGES_PER_STEP as u32)?;
+        let (messages, next) = store.to_device(user, device, since, MESSAGES_PER_STEP as u32)?;
+        if let Some(last) = messages.last().filter(|_| next.is_some()) {
+            *until = last.position.min(*until);
+        }
         found.extend(messages.into_iter().map(|message| (user, device, message)));
         found.sort_by_key(|(.., message)| message.position);
-        if let Some((.., last)) = found.get(MESSAGES_PER_STEP - 1) {
-            *until = last.position.min(*until);
+        let mut bytes = 0;
+        for (count, (.., message)) in (1..).zip(&found) {
+            bytes += message.json.len();
+            if count == MESSAGES_PER_STEP || bytes >= BYTES_PER_STEP {
+                *until = message.position.min(*until);
+                break;
+            }
         }
         found.retain(|(.., message)| message.position <= *until);
     }

@@ -81,15 +81,17 @@ enum Admitted<'a> {
     },
 }
 
+type Registrar = (
+    Arc<Settings>,
+    Accounts,
+    RegistrationTokens,
+    Sessions,
+    (Arc<Limiters>, Arc<Applications>),
+    AppserviceUsers,
+);
+
 pub(crate) async fn register(
-    (settings, accounts, tokens, sessions, (limiters, applications), appservice_users): (
-        Arc<Settings>,
-        Accounts,
-        RegistrationTokens,
-        Sessions,
-        (Arc<Limiters>, Arc<Applications>),
-        AppserviceUsers,
-    ),
+    (settings, accounts, tokens, sessions, (limiters, applications), appservice_users): Registrar,
     address: Address,
     mut request: register::Request,
     raw: Incoming,

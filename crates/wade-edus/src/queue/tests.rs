@@ -87,16 +87,17 @@ async fn a_backlog_goes_in_order_in_transactions_of_the_allowed_size() {
 }
 
 #[tokio::test]
-async fn a_user_over_the_quota_loses_their_own_oldest_edus_and_nobody_elses() {
+async fn nothing_is_evicted_however_much_one_user_queues() {
     let folder = TempDir::new().unwrap();
     let queue = open(&folder).await;
     queue
         .commit(Batch::default(), user_id!("@bob:a.test"), vec![durable(None, "Bob's")])
         .await
         .unwrap();
-    add(&queue, vec![durable(None, "oldest")]).await;
+    add(&queue, vec![durable(None, "oldest"), durable(Some("ada"), "devices")]).await;
     let flood = vec![durable(None, &"x".repeat(63 * 1024 - 30)); 1024];
     add(&queue, flood).await;
     let queued = texts(&queue.next(peer()).await.unwrap());
-    assert!(queued[0] == "Bob's" && queued[1].starts_with('x'));
+    assert_eq!(queued[..3], ["Bob's", "oldest", "devices"]);
+    assert!(queued[3].starts_with('x'));
 }

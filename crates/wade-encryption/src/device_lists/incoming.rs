@@ -38,8 +38,10 @@ impl Incoming {
     pub(super) fn register(self, handlers: &EduHandlers) {
         for edu_type in ["m.device_list_update", "m.signing_key_update"] {
             let incoming = self.clone();
-            handlers
-                .register(edu_type, move |origin, update| incoming.clone().take(origin, update));
+            handlers.register_raw(edu_type, move |origin, content| {
+                let update = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
+                Ok(incoming.clone().take(origin, update))
+            });
         }
     }
 

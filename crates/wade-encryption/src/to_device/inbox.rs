@@ -33,13 +33,13 @@ impl ToDevice {
             }
         }
 
-        let mut messages = store.to_device(user, device, since, limits::TO_DEVICE_PER_SYNC + 1)?;
+        let (mut messages, next) =
+            store.to_device(user, device, since, limits::TO_DEVICE_PER_SYNC)?;
         messages.retain(|message| message.position <= until);
-        if let Some(first_too_many) = messages.get(limits::TO_DEVICE_PER_SYNC as usize) {
+        if let Some((first_too_many, _)) = next.filter(|(_, position)| *position <= until) {
             let mut batch = Batch::default();
-            batch.postpone_to_device(user, device, first_too_many.number);
+            batch.postpone_to_device(user, device, first_too_many);
             store.commit_blocking(batch)?;
-            messages.pop();
         }
         let events = messages.into_iter().map(|message| RawValue::from_string(message.json));
         events.collect::<Result<_, _>>().map_err(Error::damaged)

@@ -2,33 +2,27 @@
 //!
 //! A message is on disk before its sender is answered: in the inbox of a local device, or in the
 //! queue of EDUs. It stays in the inbox until a sync's token shows that the device has had it.
+//! Nothing is evicted from either. A sender who is over a rate is refused, and tries again.
 
+mod deposits;
 mod inbox;
 mod outgoing;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use ruma::{
-    DeviceId, OwnedServerName, OwnedUserId, TransactionId, UserId, to_device::DeviceIdOrAllDevices,
-};
+use ruma::{DeviceId, OwnedServerName, OwnedUserId, TransactionId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 use sha2::{Digest, Sha256};
 use wade_edus::{Durable, EduHandlers, EduQueue};
 use wade_http::{MatrixError, Result};
-use wade_limits::{RateLimiter, RateLimits, encryption as limits, sizes};
+use wade_limits::{RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
-use crate::{
-    checks,
-    memo::Memo,
-    peers::{ByUser, Peers},
-};
+use self::deposits::{Deposits, Messages, deposits};
+use crate::{checks, memo::Memo, peers::Peers};
 
-/// The content for each recipient.
-pub type Messages = ByUser<BTreeMap<DeviceIdOrAllDevices, Box<RawValue>>>;
-
-/// The source that all servers which share no room with us count as.
+/// The source under which the message IDs of all servers that share no room with us are kept.
 const STRANGERS: &str = "";
 
 #[derive(Clone)]
@@ -38,6 +32,7 @@ pub struct ToDevice {
     edus: EduQueue,
     /// The position of the oldest message that waits for each device.
     oldest: Memo<Option<StreamPosition>>,
+    from_users: Arc<RateLimiter<OwnedUserId>>,
     from_members: Arc<RateLimiter<OwnedServerName>>,
     from_strangers: Arc<RateLimiter<OwnedServerName>>,
 }
@@ -49,7 +44,7 @@ struct Direct {
     #[serde(rename = "type")]
     event_type: String,
     message_id: String,
-    messages: Messages,
+    messages: Box<RawValue>,
 }
 
 impl ToDevice {
@@ -59,111 +54,107 @@ impl ToDevice {
         edus: EduQueue,
         handlers: &EduHandlers,
     ) -> Self {
+        let from_users =
+            RateLimiter::new(limits::TO_DEVICE_FROM_USERS, RateLimits::Enforced).into();
         let [from_members, from_strangers] =
             [limits::TO_DEVICE_FROM_MEMBERS, limits::TO_DEVICE_FROM_STRANGERS]
                 .map(|rate| RateLimiter::new(rate, RateLimits::Enforced).into());
         let oldest = Memo::new(Kind::ToDevice);
-        let to_device = Self { store, peers, edus, oldest, from_members, from_strangers };
+        let to_device =
+            Self { store, peers, edus, oldest, from_users, from_members, from_strangers };
         let receiver = to_device.clone();
-        handlers.register("m.direct_to_device", move |origin, edu| {
-            receiver.clone().receive(origin, edu)
+        handlers.register_raw("m.direct_to_device", move |origin, content| {
+            let edu = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
+            Ok(receiver.clone().receive(origin, edu))
         });
         to_device
     }
 
-    /// Sends for one of our users. A repeat of one of the device's recent transactions does nothing.
+    /// Sends for one of our users. `contents` has the content for each device of each user. A repeat
+    /// of one of the device's recent transactions does nothing.
     pub async fn send(
         &self,
         (sender, device): (&UserId, &DeviceId),
         event_type: &str,
         transaction: &TransactionId,
-        messages: Messages,
+        contents: Box<RawValue>,
     ) -> Result<()> {
-        check(event_type, &messages)?;
-        let (local, remote) = self.peers.partition(messages);
-        if let Some((_, exceeded)) = self.peers.charge_for_strangers(sender, &remote).pop_first() {
-            return Err(exceeded.into());
-        }
-        let edus = outgoing::edus(sender, event_type, remote)?;
-        let (batch, _) = self.deposits(sender.as_str(), sender, event_type, local).await?;
-        let id = json!([device, event_type, transaction]);
+        checks::name("event type", event_type)?;
+        let id = digest(&json!([device, event_type, transaction]));
+        let (this, user, event_type) = (self.clone(), sender.to_owned(), event_type.to_owned());
+        let prepare = move |store: &Store| -> Result<_> {
+            if store.has_to_device_id(user.as_str(), &id)? {
+                return Ok(None);
+            }
+            let (sender, event_type, contents) = (&*user, &*event_type, &*contents);
+            let messages = Messages { sender, event_type, contents, is_from_stranger: false };
+            let edus = outgoing::edus(&this.peers, &messages)?;
+            let Deposits { batch, stored_bytes, .. } = deposits(store, &this.peers, &messages)?;
+            let queued = edus.iter().map(|it| it.edu.json().len() + limits::TO_DEVICE_ROW_BYTES);
+            let cost = stored_bytes + queued.sum::<usize>();
+            this.from_users.check_up_to_a_share(&user, cost)?;
+            this.peers.admit_strangers(sender, edus.iter().map(|it| &*it.destination))?;
+            this.from_users.charge(&user, cost);
+            Ok(Some((batch, edus)))
+        };
+        let Some((batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
         self.commit_once(batch, sender.as_str(), id, sender, edus).await
     }
 
+    /// A repeat costs nothing, so each attempt at a transaction that is over a rate gets further.
     async fn receive(self, origin: OwnedServerName, edu: Direct) -> Result<()> {
-        let Direct { sender, event_type, message_id, messages } = edu;
+        let Direct { sender, event_type, message_id, messages: contents } = edu;
         if sender.server_name() != origin {
             return Err(MatrixError::forbidden("The sender is not on that server"));
         }
         checks::name("user ID", sender.as_str())?;
         checks::name("event type", &event_type)?;
-        let (source, rate) = match self.peers.is_stranger(&origin) {
-            true => (STRANGERS, &self.from_strangers),
-            false => (origin.as_str(), &self.from_members),
+        let id = digest(&json!([origin, message_id]));
+        let is_from_stranger = self.peers.is_stranger(&origin);
+        let (this, user) = (self.clone(), sender.clone());
+        let prepare = move |store: &Store| -> Result<_> {
+            // The server may have entered or left its only room since its first attempt.
+            for source in [user.server_name().as_str(), STRANGERS] {
+                if store.has_to_device_id(source, &id)? {
+                    return Ok(Deposits::default());
+                }
+            }
+            let (sender, event_type, contents) = (&*user, &*event_type, &*contents);
+            deposits(
+                store,
+                &this.peers,
+                &Messages { sender, event_type, contents, is_from_stranger },
+            )
         };
-        let (batch, bytes) =
-            self.deposits(source, &sender, &event_type, self.peers.partition(messages).0).await?;
+        let Deposits { batch, stored_bytes, copied_bytes } = self.store.read(prepare).await?;
         if batch.is_empty() {
             return Ok(());
         }
-        rate.spend(&origin, bytes)?;
-        self.commit_once(batch, source, json!([origin, message_id]), &sender, Vec::new()).await
-    }
-
-    /// The batch that puts `messages` into local devices' inboxes, charged to `source`, and their size.
-    async fn deposits(
-        &self,
-        source: &str,
-        sender: &UserId,
-        event_type: &str,
-        messages: Messages,
-    ) -> Result<(Batch, usize)> {
-        let (source, sender, event_type) =
-            (source.to_owned(), sender.to_owned(), json!(event_type));
-        let deposit = move |store: &Store| {
-            let (mut batch, mut count, mut bytes) = (Batch::default(), 0, 0);
-            for (user, contents) in messages {
-                for device in store.devices(&user)?.into_iter().map(|device| device.device_id) {
-                    let content = contents.get(&DeviceIdOrAllDevices::DeviceId(device.clone()));
-                    let content = content.or(contents.get(&DeviceIdOrAllDevices::AllDevices));
-                    let Some(content) = content.filter(|it| is_object(it)) else { continue };
-                    let event = format!(
-                        r#"{{"type":{event_type},"sender":{},"content":{content}}}"#,
-                        json!(sender)
-                    );
-                    (count, bytes) = (count + 1, bytes + event.len());
-                    checks::size("A message to a device", content.get(), sizes::EDU)?;
-                    if count > limits::TO_DEVICE_RECIPIENTS || bytes > limits::TO_DEVICE_TOTAL_BYTES
-                    {
-                        return Err(MatrixError::too_large("That is too much for one request"));
-                    }
-                    batch.add_to_device(
-                        &user,
-                        &device,
-                        &source,
-                        limits::TO_DEVICE_BYTES_PER_SOURCE,
-                        &event,
-                    );
-                }
-            }
-            Ok((batch, bytes))
+        let source = if is_from_stranger {
+            let share = limits::TO_DEVICE_FROM_STRANGERS.quota.each;
+            let cost = stored_bytes.max(copied_bytes.min(share));
+            self.from_strangers.check_up_to_a_share(&origin, cost)?;
+            self.from_strangers.charge(&origin, cost);
+            STRANGERS
+        } else {
+            self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
+            self.from_members.check_up_to_a_share(&origin, stored_bytes)?;
+            self.from_users.charge(&sender, stored_bytes);
+            self.from_members.charge(&origin, stored_bytes);
+            origin.as_str()
         };
-        self.store.read(deposit).await
+        self.commit_once(batch, source, id, &sender, Vec::new()).await
     }
 
     async fn commit_once(
         &self,
         mut batch: Batch,
         source: &str,
-        id: Value,
+        id: [u8; 16],
         sender: &UserId,
         edus: Vec<Durable>,
     ) -> Result<()> {
-        batch.add_to_device_id(
-            source,
-            &Sha256::digest(id.to_string())[..16],
-            limits::TO_DEVICE_IDS,
-        );
+        batch.add_to_device_id(source, &id, limits::TO_DEVICE_IDS);
         match self.edus.commit(batch, sender, edus).await {
             Ok(_) | Err(wade_store::Error::Conflict) => Ok(()),
             Err(error) => Err(error.into()),
@@ -171,21 +162,7 @@ impl ToDevice {
     }
 }
 
-fn check(event_type: &str, messages: &Messages) -> Result<()> {
-    checks::name("event type", event_type)?;
-    let contents = messages.values().flat_map(BTreeMap::values);
-    if contents.clone().count() > limits::TO_DEVICE_RECIPIENTS {
-        return Err(MatrixError::too_large("That is too many recipients for one request"));
-    }
-    for content in contents {
-        checks::size("A message to a device", content.get(), limits::TO_DEVICE_BYTES)?;
-        if !is_object(content) {
-            return Err(MatrixError::bad_json("A message's content is an object, of modest depth"));
-        }
-    }
-    Ok(())
-}
-
-fn is_object(content: &RawValue) -> bool {
-    checks::shallow(content.get()).is_ok_and(|content| content.is_object())
+fn digest(id: &Value) -> [u8; 16] {
+    let digest = Sha256::digest(id.to_string());
+    std::array::from_fn(|place| digest[place])
 }

@@ -6,16 +6,14 @@ use wade_edus::{Durable, Edu};
 
 use crate::{Error, Result, source::Json, steps::Steps};
 
-/// Synapse has accepted these messages, so no quota may push one out.
 const SOURCE: &str = "imported";
-const NO_QUOTA: u64 = u64::MAX;
 
 pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     type Incoming = (OwnedUserId, OwnedDeviceId, Json<Map<String, Value>>);
     let sql = "SELECT user_id, device_id, message_json FROM device_inbox
                ORDER BY user_id, device_id, stream_id, message_json";
     steps.copy("messages for devices", sql, |(user, device, Json(message)): Incoming, batch| {
-        batch.add_to_device(&user, &device, SOURCE, NO_QUOTA, &json!(message).to_string());
+        batch.add_to_device(&user, &[device], SOURCE, &json!(message).to_string());
         Ok(())
     })?;
 

@@ -1,17 +1,27 @@
 //! The messages that wait for our users' devices.
+//!
+//! A device's messages are in the order of their numbers. Each belongs to the first sync at or after
+//! the highest position among it and those before it, so that postponing one postpones all later ones.
 
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
+use sha2::{Digest, Sha256};
 
 use crate::{Batch, Result, Store, StreamPosition, change_index::Kind, value::params};
 
+/// A page takes no further message once it has this much.
+const PAGE_BYTES: u64 = 2 << 20;
+/// A shorter message is copied for each device.
+const WORTH_SHARING: usize = 128;
+
 #[derive(Clone, Debug)]
 pub struct ToDevice {
-    /// Its place among the device's messages.
-    pub number: u64,
     /// It belongs to the first sync at or after this position.
     pub position: StreamPosition,
     pub json: String,
 }
+
+/// Some messages, and the number and position of the first that is not among them.
+type Page = (Vec<ToDevice>, Option<(u64, StreamPosition)>);
 
 impl Store {
     /// The position of the oldest message that waits for a device.
@@ -34,67 +44,116 @@ impl Store {
         self.rows(sql, params![since])
     }
 
-    /// The oldest messages whose positions are after `since`.
+    /// The oldest messages that belong to syncs after `since`.
     pub fn to_device(
         &self,
         user: &UserId,
         device: &DeviceId,
         since: StreamPosition,
         limit: u32,
-    ) -> Result<Vec<ToDevice>> {
-        let sql = "SELECT number, position, json FROM to_device
-                   WHERE user_id = ?1 AND device_id = ?2 AND position > ?3 ORDER BY number LIMIT ?4";
-        let message = |(number, position, json)| ToDevice { number, position, json };
-        Ok(self.rows(sql, params![user, device, since, limit])?.into_iter().map(message).collect())
+    ) -> Result<Page> {
+        // One statement reads it all, since another sync may be removing messages meanwhile.
+        let sql = "SELECT number, position,
+                       CASE WHEN earlier_bytes < ?5 THEN COALESCE(
+                           (SELECT json FROM to_device_bodies b WHERE user_id = ?1 AND b.body = page.body),
+                           (SELECT json FROM to_device m
+                               WHERE user_id = ?1 AND device_id = ?2 AND m.number = page.number)) END
+                   FROM (SELECT number, position, body,
+                           CAST(SUM(size) OVER (ORDER BY number) AS BIGINT) - size AS earlier_bytes
+                       FROM (SELECT number, position, body,
+                               CASE WHEN body IS NULL THEN LENGTH(json) ELSE total END AS size
+                           FROM to_device WHERE user_id = ?1 AND device_id = ?2
+                           AND number >= (SELECT number FROM to_device
+                               WHERE user_id = ?1 AND device_id = ?2 AND position > ?3 ORDER BY number LIMIT 1)
+                           ORDER BY number LIMIT ?4) AS oldest) AS page
+                   ORDER BY number";
+        let rows: Vec<(u64, StreamPosition, Option<String>)> =
+            self.rows(sql, params![user, device, since, limit + 1, PAGE_BYTES])?;
+        let (mut page, mut position) = (Vec::new(), since);
+        for (number, own_position, json) in rows {
+            position = position.max(own_position);
+            match json.filter(|_| page.len() < limit as usize) {
+                Some(json) => page.push(ToDevice { position, json }),
+                None => return Ok((page, Some((number, position)))),
+            }
+        }
+        Ok((page, None))
+    }
+
+    /// The bytes that wait for a device from each source whose name begins with `prefix`.
+    pub fn to_device_bytes(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        prefix: &str,
+    ) -> Result<Vec<(String, u64)>> {
+        let sql = "SELECT source, CAST(SUM(total) AS BIGINT) FROM to_device
+                   WHERE user_id = ?1 AND device_id = ?2 AND source LIKE ?3 GROUP BY source";
+        self.rows(sql, params![user, device, format!("{prefix}%")])
+    }
+
+    pub fn has_to_device_id(&self, source: &str, digest: &[u8]) -> Result<bool> {
+        let sql = "SELECT number FROM to_device_ids WHERE source = ?1 AND digest = ?2";
+        Ok(self.value::<u64>(sql, params![source, digest])?.is_some())
     }
 }
 
 impl Batch {
-    /// Does nothing if there is no such device. Of the messages from `source` for the device, only
-    /// those among the last `quota` bytes are kept.
+    /// Adds a message for each of `devices` that exists.
     pub fn add_to_device(
         &mut self,
         user: &UserId,
-        device: &DeviceId,
+        devices: &[OwnedDeviceId],
         source: &str,
-        quota: u64,
         json: &str,
     ) {
-        self.touch((user, device), Kind::ToDevice);
-        self.push_at_position(
-            "INSERT INTO to_device SELECT user_id, device_id,
-                1 + COALESCE((SELECT MAX(number) FROM to_device
-                    WHERE user_id = ?1 AND device_id = ?2), 0),
-                ?3,
-                ?4 + COALESCE((SELECT MAX(total) FROM to_device
-                    WHERE user_id = ?1 AND device_id = ?2 AND source = ?3), 0),
-                ?5, ?6
-             FROM devices WHERE user_id = ?1 AND device_id = ?2",
-            params![user, device, source, json.len() as u64, json],
-        );
-        self.push(
-            "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2 AND source = ?3
-             AND total <= (SELECT MAX(total) FROM to_device
-                WHERE user_id = ?1 AND device_id = ?2 AND source = ?3) - ?4",
-            params![user, device, source, quota],
-        );
+        let is_shared = devices.len() > 1 && json.len() >= WORTH_SHARING;
+        let body = is_shared.then(|| Sha256::digest(json));
+        let (body, own_json) = (body.as_deref(), if is_shared { "" } else { json });
+        if let Some(body) = body {
+            let sql = "INSERT INTO to_device_bodies VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
+            self.push(sql, params![user, body, json]);
+        }
+        for device in devices.iter().map(|device| &**device) {
+            self.touch((user, device), Kind::ToDevice);
+            self.push_at_position(
+                "INSERT INTO to_device SELECT user_id, device_id,
+                    1 + COALESCE((SELECT MAX(number) FROM to_device
+                        WHERE user_id = ?1 AND device_id = ?2), 0),
+                    ?3, ?4, ?5, ?7, ?6
+                 FROM devices WHERE user_id = ?1 AND device_id = ?2",
+                params![user, device, source, json.len() as u64, own_json, body],
+            );
+        }
     }
 
     /// Moves the messages from `number` on to this batch's position, and so to a later sync.
     pub fn postpone_to_device(&mut self, user: &UserId, device: &DeviceId, number: u64) {
         self.touch((user, device), Kind::ToDevice);
         self.push_at_position(
-            "UPDATE to_device SET position = ?4 WHERE user_id = ?1 AND device_id = ?2 AND number >= ?3",
+            "UPDATE to_device SET position = ?4 WHERE user_id = ?1 AND device_id = ?2 AND number = ?3",
             params![user, device, number],
         );
     }
 
-    /// Removes the messages whose positions are at or before `until`.
+    /// Removes the messages that belong to syncs at or before `until`.
     pub fn remove_to_device(&mut self, user: &UserId, device: &DeviceId, until: StreamPosition) {
         self.touch((user, device), Kind::ToDevice);
         self.push(
-            "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2 AND position <= ?3",
+            "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2
+             AND number < COALESCE((SELECT number FROM to_device
+                WHERE user_id = ?1 AND device_id = ?2 AND position > ?3 ORDER BY number LIMIT 1),
+                9223372036854775807)",
             params![user, device, until],
+        );
+        self.remove_unused_to_device_bodies(user);
+    }
+
+    pub(crate) fn remove_unused_to_device_bodies(&mut self, user: &UserId) {
+        self.push(
+            "DELETE FROM to_device_bodies WHERE user_id = ?1 AND NOT EXISTS (
+                SELECT 1 FROM to_device m WHERE m.user_id = ?1 AND m.body = to_device_bodies.body)",
+            params![user],
         );
     }
 

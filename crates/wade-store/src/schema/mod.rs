@@ -41,6 +41,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("moved_rows.sql"),
     include_str!("late_rows.sql"),
     include_str!("put_aside.sql"),
+    include_str!("to_device_bodies.sql"),
+    include_str!("retired_tokens.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -114,6 +114,32 @@ async fn a_refresh_token_works_until_its_successor_is_used() {
 }
 
 #[tokio::test]
+async fn a_replaced_token_is_a_soft_logout_for_as_long_as_its_device_is_logged_in() {
+    let mut server = World::new().wade().await;
+    let (mut login, client) = (password(&server.user("ada").await, PASSWORD), server.client());
+    login["refresh_token"] = true.into();
+    let first = client.post("/login", login).await.ok();
+    let refresh = async |tokens: &Value| {
+        client.post("/refresh", json!({ "refresh_token": tokens["refresh_token"] })).await
+    };
+    let with = |tokens: &Value| client.with_token(tokens["access_token"].as_str().unwrap());
+    let is_soft = |answer: Answer| answer.refused(401, "M_UNKNOWN_TOKEN")["soft_logout"] == true;
+
+    let (lost, second) = (refresh(&first).await.ok(), refresh(&first).await.ok());
+    assert!(is_soft(whoami(&with(&first)).await));
+    let third = refresh(&second).await.ok();
+    whoami(&with(&third)).await.ok();
+    server.crash_and_restart().await;
+    for old in [&first, &lost, &second] {
+        assert!(is_soft(whoami(&with(old)).await) && is_soft(refresh(old).await));
+    }
+    with(&third).post("/logout", json!({})).await.ok();
+    for old in [&first, &lost, &second, &third] {
+        assert!(!is_soft(whoami(&with(old)).await) && !is_soft(refresh(old).await));
+    }
+}
+
+#[tokio::test]
 async fn an_expired_token_is_a_soft_logout() {
     let mut server = Server::new(&World::new());
     server.set("client.access_token_lifetime_s", 1).start().await;

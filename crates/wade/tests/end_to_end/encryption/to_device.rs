@@ -3,8 +3,8 @@
 use ruma::TransactionId;
 use serde_json::{Value, json};
 
-use super::{Syncs, push_edu};
-use crate::harness::{Answer, Puppet, User, World, texts};
+use super::{Syncs, encrypted_room, push_edu};
+use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, texts};
 
 async fn send_as(
     from: &User,
@@ -25,6 +25,45 @@ async fn send(from: &User, to: &User, text: &str) {
 
 async fn waiting(user: &User) -> Vec<String> {
     texts(&user.sync(None).await["to_device"]["events"], "/content/text")
+}
+
+/// All that waits for a device, however many syncs that takes.
+async fn drained(user: &User) -> Vec<String> {
+    let (mut sync, mut received) = (user.sync(None).await, Vec::new());
+    loop {
+        let page = texts(&sync["to_device"]["events"], "/content/text");
+        if page.is_empty() {
+            return received;
+        }
+        received.extend(page);
+        sync =
+            user.get(&format!("/sync?since={}", sync["next_batch"].as_str().unwrap())).await.ok();
+    }
+}
+
+fn padded(text: &str, bytes: usize) -> Value {
+    json!({ "text": text, "padding": "x".repeat(bytes) })
+}
+
+fn direct(from: &Puppet, localpart: &str, id: &str, messages: Value) -> Value {
+    let sender = format!("@{localpart}:{}", from.name());
+    let mut content = json!({ "sender": sender, "type": "test", "message_id": id });
+    content["messages"] = messages;
+    json!({ "edu_type": "m.direct_to_device", "content": content })
+}
+
+async fn push_all(from: &Puppet, to: &Server, edus: &[Value]) -> Answer {
+    let body = json!({ "origin": from.name(), "origin_server_ts": 0, "pdus": [], "edus": edus });
+    let target = format!("/_matrix/federation/v1/send/{}", TransactionId::new());
+    from.put(to.name(), &target, body.to_string()).await
+}
+
+/// A server, its user Bob, and a peer that shares a room with him.
+async fn with_a_member(world: &World) -> (Server, User, Puppet) {
+    let (server, peer) = tokio::join!(world.wade(), Puppet::new(world));
+    let bob = server.user("bob").await;
+    peer.join(&encrypted_room(&bob).await, server.name()).await;
+    (server, bob, peer)
 }
 
 #[tokio::test]
@@ -112,17 +151,134 @@ async fn a_stranger_can_neither_speak_for_others_nor_push_their_messages_out() {
         let messages = json!({ &bob.id: { "*": content } });
         let edu =
             json!({ "sender": sender, "type": "test", "message_id": id, "messages": messages });
-        push_edu(&stranger, &server, "m.direct_to_device", edu).await.ok();
+        push_edu(&stranger, &server, "m.direct_to_device", edu).await
     };
-    push(&ada.id, "forged", json!({ "text": "forged" })).await;
+    push(&ada.id, "forged", json!({ "text": "forged" })).await.ok();
     let deep = (0..110).fold(json!(0), |inner, _| json!([inner]));
-    push(stranger.user().as_str(), "deep", json!({ "text": "deep", "deep": deep })).await;
+    push(stranger.user().as_str(), "deep", json!({ "text": "deep", "deep": deep })).await.ok();
     assert_eq!(waiting(&bob).await, ["from Ada"]);
 
+    let (flooder, mut taken) = (stranger.user(), vec!["from Ada".to_owned()]);
     for id in (0..90).map(|number| number.to_string()) {
-        push(stranger.user().as_str(), &id, json!({ "text": id, "padding": "x".repeat(60_000) }))
-            .await;
+        match push(flooder.as_str(), &id, padded(&id, 60_000)).await {
+            answer if answer.status == 200 => taken.push(id),
+            answer => drop(answer.refused(429, "M_LIMIT_EXCEEDED")),
+        }
     }
-    let kept = waiting(&bob).await;
-    assert_eq!((kept[0].as_str(), kept[1].as_str(), kept.len()), ("from Ada", "20", 71));
+    assert_eq!(taken.len(), 70, "a stranger may have 4 MiB waiting");
+    push(&format!("@honest:{}", stranger.name()), "key", json!({ "text": "key" })).await.ok();
+    taken.push("key".to_owned());
+    assert_eq!(drained(&bob).await, taken);
+    push(flooder.as_str(), "89", padded("89", 60_000)).await.ok();
+}
+
+#[tokio::test]
+async fn an_edu_of_any_size_is_delivered() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let phone = bob.on_another_device().await;
+    let absent =
+        |number| (format!("@user{number}:{}", server.name()), json!({ "D": padded("", 1300) }));
+    let mut many = Value::from_iter((0..250).map(absent));
+    many[&bob.id] = json!({ "*": { "text": "key" } });
+    push_all(&peer, &server, &[direct(&peer, "ada", "key", many)]).await.ok();
+    for id in ["1", "2", "3"] {
+        let huge = json!({ &bob.id: { "*": padded(id, 5 << 20) } });
+        push_all(&peer, &server, &[direct(&peer, "ada", id, huge)]).await.ok();
+    }
+    assert_eq!(waiting(&bob).await, ["key", "1"], "a sync takes no more once it has 2 MiB");
+    for device in [bob, phone] {
+        assert_eq!(drained(&device).await, ["key", "1", "2", "3"]);
+    }
+}
+
+#[tokio::test]
+async fn a_device_that_is_away_loses_nothing_whoever_sends_how_much() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let ada = server.user("ada").await;
+    let to_bob = |text: &str| json!({ &bob.id: { &bob.device_id: padded(text, 60_000) } });
+    let mut sent = Vec::from_iter((0..90).map(|number| format!("afar {number}")));
+    let sender = |id: &str| if id == "afar 0" { "honest" } else { "mallory" };
+    let edus = Vec::from_iter(sent.iter().map(|id| direct(&peer, sender(id), id, to_bob(id))));
+    push_all(&peer, &server, &edus).await.ok();
+    for id in (0..130).map(|number| number.to_string()) {
+        send_as(&ada, &id, &bob, "*", padded(&id, 60_000)).await.ok();
+        sent.push(id);
+    }
+    assert_eq!(drained(&bob).await, sent);
+}
+
+#[tokio::test]
+async fn a_sender_over_the_rate_holds_up_nobody_and_pays_nothing_for_repeats() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let target = server.user("target").await;
+    let flood = |id: usize| {
+        let junk = json!({ &target.id: { "*": padded("junk", 2 << 20) } });
+        direct(&peer, "mallory", &id.to_string(), junk)
+    };
+    let key = |from, id| direct(&peer, from, id, json!({ &bob.id: { "*": { "text": id } } }));
+    let mut keys = Vec::new();
+    let ids = Vec::from_iter((0..100).map(|number| format!("key {number}")));
+    for (round, id) in ids.iter().enumerate() {
+        let mut edus = Vec::from_iter((5 * round..5 * round + 5).map(flood));
+        edus.push(key("honest", id));
+        keys.push(id.as_str());
+        if push_all(&peer, &server, &edus).await.status == 429 {
+            break;
+        }
+    }
+    assert!(keys.len() < ids.len(), "Mallory was never refused");
+    push_all(&peer, &server, &Vec::from_iter((0..5).map(flood))).await.ok();
+    assert_eq!(drained(&bob).await, keys);
+}
+
+#[tokio::test]
+async fn a_message_for_all_of_many_devices_is_paid_for_once() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    for _ in 0..12 {
+        bob.on_another_device().await;
+    }
+    let all = Vec::from_iter((0..100).map(|number| number.to_string()));
+    let edu =
+        |id: &String| direct(&peer, "ada", id, json!({ &bob.id: { "*": padded(id, 60_000) } }));
+    push_all(&peer, &server, &Vec::from_iter(all.iter().map(edu))).await.ok();
+    assert_eq!(drained(&bob).await, all);
+}
+
+#[tokio::test]
+async fn an_odd_recipient_keeps_a_message_from_no_other() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let to_all = |text: &str| {
+        let content = json!({ "text": text });
+        json!({
+            "no user": { "D": content },
+            peer.user(): { "": content, "D".repeat(70_000): content, "GOOD": content },
+            &bob.id: { "": content, &bob.device_id: content },
+        })
+    };
+    bob.put("/sendToDevice/test/1", json!({ "messages": to_all("here") })).await.ok();
+    push_all(&peer, &server, &[direct(&peer, "ada", "1", to_all("afar"))]).await.ok();
+    assert_eq!(drained(&bob).await, ["here", "afar"]);
+    assert!(json!(peer.is_sent_edu("m.direct_to_device").await).to_string().contains("GOOD"));
+
+    for id in ["", "*"] {
+        let login = json!({ "type": "m.login.password", "user": "bob", "password": PASSWORD, "device_id": id });
+        server.client().post("/login", login).await.refused(400, "M_INVALID_PARAM");
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_recognized_though_its_server_has_joined_a_room_meanwhile() {
+    let world = World::new();
+    let (server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let bob = server.user("bob").await;
+    let edus = [direct(&peer, "ada", "1", json!({ &bob.id: { "*": { "text": "key" } } }))];
+    push_all(&peer, &server, &edus).await.ok();
+    peer.join(&encrypted_room(&bob).await, server.name()).await;
+    push_all(&peer, &server, &edus).await.ok();
+    assert_eq!(drained(&bob).await, ["key"]);
 }

@@ -1,0 +1,94 @@
+//! Reading JSON that others wrote without making a tree of it, which can take 200 times its size.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer,
+    de::{IgnoredAny, MapAccess, SeqAccess, Visitor},
+};
+use serde_json::value::RawValue;
+use wade_http::Result;
+use wade_limits::encryption as limits;
+
+/// Calls `visit` with each field of `json`, until it fails. What is not an object has no fields.
+pub(crate) fn each_field<'j>(
+    json: &'j str,
+    visit: impl FnMut(&str, &'j RawValue) -> Result<()>,
+) -> Result<()> {
+    struct Fields<'o, F>(F, &'o mut Result<()>);
+
+    impl<'j, F: FnMut(&str, &'j RawValue) -> Result<()>> Visitor<'j> for Fields<'_, F> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<M: MapAccess<'j>>(mut self, mut map: M) -> Result<(), M::Error> {
+            while self.1.is_ok()
+                && let Some((name, value)) = map.next_entry::<&RawValue, _>()?
+            {
+                // A name with half of a surrogate pair is no string, and is passed over alone.
+                if let Ok(name) = serde_json::from_str::<String>(name.get()) {
+                    *self.1 = self.0(&name, value);
+                }
+            }
+            Ok(())
+        }
+    }
+
+    let mut outcome = Ok(());
+    serde_json::Deserializer::from_str(json).deserialize_map(Fields(visit, &mut outcome)).ok();
+    outcome
+}
+
+/// Whether `json` is an object that those whom we pass it on to will be able to parse.
+pub(crate) fn is_shallow_object(json: &RawValue) -> bool {
+    json.get().starts_with('{')
+        && serde_json::from_str(json.get()).is_ok_and(|Depth(depth)| depth <= limits::JSON_DEPTH)
+}
+
+struct Depth(usize);
+
+impl<'j> Deserialize<'j> for Depth {
+    fn deserialize<D: Deserializer<'j>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_any(Self(0))
+    }
+}
+
+macro_rules! leaves {
+    ($($method:ident($($kind:ty)?)),*) => {
+        $(fn $method<E>(self $(, _: $kind)?) -> Result<Self, E> { Ok(self) })*
+    };
+}
+
+impl<'j> Visitor<'j> for Depth {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("JSON")
+    }
+
+    leaves!(
+        visit_unit(),
+        visit_bool(bool),
+        visit_i64(i64),
+        visit_u64(u64),
+        visit_f64(f64),
+        visit_str(&str)
+    );
+
+    fn visit_seq<S: SeqAccess<'j>>(mut self, mut items: S) -> Result<Self, S::Error> {
+        while let Some(Self(depth)) = items.next_element()? {
+            self.0 = self.0.max(depth);
+        }
+        Ok(Self(self.0 + 1))
+    }
+
+    fn visit_map<M: MapAccess<'j>>(mut self, mut fields: M) -> Result<Self, M::Error> {
+        while let Some((IgnoredAny, Self(depth))) = fields.next_entry()? {
+            self.0 = self.0.max(depth);
+        }
+        Ok(Self(self.0 + 1))
+    }
+}

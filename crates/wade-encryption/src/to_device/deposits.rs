@@ -1,0 +1,99 @@
+//! Putting the messages of one request or EDU into local devices' inboxes. This blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::{DeviceId, OwnedDeviceId, UserId};
+use serde_json::{json, value::RawValue};
+use wade_http::Result;
+use wade_limits::encryption as limits;
+use wade_store::{Batch, Store};
+
+use crate::{json, peers::Peers};
+
+/// Begins the source of a message from a server that shares no room with us.
+const STRANGER: &str = "stranger ";
+
+pub(super) struct Messages<'m> {
+    pub sender: &'m UserId,
+    pub event_type: &'m str,
+    /// The content for each device of each user.
+    pub contents: &'m RawValue,
+    pub is_from_stranger: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Deposits {
+    pub batch: Batch,
+    /// What they add to the disk.
+    pub stored_bytes: usize,
+    /// What the devices will be sent.
+    pub copied_bytes: usize,
+}
+
+/// A recipient or a content that is malformed is passed over alone. Any member of a room can have
+/// clients address an odd device, and the others must get their keys all the same.
+pub(super) fn deposits(store: &Store, peers: &Peers, messages: &Messages<'_>) -> Result<Deposits> {
+    let (mut deposits, mut served) = (Deposits::default(), BTreeSet::new());
+    json::each_field(messages.contents.get(), |user, contents| {
+        let user = <&UserId>::try_from(user).ok();
+        let Some(user) = user.filter(|it| peers.is_local(it) && !served.contains(*it)) else {
+            return Ok(());
+        };
+        let devices = store.devices(user)?.into_iter().map(|device| (device.device_id, None));
+        let (mut devices, mut for_all) = (BTreeMap::from_iter(devices), None);
+        if devices.is_empty() {
+            return Ok(());
+        }
+        served.insert(user.to_owned());
+        json::each_field(contents.get(), |device, content| {
+            if device == "*" {
+                for_all = Some(content);
+            } else if let Some(own) = devices.get_mut(<&DeviceId>::from(device)) {
+                *own = Some(content);
+            }
+            Ok(())
+        })?;
+        let mut others = Vec::new();
+        for (device, content) in devices {
+            match content {
+                Some(content) => deposits.add(store, messages, user, &[device], content)?,
+                None => others.push(device),
+            }
+        }
+        for_all.map_or(Ok(()), |content| deposits.add(store, messages, user, &others, content))
+    })?;
+    Ok(deposits)
+}
+
+impl Deposits {
+    fn add(
+        &mut self,
+        store: &Store,
+        messages: &Messages<'_>,
+        user: &UserId,
+        devices: &[OwnedDeviceId],
+        content: &RawValue,
+    ) -> Result<()> {
+        if devices.is_empty() || !json::is_shallow_object(content) {
+            return Ok(());
+        }
+        let (event_type, sender) = (json!(messages.event_type), json!(messages.sender));
+        let event = format!(r#"{{"type":{event_type},"sender":{sender},"content":{content}}}"#);
+        let mut source = String::new();
+        if messages.is_from_stranger {
+            source = format!("{STRANGER}{}", messages.sender);
+            for device in devices {
+                let (mut own, mut all) = (event.len(), event.len());
+                for (other, bytes) in store.to_device_bytes(user, device, STRANGER)? {
+                    own += if other == source { bytes as usize } else { 0 };
+                    all += bytes as usize;
+                }
+                limits::TO_DEVICE_WAITING_FROM_STRANGERS.check(own, all)?;
+            }
+        }
+        self.batch.add_to_device(user, devices, &source, &event);
+        self.stored_bytes += event.len() + devices.len() * limits::TO_DEVICE_ROW_BYTES;
+        self.copied_bytes += event.len() * devices.len();
+        Ok(())
+    }
+}
