@@ -106,4 +106,5 @@ Two of those four are a dead moderator's use of power.
 
 ## Whether it still stands
 
-Yes. What it leaves open is listed in the threat model.
+The first half does. Members' word for a server that is beyond proof [has been removed](bugs/anybody-speaks-in-a-dead-servers-name.md): the name that it gave away
+could be a bank's, or ours. What made it seem necessary was that every later change of state waited behind such a server's events, and [that is mended](bugs/one-keyless-event-freezes-the-state.md).

@@ -62,8 +62,6 @@ pub struct Settings {
     pub old_keys: BTreeMap<String, Base64>,
     /// Servers whose word is taken for other servers' keys.
     pub notaries: Vec<OwnedServerName>,
-    /// For how long a server must have been unreachable before ordinary members may vouch for its keys.
-    pub presume_dead_after: Duration,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
     pub extension_mode: ExtensionMode,
@@ -121,7 +119,6 @@ impl Federation {
             store.clone(),
             transport.clone(),
             notaries,
-            settings.presume_dead_after,
             extension_mode,
         )
         .await?;

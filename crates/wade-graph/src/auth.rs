@@ -10,7 +10,7 @@ use std::{
 };
 
 use ruma::{
-    UserId,
+    EventId, UserId,
     events::{StateEventType, TimelineEventType},
     state_res::{
         auth_types_for_event, check_state_dependent_auth_rules, check_state_independent_auth_rules,
@@ -83,13 +83,22 @@ impl AuthEvents {
         if pdu.names().any(|name| unescape(name).len() > MAX_NAME) {
             return Err(Unauthorized(format!("a name in it is longer than {MAX_NAME} bytes")));
         }
-        let by_id = |id: &_| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
-        check_state_independent_auth_rules(
-            &version.rules().authorization,
-            Subject::new(pdu),
-            by_id,
-        )
-        .map_err(Unauthorized)?;
+        let by_id =
+            |id: &EventId| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
+        let (rules, mut subject) = (&version.rules().authorization, Subject::new(pdu));
+        // A room puts its own entry in the place of an auth event whose key nobody serves.
+        let with_stand_ins;
+        if pdu.auth_events().iter().any(|id| by_id(id).is_none()) {
+            let is_implied = |event: &Event| {
+                rules.room_create_event_id_as_room_id
+                    && *event.kind() == TimelineEventType::RoomCreate
+                    && !pdu.auth_events().iter().any(|id| id == event.id())
+            };
+            let cited = self.iter().filter(|event| !is_implied(event));
+            with_stand_ins = Vec::from_iter(cited.map(|event| event.id().to_owned()));
+            subject = subject.citing(&with_stand_ins);
+        }
+        check_state_independent_auth_rules(rules, subject, by_id).map_err(Unauthorized)?;
         self.check(version, pdu)
     }
 

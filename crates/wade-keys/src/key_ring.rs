@@ -8,8 +8,7 @@
 //!   lists it. Witnesses are never counted, so one honest witness outweighs any number of liars.
 //! - A second-hand key verifies a new event only while its owner cannot be reached, and never if we
 //!   know the owner's keys first-hand and it is not among them.
-//! - If nobody else knows a server that is presumed dead, ordinary members may [vouch](vouching).
-//! - Nobody's word counts for our own keys.
+//! - An ordinary member's word counts for no key, and nobody's counts for our own.
 
 mod bulk_query;
 mod disputes;
@@ -29,9 +28,8 @@ mod search;
 mod testimony;
 #[cfg(test)]
 mod tests;
-mod vouching;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
 use tokio::sync::watch;
@@ -43,7 +41,7 @@ use wade_store::Store;
 pub use self::{
     bulk_query::BulkQuery, disputes::Dispute, import::ImportedKeys, need::KeyNeed, notary::KeyQuery,
 };
-pub(crate) use self::{held::Provenance, owners::Asker, vouching::Bringer};
+pub(crate) use self::{held::Provenance, owners::Asker};
 use self::{
     held::{HeldKeys, SecondHand},
     notary::Notary,
@@ -51,7 +49,6 @@ use self::{
     queries::Queries,
     ring::Ring,
     search::Fruitless,
-    vouching::Vouching,
 };
 use crate::Witnesses;
 
@@ -81,19 +78,16 @@ struct Shared {
     owners: Owners,
     queries: Queries,
     fruitless: Fruitless,
-    vouching: Vouching,
     as_notary: Notary,
 }
 
 impl KeyRing {
-    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys, and
-    /// that of ordinary members only for one that has been unreachable for `presume_dead_after`.
+    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys.
     pub async fn open(
         identity: Arc<Identity>,
         store: Store,
         transport: Transport,
         notaries: Vec<OwnedServerName>,
-        presume_dead_after: Duration,
         extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
         let ring = Ring::load(store).await?;
@@ -107,7 +101,6 @@ impl KeyRing {
             ring,
             owners: Owners::new(),
             fruitless: Fruitless::new(),
-            vouching: Vouching::new(presume_dead_after),
             as_notary: Notary::new(),
         })))
     }

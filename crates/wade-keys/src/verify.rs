@@ -5,8 +5,6 @@
 //! [`Verifier::check`] checks the ACL and the signatures, and gives a [`Verified`]. Everything else
 //! here finds the keys for it, and chooses the thread that it runs on.
 
-pub(crate) mod vouched;
-
 use std::{cell::RefCell, num::NonZeroUsize, sync::Arc, thread};
 
 use futures_util::{StreamExt, future, stream};
@@ -226,7 +224,6 @@ impl Verifier {
             };
             outcomes = self.map(outcomes, check).await;
         }
-        let outcomes = self.take_if_vouched_for(way, outcomes).await;
         #[expect(clippy::disallowed_methods, reason = "ruling 4")]
         let last_resort = |outcome| match outcome {
             Err(Refused::KeyUnavailable { event, .. })

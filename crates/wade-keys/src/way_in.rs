@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
-use wade_graph::Unverified;
 use wade_rooms::{Room, Rooms};
 
 use crate::{
@@ -144,18 +143,6 @@ impl WayIn {
             let status = status.borrow();
             status.is_live() && !status.acl.allows(&self.origin)
         })
-    }
-
-    /// Whether `event` may be taken because it is [vouched for](crate::verify::vouched). The state at our
-    /// join has a rule of its own, and a change of state in history needs a first-hand key.
-    pub(crate) fn admits_vouched(&self, event: &Unverified) -> bool {
-        match self.route.key_use() {
-            KeyUse::FirstHandOnly => false,
-            KeyUse::NewEvents => true,
-            KeyUse::OldEvents => {
-                self.route == Route::Backfill && event.claimed().state_key().is_none()
-            }
-        }
     }
 
     pub(crate) fn asker(&self) -> Asker {

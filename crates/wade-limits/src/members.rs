@@ -65,20 +65,6 @@ pub const KEPT_KEYS: Rate = Rate::each("kept_keys", 4096, Duration::from_hours(2
 /// good. The witnesses of a room of 10,000 servers need a third of it.
 pub const TESTIMONY_BYTES: usize = 64 * MIB;
 
-/// How often we ask a room's members for the keys of a dead server, by the member that brought its
-/// event. It may have invented the name, to have us flood the others.
-pub const KEY_QUERIES_TO_MEMBERS: Rate = Rate {
-    quota: Quota { name: "key_queries_to_members", each: 10, light: 2, total: 60 },
-    period: Duration::from_mins(1),
-};
-
-/// Dead servers whose keys we keep on ordinary members' word, by the member that brought the event.
-/// Each takes a few kilobytes for good, and a search of the room if its owner ever answers.
-pub const VOUCHED_KEYS: Rate = Rate {
-    quota: Quota { name: "vouched_keys", each: 16, light: 2, total: 128 },
-    period: Duration::from_hours(24),
-};
-
 /// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
 pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);
 

@@ -49,11 +49,6 @@ pub async fn supervise(rooms: Rooms, peer_clients: PeerClients) {
         }
         let Some((dispute, (due, passes))) = next.filter(|_| Instant::now() < owners_due) else {
             keys.ask_absent_owners().await;
-            for room in keys.rooms_with_unproven_servers().iter().filter_map(|id| rooms.get(id)) {
-                if let Ok(witnesses) = Witnesses::of(&room).await {
-                    keys.ask_about_unproven_servers(&witnesses).await;
-                }
-            }
             owners_due = Instant::now() + ASK_OWNERS_EVERY;
             continue;
         };
@@ -119,13 +114,7 @@ async fn inquire(
     let others = witnesses.all().filter(|w| *w != signer && **w != us).map(|witness| ask(witness));
     let (own, others) = future::join(ask(signer), future::join_all(others)).await;
     let is_complete = !others.iter().any(|sighting| matches!(sighting, Sighting::Silent));
-    let was_vouched_for = Unverified::of_stored(room.version(), event)
-        .is_ok_and(|event| peer_clients.keys.is_signed_with_vouched_key(&event, signer));
-    let finding = match weigh(own, others) {
-        // The witnesses may have taken it on the same member's word as we did.
-        Authenticity::Upheld if was_vouched_for => Authenticity::Forged,
-        finding => finding,
-    };
+    let finding = weigh(own, others);
     if matches!(finding, Authenticity::Forged) {
         tracing::warn!(room = %room.id(), event = %event.id(), "it was signed with a false key");
     }

@@ -15,6 +15,7 @@ mod stages;
 mod state;
 mod state_ids;
 mod unproven;
+mod unusable;
 mod window;
 
 use std::path::Path;
@@ -55,6 +56,7 @@ pub struct PeerClients {
     /// A room downloads one whole state at a time from Wade servers, and one from plain servers.
     whole_states: [RoomLocks; 2],
     recoveries: content_recovery::Recoveries,
+    keyless_since: unusable::KeylessSince,
 }
 
 impl PeerClients {
@@ -79,6 +81,7 @@ impl PeerClients {
             overload: Overload::default(),
             snapshots,
             whole_states: Default::default(),
+            keyless_since: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),
         }
     }

@@ -523,6 +523,12 @@ impl Room {
         self.update(move |engine| engine.report_keyless(&id, search)).await
     }
 
+    /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
+    /// own entries then stand in for them wherever they are cited as auth events.
+    pub async fn go_on_without(&self, events: Vec<Listed>) -> Result<()> {
+        self.update(move |engine| engine.go_on_without(events)).await
+    }
+
     /// Records that peers count the [unconfirmed](Status::unconfirmed) `event`.
     pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.confirm_join(event)).await

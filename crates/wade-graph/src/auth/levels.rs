@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashSet};
 
 use ruma::{
-    Int, OwnedUserId, ServerName, UserId,
+    Int, OwnedUserId, UserId,
     events::{TimelineEventType, room::power_levels::UserPowerLevel},
     state_res::{
         Event as _,
@@ -17,7 +17,7 @@ use serde_json::{
 
 use super::{AuthEvents, Unauthorized, subject::Subject};
 use crate::{
-    Membership, Pdu, RoomVersion,
+    Pdu, RoomVersion,
     event::{
         level_values::{are_comparable, are_integers, is_empty_sequence, users_are_readable},
         restated::{AUTHORIZER, STAND_IN},
@@ -91,29 +91,6 @@ impl AuthEvents {
         let usual = usual.unwrap_or_else(|| Level::UsersDefault.default_value());
         let above = listed.into_iter().flatten().filter(|&(_, &power)| power > usual);
         self.creators(version).into_iter().chain(above.map(|(user, _)| user.clone())).collect()
-    }
-
-    /// Whether `server`'s part in `event` is one that a member with the default level could play.
-    /// Power events and redactions never are, since the levels that they cite decide their effect.
-    pub fn needs_no_power(&self, version: RoomVersion, event: &Pdu, server: &ServerName) -> bool {
-        use TimelineEventType as Kind;
-        let rules = &version.rules().authorization;
-        let Some(levels) = self.power_levels() else { return false };
-        let invite = || levels.get_as_int_or_default(Level::Invite, rules);
-        let needed = match event.kind() {
-            // It has signed as the authoriser of a restricted join.
-            _ if event.sender().server_name() != server => invite(),
-            Kind::RoomMember if event.target() == Some(event.sender()) => return true,
-            Kind::RoomMember if event.membership() == Some(Membership::Invite) => invite(),
-            Kind::RoomThirdPartyInvite => invite(),
-            Kind::RoomMember | Kind::RoomCreate | Kind::RoomPowerLevels | Kind::RoomJoinRules => {
-                return false;
-            }
-            Kind::RoomRedaction => return false,
-            kind => levels.event_power_level(kind, event.state_key(), rules),
-        };
-        let usual = levels.get_as_int_or_default(Level::UsersDefault, rules);
-        matches!((needed, usual), (Ok(needed), Ok(usual)) if needed <= usual)
     }
 
     fn reaches(&self, version: RoomVersion, user: &UserId, level: Level) -> bool {

@@ -13,6 +13,7 @@ pub(super) struct Subject<'a> {
     kind: &'a TimelineEventType,
     state_key: Option<&'a str>,
     pub(super) content: &'a RawValue,
+    auth_events: &'a [OwnedEventId],
 }
 
 impl<'a> Subject<'a> {
@@ -23,11 +24,16 @@ impl<'a> Subject<'a> {
             kind: restated.and_then(|new| new.kind.as_ref()).unwrap_or(pdu.kind()),
             state_key: restated.and_then(|new| new.state_key.as_deref()).or(pdu.state_key()),
             content: restated.and_then(Restated::content).unwrap_or(pdu.content()),
+            auth_events: pdu.auth_events(),
         }
     }
 
     pub(super) fn with_content(self, content: &'a RawValue) -> Self {
         Self { content, ..self }
+    }
+
+    pub(super) fn citing(self, auth_events: &'a [OwnedEventId]) -> Self {
+        Self { auth_events, ..self }
     }
 
     pub(super) fn is(&self, kind: &TimelineEventType, state_key: &str) -> bool {
@@ -71,7 +77,7 @@ impl state_res::Event for Subject<'_> {
     }
 
     fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
-        Box::new(self.pdu.auth_events().iter())
+        Box::new(self.auth_events.iter())
     }
 
     /// Only the rules of versions 1 and 2 ask.

@@ -247,11 +247,6 @@ impl Unverified {
         Verified { is_proven: false, ..self.into_verified() }
     }
 
-    /// Lets in an event of a dead server on the word of those who have it.
-    pub fn take_as_vouched_for(self) -> Verified {
-        self.into_verified()
-    }
-
     /// Skips the signatures, for an event that the operator imports.
     pub fn take_from_operator(self) -> Verified {
         self.into_verified()

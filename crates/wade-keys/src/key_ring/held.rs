@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    mem,
     sync::{Arc, OnceLock},
 };
 
@@ -16,7 +15,7 @@ use wade_protocol::Extensions;
 use super::{
     document::{Document, MAX_KEYS},
     key::{Key, Validity},
-    testimony::{Account, Testimony, Vouched},
+    testimony::{Account, Testimony},
 };
 
 /// The documents that are kept to be passed on. An honest one takes a few hundred bytes.
@@ -54,9 +53,6 @@ pub(super) struct HeldKeys {
     /// of our users.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     testimony: BTreeMap<OwnedRoomId, Testimony>,
-    /// What each room's ordinary members said, when no better source knew the server.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) vouched: BTreeMap<OwnedRoomId, Vouched>,
     /// The rooms in which a second-hand key has been contradicted and not yet audited, and how often.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) disputed: BTreeMap<OwnedRoomId, u32>,
@@ -99,18 +95,6 @@ impl HeldKeys {
     pub(super) fn has_any_for(&self, room: &RoomId) -> bool {
         !self.entries.is_empty()
             || self.testimony.get(room).is_some_and(|heard| heard.agreed().next().is_some())
-    }
-
-    /// Whether ordinary members may yet tell `room` something that no other source has.
-    pub(super) fn is_unknown_in(&self, room: &RoomId) -> bool {
-        self.entries.is_empty()
-            && !self.testimony.contains_key(room)
-            && self.vouched.get(room).is_none_or(|it| it.count().is_none() && !it.is_superseded)
-    }
-
-    /// What `room`'s ordinary members have said, unless a better source has spoken since.
-    pub(super) fn members_word(&self, room: &RoomId) -> Option<&Vouched> {
-        self.vouched.get(room).filter(|vouched| !vouched.is_superseded)
     }
 
     pub(super) fn for_request(&self, id: &str, now: Timestamp) -> Option<VerifyKey> {
@@ -196,7 +180,6 @@ impl HeldKeys {
 
     /// Takes the word of the owner or of a notary.
     pub(super) fn learn(&mut self, provenance: Provenance, mut key: Key) {
-        self.supersede_members_word(|_| true);
         self.withdraw_testimony(|heard| heard.id == key.id && heard.key != key.key);
         let same = |(p, held): &mut (Provenance, Key)| held.id == key.id && *p == provenance;
         let replaced = self.entries.extract_if(.., same).last();
@@ -216,24 +199,8 @@ impl HeldKeys {
         }
     }
 
-    pub(super) fn take_members_word(&mut self, room: &RoomId, vouched: Vouched) {
-        if self.is_unknown_in(room) {
-            self.vouched.insert(room.to_owned(), vouched);
-        }
-    }
-
-    /// Has all that rested on members' word in some rooms checked again, since a better source has spoken.
-    fn supersede_members_word(&mut self, is_concerned: impl Fn(&RoomId) -> bool) {
-        for (room, vouched) in self.vouched.iter_mut().filter(|(room, _)| is_concerned(room)) {
-            if !mem::replace(&mut vouched.is_superseded, true) {
-                *self.disputed.entry(room.clone()).or_default() += 1;
-            }
-        }
-    }
-
     /// Takes in what some of `room`'s witnesses say.
     pub(super) fn hear(&mut self, room: &RoomId, accounts: Vec<Account>) {
-        self.supersede_members_word(|it| it == room);
         let testimony = self.testimony.entry(room.to_owned()).or_default();
         let before = Vec::from_iter(testimony.agreed().cloned());
         accounts.into_iter().for_each(|account| testimony.hear(account));
@@ -245,7 +212,6 @@ impl HeldKeys {
     /// [`Self::hear`] when there is no room to remember anything. An account that contradicts a key
     /// still counts, by voiding all that `room`'s witnesses have said.
     pub(super) fn hear_objections(&mut self, room: &RoomId, accounts: &[Account]) {
-        self.supersede_members_word(|it| it == room);
         let is_denied = |key| accounts.iter().any(|it| !it.keys.iter().any(|own| own.is(key)));
         if self.testimony.get(room).is_some_and(|heard| heard.agreed().any(is_denied)) {
             self.testimony.remove(room);

@@ -83,8 +83,6 @@ pub(super) struct KeyRequest {
     repeats: u32,
     /// When the request before this one failed, if it did.
     previous_failure: Option<Instant>,
-    /// When the unbroken run of failures before this request began, if there is one.
-    failing_since: Option<Instant>,
 }
 
 impl KeyRequest {
@@ -149,14 +147,6 @@ impl Owners {
         self.requests.lock().peek(owner).is_some_and(KeyRequest::shows_owner_unreachable)
     }
 
-    /// Whether `owner` is unreachable, and has been whenever we tried for at least that `time`.
-    pub(super) fn has_failed_for(&self, owner: &ServerName, time: Duration) -> bool {
-        self.requests.lock().peek(owner).is_some_and(|last| {
-            last.shows_owner_unreachable()
-                && last.failing_since.is_some_and(|it| it.elapsed() >= time)
-        })
-    }
-
     /// Runs `request` in the background, unless another is under way or the owner is to be left in
     /// peace. Returns whichever is under way.
     pub(super) fn ask(
@@ -168,7 +158,6 @@ impl Owners {
     ) -> Option<KeyRequest> {
         let mut requests = self.requests.lock();
         let (mut sent, mut repeats, mut previous_failure) = (Instant::now(), 0, None);
-        let mut failing_since = None;
         if let Some(last) = requests.get(owner) {
             let Some((ended, reach)) = *last.ended.borrow() else { return Some(last.clone()) };
             let backoff = BACKOFF.nth(last.repeats);
@@ -178,7 +167,6 @@ impl Owners {
             }
             repeats = if ended.elapsed() < FORGET_AFTER { last.repeats + 1 } else { 0 };
             previous_failure = (reach == Reach::Failed).then_some(ended);
-            failing_since = previous_failure.and(last.failing_since.or(previous_failure));
         }
 
         let (end, ended) = watch::channel(None);
@@ -202,7 +190,7 @@ impl Owners {
             }
             end.send_replace(Some((Instant::now(), reach)));
         });
-        let request = KeyRequest { sent, ended, repeats, previous_failure, failing_since };
+        let request = KeyRequest { sent, ended, repeats, previous_failure };
         requests.insert(owner.to_owned(), request.clone());
         Some(request)
     }

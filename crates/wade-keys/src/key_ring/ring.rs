@@ -113,10 +113,7 @@ impl Ring {
                 held.hear(room, said);
                 *used += held.testimony_weight(room).saturating_sub(before);
             });
-        } else if self.read(server, |held| {
-            Some(held.testimony_weight(room) > 0 || held.members_word(room).is_some())
-        }) == Some(true)
-        {
+        } else if self.read(server, |held| Some(held.testimony_weight(room) > 0)) == Some(true) {
             self.update(server, |held| held.hear_objections(room, &said));
         }
     }

@@ -14,9 +14,6 @@ use super::{document::MAX_KEYS, key::Key};
 /// A room has sixteen witnesses at a time, but its moderators can change without end.
 const MAX_WITNESSES: usize = 64;
 
-/// How many of a server's keys are kept on members' word.
-const MAX_VOUCHED: usize = 4;
-
 /// All the keys that one witness has for the server.
 pub(super) struct Account {
     pub(super) witness: OwnedServerName,
@@ -70,33 +67,5 @@ impl Testimony {
     pub(super) fn agreed(&self) -> impl Iterator<Item = &Key> + Clone {
         let is_unanimous = |listed_by: &BTreeSet<_>| listed_by.len() == self.acquainted.len();
         self.keys.iter().filter(move |(_, listed_by)| is_unanimous(listed_by)).map(|(key, _)| key)
-    }
-}
-
-/// What a room's ordinary members said of a dead server that no better source knew.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Vouched {
-    /// The keys that they agreed on, or `None` if they knew none. If they differed it is empty, and
-    /// stays so, or a liar could try again until the honest member is not asked.
-    keys: Option<Vec<Key>>,
-    /// Whether a better source has spoken since. The keys then only tell which events rested on them.
-    pub(super) is_superseded: bool,
-}
-
-impl Vouched {
-    pub(super) fn by(members: Vec<Account>) -> Self {
-        let mut testimony = Testimony::default();
-        members.into_iter().for_each(|account| testimony.hear(account));
-        let agreed = testimony.agreed().take(MAX_VOUCHED).cloned().collect();
-        Self { keys: (!testimony.acquainted.is_empty()).then_some(agreed), is_superseded: false }
-    }
-
-    /// How many keys they agreed on, if they knew the server.
-    pub(super) fn count(&self) -> Option<usize> {
-        self.keys.as_ref().map(Vec::len)
-    }
-
-    pub(super) fn key(&self, id: &str) -> Option<&Key> {
-        self.keys.iter().flatten().find(|key| key.id == id)
     }
 }

@@ -11,7 +11,6 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
-    time::Duration,
 };
 
 use axum::{Json, Router, body::Bytes};
@@ -108,7 +107,6 @@ struct World {
     authority: Authority,
     settings: Settings,
     notaries: Vec<OwnedServerName>,
-    presume_dead_after: Duration,
     us: Arc<Identity>,
     folder: TempDir,
 }
@@ -120,14 +118,7 @@ impl World {
         let mut settings = authority.settings();
         settings.hosts.insert(name("dead"), "127.0.0.1:1".parse().unwrap());
         let us = identity("us", "1", 0).into();
-        Self {
-            authority,
-            settings,
-            notaries: Vec::new(),
-            presume_dead_after: Duration::ZERO,
-            us,
-            folder: TempDir::new().unwrap(),
-        }
+        Self { authority, settings, notaries: Vec::new(), us, folder: TempDir::new().unwrap() }
     }
 
     async fn host(&mut self, server: &str, router: Router) {
@@ -164,7 +155,6 @@ impl World {
             store,
             transport,
             self.notaries.clone(),
-            self.presume_dead_after,
             ExtensionMode::Plain,
         )
         .await

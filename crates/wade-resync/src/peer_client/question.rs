@@ -88,6 +88,7 @@ impl PeerClient {
         let mut events = self.clients.verifier.sift(&self.way_in(), &self.room, pdus).await?;
         if let Some((id, pdu)) = asked_for.as_ref().filter(|_| events.is_empty()) {
             self.report_if_keyless(id, pdu, KeySearch::Failed).await?;
+            events.extend(self.replace_or_do_without(id, pdu).await?);
         }
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
         events.retain(|event| asked_for.as_ref().is_none_or(|(id, _)| id == event.id()));
@@ -111,6 +112,31 @@ impl PeerClient {
             self.room.report_keyless(id.to_owned(), search).await?;
         }
         Ok(())
+    }
+
+    /// For a missing state event whose `pdu` no key verifies: a witness's better copy. If there is
+    /// none, the events that cite it go on without it.
+    async fn replace_or_do_without(
+        &self,
+        id: &EventId,
+        pdu: &RawValue,
+    ) -> Result<Option<Verified>> {
+        let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
+        if needed_as.is_some()
+            && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
+            && let Some(listed) = event.listed().filter(|_| event.id() == id)
+            && let [Err(Refused::KeyUnavailable { .. } | Refused::BadSignature(_))] =
+                self.clients.verifier.check(&self.way_in(), vec![event])[..]
+        {
+            match self.better_copy(id).await? {
+                Some(copy) => return Ok(Some(*copy)),
+                None if self.clients.keyless_since.is_overdue(listed.hash) => {
+                    self.room.go_on_without(vec![listed]).await?;
+                }
+                None => {}
+            }
+        }
+        Ok(None)
     }
 
     async fn ask_for_gap(&self, before: OwnedEventId, limit: usize) -> Result<Vec<Box<RawValue>>> {

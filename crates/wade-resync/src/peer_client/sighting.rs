@@ -2,7 +2,7 @@
 
 use http::StatusCode;
 use ruma::{EventId, OwnedServerName, api::federation::event::get_event};
-use wade_graph::Verified;
+use wade_graph::{Unverified, Verified};
 use wade_keys::{Refused, Route, verify::parse};
 
 use super::PeerClient;
@@ -10,15 +10,15 @@ use super::PeerClient;
 pub enum Sighting {
     Proven(Box<Verified>),
     /// It has the event, in a copy for which we have no key.
-    Unproven,
+    Unproven(Box<Unverified>),
     /// It has the event, in a copy on which this server's signature is wrong.
-    BadSignature(OwnedServerName),
+    BadSignature(Box<Unverified>, OwnedServerName),
     Denied,
     Silent,
 }
 
 impl PeerClient {
-    pub(crate) async fn sighting(&self, id: &EventId) -> Sighting {
+    pub async fn sighting(&self, id: &EventId) -> Sighting {
         let pdu = match self.send(get_event::v1::Request::new(id.to_owned())).await {
             Ok(answer) => answer.pdu,
             Err(why) if why.status() == Some(StatusCode::NOT_FOUND) => return Sighting::Denied,
@@ -27,10 +27,10 @@ impl PeerClient {
         let copy = parse(self.room.version(), self.room.id(), &pdu).ok();
         let Some(copy) = copy.filter(|copy| copy.id() == id) else { return Sighting::Silent };
         let way = self.by(Route::BetterCopy).way_in().without_waiting();
-        match self.clients.verifier.verify_one(&way, copy).await {
+        match self.clients.verifier.verify_one(&way, copy.clone()).await {
             Ok(copy) => Sighting::Proven(copy.into()),
-            Err(Refused::BadSignature(signer)) => Sighting::BadSignature(signer),
-            Err(Refused::KeyUnavailable { .. }) => Sighting::Unproven,
+            Err(Refused::BadSignature(signer)) => Sighting::BadSignature(copy.into(), signer),
+            Err(Refused::KeyUnavailable { event, .. }) => Sighting::Unproven(event),
             Err(Refused::Banned | Refused::WrongRoom) => Sighting::Silent,
         }
     }

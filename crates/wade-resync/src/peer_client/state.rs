@@ -80,15 +80,17 @@ impl PeerClient {
         let short = precedent.shorten(&self.room, ids.clone()).await?;
         let mut state =
             source.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
-        if let Err(Lacking::Few(lacking)) = &state
-            && source.has_spoiled_all(lacking).await?
-        {
-            state = self.room.assemble(short.without(lacking).into()).await?;
+        let is_whole = state.is_ok();
+        if let Err(Lacking::Few(lacking)) = state {
+            state = source.assemble_without(short, lacking).await?;
         }
         if let (Ok(state), true) = (&state, is_at_join) {
             self.room.list_unproven(*state).await?;
         }
-        Ok(state.inspect(|&state| *precedent.0.lock() = Some((ids, state))))
+        if let (&Ok(state), true) = (&state, is_whole) {
+            *precedent.0.lock() = Some((ids, state));
+        }
+        Ok(state)
     }
 
     /// The `state` that this server has listed before `event`, all of whose events the room then holds.
@@ -99,8 +101,11 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
         let source = self.by(Route::State);
-        let state =
-            source.supply(event, state, timeout, || self.room.assemble(state.clone())).await?;
+        let assemble = || self.room.assemble(state.clone());
+        let state = match source.supply(event, state, timeout, assemble).await? {
+            Err(Lacking::Few(lacking)) => source.assemble_without(state.clone(), lacking).await?,
+            state => state,
+        };
         if let (Ok(state), true) = (&state, self.is_at_join(event)) {
             self.room.list_unproven(*state).await?;
         }

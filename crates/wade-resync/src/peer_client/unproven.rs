@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use http::StatusCode;
 use ruma::api::federation::event::get_event;
-use wade_graph::{Event, EventHash, FullState, Graph, Unverified};
+use wade_graph::{Event, FullState, Graph, Unverified};
 use wade_keys::{
     Refused, Route,
     verify::{parse, usable},
@@ -23,9 +23,6 @@ const BATCH: usize = 4096;
 
 /// How many doubtful events of the history one server is asked for.
 const MAX_ASKED_FOR: usize = 64;
-
-/// How many of a state's events, and of their auth events, may be left out as spoiled.
-const MAX_SPOILED: usize = 64;
 
 impl PeerClient {
     /// Checks the events that the join took without proof, now that their owners have had time to
@@ -129,34 +126,6 @@ impl PeerClient {
             self.reject(event, "nobody can prove it, and this witness does not have it").await?;
         }
         Ok(!unproven.is_empty())
-    }
-
-    /// Whether each of the `lacking` events, or an event that it rests on, is one that this server
-    /// has itself signed wrongly. Then nobody has a better copy, and every other server drops it.
-    /// A Synapse user can bring that about, through the key that serde_json reserves.
-    pub(super) async fn has_spoiled_all(&self, lacking: &[EventHash]) -> Result<bool> {
-        let mut unvisited = Vec::from_iter(lacking.iter().map(EventHash::event_id));
-        let mut visited = BTreeSet::new();
-        while let Some(id) = unvisited.pop() {
-            if !visited.insert(id.clone()) {
-                continue;
-            } else if visited.len() > MAX_SPOILED {
-                return Ok(false);
-            }
-            match self.sighting(&id).await {
-                Sighting::BadSignature(signer) if signer == self.server => {}
-                // It is sound itself, so it can only be lacking for want of an auth event.
-                Sighting::Proven(event) => {
-                    let (_, cited) = self.missing_links(&[*event]).await?;
-                    if cited.is_empty() {
-                        return Ok(false);
-                    }
-                    unvisited.extend(cited);
-                }
-                _ => return Ok(false),
-            }
-        }
-        Ok(true)
     }
 
     async fn reject(&self, event: &Event, why: &str) -> Result<()> {

@@ -39,7 +39,7 @@ use self::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
         heads::RoomHeads, pending::Pending, policy::Policy, quotas::Quotas, resolve::Merges,
         sender_order::SenderOrder, soft_failure::SoftFailures, stalled_timeline::StalledMessages,
-        tips::TipTracker,
+        stand_ins::Keyless, tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -91,6 +91,7 @@ pub(crate) struct Engine {
     soft_failures: SoftFailures,
     policy: Policy,
     sender_order: SenderOrder,
+    keyless: Keyless,
 
     // Partial state.
     join: Join,
@@ -138,6 +139,7 @@ impl Engine {
             stalled: StalledMessages::default(),
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
+            keyless: Keyless::new(),
             sender_order: SenderOrder::load(&cache)?,
             join,
             reauth: Reauthorizer::load(&cache)?,
@@ -178,6 +180,7 @@ impl Engine {
     fn save_parts(&mut self) {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
+            keyless: _,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,

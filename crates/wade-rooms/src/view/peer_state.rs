@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
-    Edits, Entry, EventHash, EventIndex, FullState, Graph, Prefix, Slot, State, Trust, reconcile,
+    Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Prefix, Slot, State, Trust,
+    reconcile,
 };
 use wade_store::rooms::Found;
 
@@ -36,6 +37,18 @@ impl StateIds {
             events.remove(hash);
         }
         ids
+    }
+}
+
+impl View {
+    /// `ids` with our present entries in the place of the `unusable` events.
+    pub fn with_stand_ins(&self, ids: &StateIds, unusable: &[Listed]) -> Result<StateIds> {
+        let mut ids = ids.without(&Vec::from_iter(unusable.iter().map(|event| event.hash)));
+        let (StateIds::Whole(events) | StateIds::Relative { added: events, .. }) = &mut ids;
+        for event in unusable.iter().filter(|_| !self.status.state.is_partial()) {
+            events.extend(self.status.state.known().get(self, event.slot)?.map(|it| it.hash));
+        }
+        Ok(ids)
     }
 }
 

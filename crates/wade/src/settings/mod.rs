@@ -259,11 +259,11 @@ impl Federation {
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
         let restored_wait_s: u32 = source.take("federation.restored_wait_s")?.unwrap_or(360);
         let rejoin_after_s: Option<NonZeroU16> = source.take("federation.rejoin_after_s")?;
-        let dead_after_s: u32 = source.take("federation.presume_dead_after_s")?.unwrap_or(600);
+        // It no longer does anything, and a file that has it must still be accepted.
+        let _: Option<u32> = source.take("federation.presume_dead_after_s")?;
         let conduct = wade_federation::Settings {
             old_keys: source.take("federation.old_keys")?.unwrap_or_default(),
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
-            presume_dead_after: Duration::from_secs(dead_after_s.into()),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),
             restored_wait: Duration::from_secs(restored_wait_s.into()),

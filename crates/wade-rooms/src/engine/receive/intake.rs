@@ -264,7 +264,7 @@ impl Engine {
         if let Some(index) = self.stored_copy(copy)? {
             return self.buffer.event(index).map(Some);
         }
-        match self.authorizers(copy)? {
+        match self.authorizers_or_stand_ins(copy)? {
             Ok(auth) => self.store_event(copy.clone(), auth, Demand::Soon).map(Some),
             Err(lacking) => {
                 let request = self.request(NeededAs::Auth, copy, origin);

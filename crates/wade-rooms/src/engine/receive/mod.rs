@@ -16,5 +16,6 @@ pub(super) mod resolve;
 pub(super) mod sender_order;
 pub(super) mod soft_failure;
 pub(super) mod stalled_timeline;
+pub(super) mod stand_ins;
 pub(super) mod tips;
 pub(super) mod trace;

@@ -32,7 +32,7 @@ impl Engine {
             if self.stored_copy(&event)?.is_some() {
                 continue;
             }
-            match self.authorizers(&event)? {
+            match self.authorizers_or_stand_ins(&event)? {
                 Ok(auth) => {
                     let stored = self.store_event(event, auth, demand)?;
                     events.extend(waiting.remove(stored.id()).into_iter().flatten());

@@ -395,6 +395,10 @@ impl Pending {
         }
     }
 
+    pub(crate) fn wake_waiters_of(&mut self, id: &EventId) {
+        self.waiters.get(id).cloned().iter().flatten().for_each(|waiter| self.look_again(waiter));
+    }
+
     /// Has a fetched event saved at the commit, as pushed ones are.
     pub(crate) fn keep_on_disk(&mut self, id: &EventId) {
         if self.get(id).is_some_and(|waiting| !waiting.is_saved) {

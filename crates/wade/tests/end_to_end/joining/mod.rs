@@ -67,6 +67,11 @@ impl<'a> Pen<'a> {
         self
     }
 
+    pub(crate) fn also_citing(mut self, event: &Verified) -> Self {
+        self.auth_events.push(event.id().to_string());
+        self
+    }
+
     /// Joins the puppet's user to the room.
     pub(crate) async fn of(puppet: &'a Puppet, hub: &Server, member: &User, room: &str) -> Self {
         puppet.join(room, hub.name()).await;

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::Member;
 use crate::{
     disks::{keep_only_the_key, start_with_only_the_key},
-    harness::{Puppet, Speaks, User, World, eventually},
+    harness::{Puppet, Speaks, User, World, escape, eventually},
     joining::{Pen, converge, has_membership, pdu, promote, push, scroll_back},
 };
 
@@ -344,38 +344,65 @@ async fn a_moderator_who_came_and_died_while_the_founder_was_away_counts_there_t
     converge(&hub.user, &other.user, room).await;
 }
 
-/// Only a member that is no witness has ever had the key.
+/// Only a member that is no witness has ever had the key, or a witness has the events and has lost
+/// the key. The hub cannot tell them from forgeries, so it goes on without them.
 #[tokio::test]
-async fn so_does_an_ordinary_member_and_all_that_was_built_on_their_events() {
-    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
-    hub.server.stop().await;
-    home.user.join(room, other.name()).await;
-    let last_words = home.user.say(room, "Last words").await;
-    other.gets(room, &last_words).await;
-    home.server.kill();
-    other.server.user("bob").await.join(room, other.name()).await;
+async fn the_room_goes_on_without_a_member_whose_key_neither_we_nor_a_witness_have() {
+    for is_witness in [false, true] {
+        let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+        if is_witness {
+            other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+            other.gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+        }
+        hub.server.stop().await;
+        home.user.join(room, other.name()).await;
+        let last_words = home.user.say(room, "Last words").await;
+        other.gets(room, &last_words).await;
+        home.server.kill();
+        let bob = other.server.user("bob").await;
+        bob.join(room, other.name()).await;
 
-    hub.server.set("federation.presume_dead_after_s", 1).start().await;
+        hub.server.start().await;
 
-    hub.gets(room, &last_words).await;
-    converge(&hub.user, &other.user, room).await;
+        has_membership(&hub.user, room, &bob, "join").await;
+        let mut theirs = other.user.state(room).await;
+        theirs.remove(&("m.room.member".to_owned(), home.user.id.clone())).unwrap();
+        assert_eq!(hub.user.state(room).await, theirs);
+        hub.user.event(room, &escape(&last_words)).await.refused(404, "M_NOT_FOUND");
+
+        home.server.start().await;
+        hub.gets(room, &last_words).await;
+        converge(&hub.user, &other.user, room).await;
+    }
 }
 
-/// The other server is a witness that has the events and no key, as if it had lost that in a crash.
+/// Every later event cites the moderator's power levels, which the hub cannot verify.
 #[tokio::test]
-async fn so_does_one_whose_key_nobody_has_if_a_witness_has_their_events() {
+async fn the_room_goes_on_without_the_levels_of_a_moderator_whom_we_cannot_reach() {
     let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
-    other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+    home.gate.hold("/key/");
+    let mut levels = json!({ "users": { &home.user.id: 100 }, "events": { "m.room.topic": 0 } });
+    other.gets(room, &hub.user.set_state(room, "m.room.power_levels", levels.clone()).await).await;
     hub.server.stop().await;
+    home.gate.release();
     home.user.join(room, other.name()).await;
-    let last_words = home.user.say(room, "Last words").await;
-    other.gets(room, &last_words).await;
+    converge(&home.user, &other.user, room).await;
+    levels["ban"] = 60.into();
+    other.gets(room, &home.user.set_state(room, "m.room.power_levels", levels).await).await;
     home.server.kill();
-    other.gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    let topic = other.user.set_topic(room, "After").await;
+    let message = other.user.say(room, "Still here").await;
 
-    hub.server.set("federation.presume_dead_after_s", 1).start().await;
+    hub.server.start().await;
 
-    hub.gets(room, &last_words).await;
+    hub.gets(room, &message).await;
+    let slot = ("m.room.topic".to_owned(), String::new());
+    let counts = async || (hub.user.state(room).await.get(&slot) == Some(&topic)).then_some(());
+    eventually("the later topic counts", counts).await;
+    let ours = hub.user.content(room, "m.room.power_levels").await.ok();
+    assert_eq!((ours.get("ban"), &ours["users"][&home.user.id]), (None, &json!(100)));
+
+    home.server.start().await;
     converge(&hub.user, &other.user, room).await;
 }
 

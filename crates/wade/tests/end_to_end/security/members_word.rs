@@ -1,0 +1,196 @@
+//! An ordinary member's word counts for no key, not even that of a dead server which nobody else knows.
+
+use serde_json::json;
+use wade_graph::{Identity, Verified};
+
+use super::planted_keys::{invented_for, vouch_for};
+use crate::{
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape},
+    joining::{Pen, converge, has_membership, pdu, push},
+};
+
+/// Ada's room. Her server has no witness, and has never met Dan's, which is down.
+struct Scene {
+    world: World,
+    room: String,
+    hub: Server,
+    ada: User,
+    rogue: Server,
+    rogues_gate: Gate,
+    mallory: User,
+    absent: Server,
+    dan: User,
+    invented: Identity,
+}
+
+/// Earlier versions heard members once this setting's time had passed. It must open nothing.
+async fn presuming_death_at_once(world: &World) -> Server {
+    let mut server = Server::new(world);
+    server.set("federation.presume_dead_after_s", 0);
+    server.started().await
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let (hub, (rogue, rogues_gate), mut absent) = tokio::join!(
+            presuming_death_at_once(&world),
+            world.gated(Speaks::PlainMatrix),
+            world.wade()
+        );
+        let (ada, mallory, dan) =
+            tokio::join!(hub.user("ada"), rogue.user("mallory"), absent.user("dan"));
+        absent.kill();
+        let room = ada.create_public_room().await;
+        mallory.join(&room, hub.name()).await;
+        let invented = invented_for(&absent);
+        vouch_for(&rogues_gate, &[&invented]);
+        Self { world, room, hub, ada, rogue, rogues_gate, mallory, absent, dan, invented }
+    }
+
+    async fn pen(&self) -> Pen<'_> {
+        Pen::forging(&self.invented, &self.dan.id, &self.ada, &self.room).await
+    }
+
+    async fn forge_join(&self) -> Verified {
+        let parent = self.ada.say(&self.room, "Hello").await;
+        let pen = self.pen().await.citing_join_rules(&self.ada).await;
+        pen.event("m.room.member", Some(&self.dan.id), json!({ "membership": "join" }), &parent)
+    }
+
+    /// Each push waits for the search for the key, so the later ones would find whatever it brings.
+    async fn is_not_taken(&self, by: &Server, reader: &User, events: &[&Verified]) {
+        let pdus = Vec::from_iter(events.iter().map(|event| pdu(event)));
+        for _ in 0..4 {
+            push(&Puppet::in_place_of(&self.world, &self.rogue), by, &pdus).await.ok();
+        }
+        for event in events {
+            reader
+                .event(&self.room, &escape(event.id().as_str()))
+                .await
+                .refused(404, "M_NOT_FOUND");
+        }
+    }
+
+    fn was_mallory_asked(&self) -> bool {
+        self.rogues_gate.requests().iter().any(|line| line.contains("/query"))
+    }
+
+    /// Moves the scene to a room of Rex, whose server has no key to give. Mallory is in it, and
+    /// so is Dan, or he is invited. Ada has yet to join.
+    async fn move_to_another_room(&mut self, is_dan_joined: bool) -> (Server, Gate, User) {
+        let (resident, its_gate) = self.world.gated(Speaks::PlainMatrix).await;
+        let rex = resident.user("rex").await;
+        self.absent.start().await;
+        self.room = rex.create_room(json!({ "preset": "public_chat", "name": "Named" })).await;
+        self.mallory.join(&self.room, resident.name()).await;
+        rex.act(&self.room, "invite", &self.dan).await.ok();
+        if is_dan_joined {
+            self.dan.join(&self.room, resident.name()).await;
+        }
+        for _ in 0..30 {
+            rex.say(&self.room, "Filler").await;
+        }
+        self.absent.kill();
+        vouch_for(&its_gate, &[]);
+        vouch_for(&self.rogues_gate, &[&self.absent.identity(), &self.invented]);
+        (resident, its_gate, rex)
+    }
+}
+
+/// As after an upgrade, the power levels name an administrator whose server is long gone.
+#[tokio::test]
+async fn a_key_that_a_member_vouches_for_verifies_no_event_and_no_request() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, ada, mallory, dan, .. } = &scene;
+    ada.set_state(room, "m.room.power_levels", json!({ "users": { &dan.id: 100 } })).await;
+    let (join, pen) = (scene.forge_join().await, scene.pen().await);
+    let (parent, pen) = (join.id().as_str(), pen.also_citing(&join));
+    let takeover = json!({ "users": { &dan.id: 100, &mallory.id: 100 } });
+    let takeover = pen.event("m.room.power_levels", Some(""), takeover, parent);
+    let before = ada.state(room).await;
+
+    scene.is_not_taken(hub, ada, &[&join, &pen.message("Forged", parent), &takeover]).await;
+
+    assert_eq!(ada.state(room).await, before);
+    assert!(!scene.was_mallory_asked());
+    let as_dan = Puppet::signing_as(world, invented_for(&scene.absent));
+    push(&as_dan, hub, &[]).await.refused(401, "M_UNAUTHORIZED");
+}
+
+#[tokio::test]
+async fn nor_does_one_that_an_outsider_vouches_for_in_a_public_room() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, ada, mallory, .. } = &scene;
+    ada.act(room, "kick", mallory).await.ok();
+
+    scene.is_not_taken(hub, ada, &[&scene.forge_join().await]).await;
+
+    assert!(!scene.was_mallory_asked());
+}
+
+/// Mallory has no power and is not the hub's witness. A moderator has merely joined through her.
+#[tokio::test]
+async fn a_member_cannot_use_a_dead_administrators_power_by_way_of_an_honest_witness() {
+    let scene = Scene::new().await;
+    let moderators = presuming_death_at_once(&scene.world).await;
+    let Scene { room, hub, rogue, ada, mallory, dan, .. } = &scene;
+    let wendy = moderators.user("wendy").await;
+    wendy.join(room, rogue.name()).await;
+    has_membership(ada, room, &wendy, "join").await;
+    let users = json!({ "users": { &dan.id: 100, &wendy.id: 50 } });
+    ada.set_state(room, "m.room.power_levels", users).await;
+    converge(&wendy, ada, room).await;
+    let (join, pen) = (scene.forge_join().await, scene.pen().await);
+    let takeover = json!({ "users": { &dan.id: 100, &mallory.id: 100, &wendy.id: 50 } });
+    let takeover =
+        pen.also_citing(&join).event("m.room.power_levels", Some(""), takeover, join.id().as_str());
+
+    // Mallory deceives the server whose witness she is. It goes no further.
+    let as_mallory = Puppet::in_place_of(&scene.world, rogue);
+    push(&as_mallory, &moderators, &[pdu(&join), pdu(&takeover)]).await.ok();
+    wendy.sees(room, takeover.id().as_str()).await;
+    ada.sees(room, &wendy.say(room, "What was that?").await).await;
+
+    scene.is_not_taken(hub, ada, &[&join, &takeover]).await;
+    let levels = ada.content(room, "m.room.power_levels").await.ok();
+    assert_eq!(levels["users"].get(&mallory.id), None);
+}
+
+/// The newcomer holds Dan's join or invite without proof, since its resident has lost the key.
+#[tokio::test]
+async fn a_true_key_that_fits_our_state_does_not_carry_an_invented_one_beside_it() {
+    for (is_dan_joined, membership) in [(true, "join"), (false, "invite")] {
+        let mut scene = Scene::new().await;
+        let (resident, _gate, rex) = scene.move_to_another_room(is_dan_joined).await;
+        let Scene { room, hub, ada, dan, .. } = &scene;
+        ada.join(room, resident.name()).await;
+        converge(ada, &rex, room).await;
+        let (leave, parent) = (json!({ "membership": "leave" }), ada.say(room, "Hello").await);
+        let forged = scene.pen().await.event("m.room.member", Some(&dan.id), leave, &parent);
+
+        scene.is_not_taken(hub, ada, &[&forged]).await;
+
+        has_membership(ada, room, dan, membership).await;
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_the_resident_omitted_is_no_easier_to_speak_for() {
+    let mut scene = Scene::new().await;
+    let (resident, its_gate, rex) = scene.move_to_another_room(true).await;
+    let Scene { room, hub, ada, dan, rogues_gate, .. } = &scene;
+    [&its_gate, rogues_gate].iter().for_each(|gate| gate.hold("/state"));
+    ada.join(room, resident.name()).await;
+    let (leave, parent) = (json!({ "membership": "leave" }), ada.say(room, "Hello").await);
+    rex.sees(room, &parent).await;
+    let pen = Pen::forging(&scene.invented, &dan.id, &rex, room).await;
+    let forged = pen.event("m.room.member", Some(&dan.id), leave, &parent);
+
+    scene.is_not_taken(hub, ada, &[&forged]).await;
+    [&its_gate, rogues_gate].iter().for_each(|gate| gate.release());
+    converge(ada, &rex, room).await;
+    scene.is_not_taken(hub, ada, &[&forged]).await;
+
+    has_membership(ada, room, dan, "join").await;
+}
