@@ -3,7 +3,7 @@
 //! Our users leave before the request is answered. A purged room is erased after the next start
 //! (journal/moderation.md).
 
-use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_client::Memberships;
@@ -100,14 +100,20 @@ fn purge(view: &View) -> Result<Batch> {
     }
     let mut batch = Batch::default();
     for (user, _) in view.store().users_in(view.id())? {
-        let record = view.membership(&user)?.filter(|record| record.outside.is_none());
-        if let Some(id) = record.and_then(|record| record.event_id)
+        let Some(record) = view.membership(&user)? else { continue };
+        let mut outside = record.outside;
+        if outside.is_none()
+            && let Some(id) = record.event_id
             && let Some(event) = view.find(&id)?
         {
             let pdu = view.shown(event)?.event.json().to_owned();
-            let outside = Outside { pdu, stripped_state: Vec::new(), declined_at: None };
-            batch.detach_membership(&user, view.id(), outside);
+            outside = Some(Outside { pdu, stripped_state: Vec::new(), declined_at: None });
         }
+        // A server that has not heard of the leave will remind us of the join, and must not undo it.
+        if let Some(outside) = &mut outside {
+            outside.declined_at = outside.declined_at.max(Some(MilliSecondsSinceUnixEpoch::now()));
+        }
+        batch.detach_membership(&user, view.id(), outside);
     }
     batch.purge_room(view.number(), view.id());
     Ok(batch)

@@ -10,7 +10,7 @@ use wade_account_data::IgnoredUsers;
 use wade_graph::{Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
 use wade_index::Reader;
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
-use wade_store::StreamPosition;
+use wade_store::{StreamPosition, rooms::Purge};
 
 use super::{ClientEvent, Context, event::cited};
 use crate::session::Session;
@@ -22,19 +22,32 @@ pub(crate) struct Viewer {
     slot: Slot,
     joined_until: LogIndex,
     ignored: IgnoredUsers,
+    /// The room has been purged, so the user may not even see what was said while they were in it.
+    is_shut_out: bool,
 }
 
 impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
         let joined_until = view.joined_until(&session.user_id)?;
         let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
-        Ok(Self { joined_until, ..Self::joined(view, session, ignored) })
+        let mut viewer = Self { joined_until, ..Self::joined(view, session, ignored) };
+        viewer.is_shut_out = joined_until == LogIndex::MIN
+            && view.store().purge_of(view.id())? == Some(Purge::AwaitingRestart)
+            && viewer.reach()?.is_none();
+        Ok(viewer)
     }
 
     /// For a user who is known to be joined.
     pub(crate) fn joined(view: &View, session: Session, ignored: IgnoredUsers) -> Self {
         let slot = Slot::member(&session.user_id);
-        Self { slot, joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
+        Self {
+            slot,
+            joined_until: LogIndex::MAX,
+            view: view.clone(),
+            session,
+            ignored,
+            is_shut_out: false,
+        }
     }
 
     pub(crate) fn is_joined(&self) -> bool {
@@ -67,7 +80,9 @@ impl Viewer {
 
     /// Of an ignored user's events only the state is shown ("Ignoring Users").
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
-        if entry.event.state_key().is_none() && self.ignored.contains(entry.event.sender()) {
+        if self.is_shut_out
+            || entry.event.state_key().is_none() && self.ignored.contains(entry.event.sender())
+        {
             return Ok(false);
         }
         self.view.user_may_see(&self.session.user_id, self.joined_until, entry)

@@ -12,9 +12,10 @@ use std::{iter, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{
-    OwnedEventId, OwnedServerName, ServerName,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, ServerName,
     api::federation::event::{get_event::v1 as get_event, get_room_state::v1 as get_state},
 };
+use serde::Deserialize;
 use tokio::{sync::mpsc, time};
 use wade_delivery::inbound::{Reminder, Reminders, Sighting};
 use wade_graph::{Membership, Pdu, RoomVersion};
@@ -189,5 +190,17 @@ impl Remote {
 /// Whether the user's last word is that they want no more of the room.
 fn has_quit_since(join: &Pdu, record: &MembershipRecord) -> bool {
     let declined_at = record.outside.as_ref().and_then(|outside| outside.declined_at);
-    record.is_forgotten || declined_at >= Some(join.origin_server_ts())
+    // Anybody can make an invite and take it back, so only the user's own leave counts by itself.
+    let own_leave = (record.outside.as_ref())
+        .filter(|_| record.membership == Membership::Leave)
+        .and_then(|outside| serde_json::from_str::<Signed>(outside.pdu.get()).ok())
+        .filter(|leave| leave.sender == join.sender());
+    let quit_at = declined_at.max(own_leave.map(|leave| leave.origin_server_ts));
+    record.is_forgotten || quit_at >= Some(join.origin_server_ts())
+}
+
+#[derive(Deserialize)]
+struct Signed {
+    sender: OwnedUserId,
+    origin_server_ts: MilliSecondsSinceUnixEpoch,
 }

@@ -140,7 +140,8 @@ impl Store {
 }
 
 impl Batch {
-    /// Records what the room's state says. An event already known from outside is not news.
+    /// Records what the room's state says. An event already known from outside is not news. A purged
+    /// room, which runs on until the next start, has no more say.
     pub fn set_membership(
         &mut self,
         user: &UserId,
@@ -155,7 +156,9 @@ impl Batch {
                 membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
                 departure = COALESCE(excluded.departure, memberships.departure),
                 position = CASE WHEN memberships.event_id = excluded.event_id
-                    THEN memberships.position ELSE excluded.position END",
+                    THEN memberships.position ELSE excluded.position END
+             WHERE NOT EXISTS (SELECT 1 FROM purged_rooms JOIN rooms USING (room)
+                               WHERE purged_rooms.room_id = ?2)",
             params![user, room, Packed(membership), event, departure.map(Packed)],
         );
         self.touch(user, Kind::Memberships);
@@ -168,7 +171,7 @@ impl Batch {
     }
 
     /// Lets a membership that has ended outlive the room's graph, and ends the right to its history.
-    pub fn detach_membership(&mut self, user: &UserId, room: &RoomId, outside: Outside) {
+    pub fn detach_membership(&mut self, user: &UserId, room: &RoomId, outside: Option<Outside>) {
         self.push(
             "UPDATE memberships SET outside = ?3, departure = NULL
              WHERE user_id = ?1 AND room_id = ?2 AND membership <> ?4",

@@ -31,6 +31,8 @@ const BY_ID: &[&str] = &[
     "DELETE FROM receipts WHERE room_id = ?1",
     "DELETE FROM refused_events WHERE room_id = ?1",
     "DELETE FROM stripped WHERE room_id = ?1",
+    // A mark names rows and state nodes, which would be another room's if this one is joined again.
+    "UPDATE memberships SET departure = NULL WHERE room_id = ?1",
 ];
 
 /// Some of a room's rows in one table.
@@ -129,11 +131,19 @@ impl Store {
         Ok(())
     }
 
-    /// It runs beside everything else.
-    pub async fn erase_unlisted_rooms(&self) -> Result<()> {
+    fn unlisted_rooms(&self) -> Result<Vec<RoomNumber>> {
         let sql = "SELECT room FROM purged_rooms
                    WHERE is_erased = 0 AND room NOT IN (SELECT room FROM rooms)";
-        for room in self.read(move |store| store.values::<RoomNumber>(sql, params![])).await? {
+        self.values(sql, params![])
+    }
+
+    pub fn is_erasing_rooms(&self) -> Result<bool> {
+        Ok(!self.unlisted_rooms()?.is_empty())
+    }
+
+    /// It runs beside everything else.
+    pub async fn erase_unlisted_rooms(&self) -> Result<()> {
+        for room in self.read(Self::unlisted_rooms).await? {
             let keys = room.keys();
             for rows in BY_NUMBER {
                 self.erase(rows, params![room]).await?;
@@ -146,6 +156,8 @@ impl Store {
                 let params = params![keys.start, keys.end, from, from + FINGERPRINTS_AT_ONCE];
                 self.erase(&EVENT_IDS, params).await?;
             }
+            // Free pages and the write-ahead log still have the bytes.
+            self.read(Self::reclaim).await?;
             let mut batch = Batch::default();
             batch.push("UPDATE purged_rooms SET is_erased = 1 WHERE room = ?1", params![room]);
             self.commit(batch).await?;

@@ -43,6 +43,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("put_aside.sql"),
     include_str!("to_device_bodies.sql"),
     include_str!("retired_tokens.sql"),
+    include_str!("purged_departures.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

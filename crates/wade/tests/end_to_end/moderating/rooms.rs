@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::{line_with, sees_leave, wade};
-use crate::harness::{Server, World, escape, eventually};
+use crate::harness::{Server, User, World, escape, eventually};
 
 async fn restart_and_erase(server: &mut Server, room: &str) {
     server.crash_and_restart().await;
@@ -109,4 +109,75 @@ async fn nothing_that_was_said_in_a_purged_room_stays_in_the_database() {
     wade(&home, &format!("rooms purge {room}")).await;
     restart_and_erase(&mut home, &room).await;
     assert!(has(&home, "zqkeptzq") && !has(&home, "zqgonezq"));
+}
+
+#[tokio::test]
+async fn a_purged_rooms_messages_are_not_left_in_the_sqlite_file() {
+    let mut home = World::on_sqlite().wade().await;
+    let ada = home.user("ada").await;
+    let room = ada.create_public_room().await;
+    for _ in 0..40 {
+        ada.say(&room, &"zqgonezq ".repeat(3000)).await;
+    }
+    wade(&home, &format!("rooms purge {room}")).await;
+    restart_and_erase(&mut home, &room).await;
+    assert!(!home.stored_text().contains("zqgonezq"));
+}
+
+#[tokio::test]
+async fn a_server_that_missed_the_leaves_does_not_bring_a_purged_room_back() {
+    let world = World::new();
+    let (mut home, mut hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+
+    hub.kill();
+    wade(&home, &format!("rooms purge {room}")).await;
+    home.set("federation.rejoin_after_s", 2);
+    restart_and_erase(&mut home, &room).await;
+    hub.start().await;
+    bob.say(&room, "More of it").await;
+
+    home.logs("the room counts in a user").await;
+    assert!(home.log().contains("a user who has left it"));
+    sees_leave(&bob, &room, &ada).await;
+    assert_eq!(ada.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+}
+
+#[tokio::test]
+async fn a_former_member_who_was_invited_back_reads_nothing_after_a_purge() {
+    let world = World::new();
+    let (mut home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, bob) = tokio::join!(home.user("ada"), home.user("cy"), hub.user("bob"));
+    let room = bob.create_room(json!({ "preset": "private_chat" })).await;
+    let enter = async |user: &User| {
+        bob.act(&room, "invite", user).await.ok();
+        user.join(&room, hub.name()).await;
+        user.state(&room).await;
+    };
+    enter(&ada).await;
+    let old = ada.say(&room, "Old").await;
+    for _ in 0..20 {
+        ada.say(&room, "While a member").await;
+    }
+    ada.leave(&room).await;
+    sees_leave(&bob, &room, &ada).await;
+    bob.act(&room, "invite", &ada).await.ok();
+
+    wade(&home, &format!("rooms purge {room}")).await;
+    assert_ne!(ada.event(&room, &old).await.status, 200);
+    let member = format!("m.room.member/{}", ada.id);
+    let is_out =
+        async || (bob.content(&room, &member).await.text("membership") == "leave").then_some(());
+    eventually("the invite has ended", is_out).await;
+    restart_and_erase(&mut home, &room).await;
+    enter(&cy).await;
+    let secret = bob.say(&room, "For members only").await;
+    cy.sees(&room, &secret).await;
+
+    ada.event(&room, &secret).await.refused(404, "M_NOT_FOUND");
+    ada.get(&format!("/rooms/{room}/state")).await.refused(403, "M_FORBIDDEN");
+    ada.get(&format!("/sync?filter={}", escape(r#"{"room":{"include_leave":true}}"#))).await.ok();
 }
