@@ -88,14 +88,8 @@ impl Cache {
     async fn add(&self, key: MediaKey, draft: Draft) -> Result<MediaFile> {
         let mut count = self.used.lock().await;
         // If anything fails from here on, the bytes are counted afresh next time.
-        let used = match count.take() {
-            Some(used) => used,
-            None => {
-                let usage = self.store.read(Store::cached_media_usage).await?;
-                usage.bytes + usage.files * FILE_OVERHEAD
-            }
-        };
-        let used = self.evict(used + draft.size + FILE_OVERHEAD).await?;
+        let used = self.counted(count.take()).await?;
+        let used = self.evict(used + draft.size + FILE_OVERHEAD, self.capacity).await?;
         let wanted = key.clone();
         let lost = self.store.read(move |store| store.media(&wanted)).await?;
 
@@ -107,14 +101,30 @@ impl Cache {
         self.folder.open(&record).await?.ok_or_else(not_found)
     }
 
-    /// Removes files until `used` is within the capacity, and returns what it has come down to.
-    async fn evict(&self, mut used: u64) -> Result<u64> {
-        while used > self.capacity {
+    /// Frees `bytes`, or all that it has, and more if it is then still above its capacity.
+    pub(crate) async fn shrink(&self, bytes: u64) -> wade_store::Result<()> {
+        let mut count = self.used.lock().await;
+        let used = self.counted(count.take()).await?;
+        *count = Some(self.evict(used, self.capacity.min(used.saturating_sub(bytes))).await?);
+        Ok(())
+    }
+
+    async fn counted(&self, known: Option<u64>) -> wade_store::Result<u64> {
+        if let Some(used) = known {
+            return Ok(used);
+        }
+        let usage = self.store.read(Store::cached_media_usage).await?;
+        Ok(usage.bytes + usage.files * FILE_OVERHEAD)
+    }
+
+    /// Removes files until `used` is within `limit`, and returns what it has come down to.
+    async fn evict(&self, mut used: u64, limit: u64) -> wade_store::Result<u64> {
+        while used > limit {
             let stalest =
                 self.store.read(|store| store.stalest_cached_media(EVICTION_PAGE)).await?;
             let (mut batch, mut evicted) = (Batch::default(), Vec::new());
             for record in stalest {
-                if used > self.capacity {
+                if used > limit {
                     used = used.saturating_sub(cost(&record));
                     batch.remove_media(&record.key);
                     evicted.push(record);

@@ -1,4 +1,4 @@
-//! Removing the files in the cache that nobody has wanted for a long time.
+//! Removing the files in the cache that nobody has wanted for a long time, or whose space is needed.
 
 use wade_http::Result;
 
@@ -7,6 +7,11 @@ use crate::Media;
 const FILES_AT_ONCE: u64 = 256;
 
 impl Media {
+    /// Frees `bytes` of the cache, or all of it, and in any case brings it within its capacity.
+    pub async fn shrink_cache(&self, bytes: u64) -> wade_store::Result<()> {
+        self.0.cache.shrink(bytes).await
+    }
+
     /// Removes other servers' files and thumbnails that were last used before `time`, in milliseconds
     /// since 1970. They are fetched or made again if anybody wants them.
     pub async fn expire_unused_since(&self, time: u64) -> Result<()> {

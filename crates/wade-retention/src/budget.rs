@@ -1,8 +1,10 @@
 //! Which rows to give up when the disk budget runs short.
 //!
-//! They are taken from whichever room has the most, so a busy room cannot push out a quiet one's history.
+//! Each room has an equal share of the space, and what a small room leaves of its share goes to the
+//! others. Only a room that holds more than its share gives up rows. If it cannot, the budget is not
+//! met: no room pays for another.
 
-use std::{cmp::Reverse, ops::Range};
+use std::ops::Range;
 
 use wade_rooms::LogIndex;
 
@@ -36,6 +38,8 @@ impl Budget {
 
 /// What one room has.
 pub(crate) struct Holding {
+    /// On the disk, including what cannot expire.
+    pub(crate) bytes: u64,
     /// The newest first.
     pub(crate) stretches: Vec<Range<LogIndex>>,
     /// The rows before this are old enough to go.
@@ -45,6 +49,10 @@ pub(crate) struct Holding {
 impl Holding {
     pub(crate) fn rows(&self) -> u64 {
         self.stretches.iter().map(length).sum()
+    }
+
+    pub(crate) fn can_give(&self) -> bool {
+        self.after_oldest(1).is_some()
     }
 
     /// The row after the oldest `count`, or after as many as may go. `None` if none may.
@@ -60,18 +68,29 @@ impl Holding {
     }
 }
 
-/// Which room is to give up rows, and those before which row. It gives up about `excess` of the `used`
-/// bytes, but does not go far below the next largest room.
+/// Which room is to give up rows, and those before which row, so that `excess` of the `used` bytes go.
 pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize, LogIndex)> {
-    let mut able =
-        Vec::from_iter((0..rooms.len()).filter(|&at| rooms[at].after_oldest(1).is_some()));
-    able.sort_by_key(|&at| Reverse(rooms[at].rows()));
-    let (largest, next) = (*able.first()?, able.get(1).map_or(0, |&at| rooms[at].rows()));
-    let (rows, all) = (rooms[largest].rows(), rooms.iter().map(Holding::rows).sum::<u64>());
-    // Rows are only a part of what is used, so this is too few rather than too many.
-    let wanted = excess / used.div_ceil(all).max(1);
-    let count = wanted.min((rows - next).max(rows / 8)).max(FEWEST_ROWS);
-    Some((largest, rooms[largest].after_oldest(count)?))
+    let (target, all) = (used.saturating_sub(excess), rooms.iter().map(|it| it.bytes).sum::<u64>());
+    // Uploads and all else that cannot expire have half of the budget at most at the rooms' cost.
+    let share = share_of(all.saturating_sub(excess).max(target / 2), rooms);
+    let over = rooms.iter().enumerate().filter(|(_, room)| room.bytes > share && room.can_give());
+    let (at, room) = over.max_by_key(|(_, room)| room.bytes)?;
+    // The rows that are shown are only a part of what it holds, so this is too few rather than too many.
+    let count = (room.bytes - share) / room.bytes.div_ceil(room.rows());
+    Some((at, room.after_oldest(count.max(FEWEST_ROWS))?))
+}
+
+/// The most that each room may hold, if they are all to fit in `space`.
+fn share_of(mut space: u64, rooms: &[Holding]) -> u64 {
+    let mut sizes = Vec::from_iter(rooms.iter().map(|room| room.bytes));
+    sizes.sort_unstable();
+    for (bytes, left) in sizes.into_iter().zip((1..=rooms.len() as u64).rev()) {
+        if bytes > space / left {
+            return space / left;
+        }
+        space -= bytes;
+    }
+    u64::MAX
 }
 
 fn length(stretch: &Range<LogIndex>) -> u64 {
@@ -82,22 +101,45 @@ fn length(stretch: &Range<LogIndex>) -> u64 {
 mod tests {
     use super::*;
 
+    /// Each row takes 1,000 bytes.
     fn room(stretches: &[(u64, u64)], old_until: u64) -> Holding {
         let stretches = stretches.iter().map(|&(start, end)| LogIndex(start)..LogIndex(end));
-        Holding { stretches: stretches.collect(), old_until: LogIndex(old_until) }
+        let room =
+            Holding { bytes: 0, stretches: stretches.collect(), old_until: LogIndex(old_until) };
+        Holding { bytes: room.rows() * 1000, ..room }
     }
 
     #[test]
-    fn the_largest_room_pays_until_it_is_no_longer_the_largest() {
+    fn the_largest_room_pays_until_it_is_down_to_its_share() {
         let rooms = [room(&[(0, 30_000)], 30_000), room(&[(0, 70_000)], 70_000)];
         assert_eq!(choose(&rooms, 5_000_000, 100_000_000), Some((1, LogIndex(5_000))));
-        assert_eq!(choose(&rooms, 90_000_000, 100_000_000), Some((1, LogIndex(40_000))));
+        assert_eq!(choose(&rooms, 40_000_000, 100_000_000), Some((1, LogIndex(40_000))));
+        assert_eq!(choose(&rooms, 90_000_000, 100_000_000), Some((1, LogIndex(65_000))));
+    }
+
+    #[test]
+    fn no_room_pays_for_one_that_cannot() {
+        let partial = room(&[(0, 90_000)], 0);
+        let of_few_large_events = Holding { bytes: 90_000_000, ..room(&[(0, 2_000)], 2_000) };
+        for hog in [partial, of_few_large_events] {
+            let rooms = [room(&[(0, 10_000)], 10_000), hog];
+            assert_eq!(choose(&rooms, 70_000_000, 100_000_000), None);
+            // It does not keep another room from being held to its own share.
+            assert_eq!(choose(&rooms, 84_000_000, 100_000_000), Some((0, LogIndex(2_000))));
+        }
+    }
+
+    #[test]
+    fn uploads_leave_the_rooms_half_of_the_budget() {
+        let rooms = [room(&[(0, 10_000)], 10_000)];
+        assert_eq!(choose(&rooms, 980_000_000, 1_000_000_000), None);
+        assert_eq!(choose(&rooms, 990_000_000, 1_000_000_000), Some((0, LogIndex(5_000))));
     }
 
     #[test]
     fn rows_are_counted_across_participations() {
         let rooms = [room(&[(50_000, 58_000), (0, 2_000)], 58_000)];
-        assert_eq!(choose(&rooms, 3_000, 10_000), Some((0, LogIndex(51_000))));
+        assert_eq!(choose(&rooms, 3_000_000, 10_000_000), Some((0, LogIndex(51_000))));
     }
 
     #[test]

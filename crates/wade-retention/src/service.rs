@@ -19,6 +19,9 @@ use crate::{
 /// Between hiding rows and removing them, so that a request which has just found one can still read it.
 const GRACE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_hours(1);
+/// Measuring the rooms reads much of the database. When it was in vain, this many times as long passes
+/// before the next.
+const REST_PER_MEASURING: u32 = 20;
 
 pub struct Parts {
     pub store: Store,
@@ -29,7 +32,8 @@ pub struct Parts {
 
 pub fn start(policy: Policy, Parts { store, rooms, media, delivery }: Parts) {
     let sweeper = Sweeper::new(delivery);
-    let service = Service { policy, store, rooms, media, sweeper, noted: None, warned: None };
+    let (noted, warned, measure_after) = (None, None, Instant::now());
+    let service = Service { policy, store, rooms, media, sweeper, noted, warned, measure_after };
     wade_tasks::spawn_service("retention", service.run());
 }
 
@@ -43,10 +47,15 @@ struct Service {
     noted: Option<StreamPosition>,
     /// When the operator was last told that the budget cannot be met.
     warned: Option<Instant>,
+    measure_after: Instant,
 }
 
 impl Service {
     async fn run(mut self) {
+        // Its capacity may have been lowered since the last start.
+        if let Err(error) = self.media.shrink_cache(0).await {
+            tracing::warn!("the cache of media stays as it is for now: {error}");
+        }
         let mut next_step = Instant::now();
         loop {
             time::sleep(self.policy.pause()).await;
@@ -120,14 +129,18 @@ impl Service {
     }
 
     async fn keep_within(&mut self, budget: Budget) -> Result<()> {
-        let mut used = self.bytes_used().await?;
-        if !budget.is_short(used) {
+        let before = self.bytes_used().await?;
+        if !budget.is_short(before) {
             return Ok(());
         }
-        let before = used;
+        let mut used = self.shrink_cache(budget, before).await?;
+        // A purged room's space is about to be free.
+        if !budget.is_short(used) || self.store.read(Store::is_erasing_rooms).await? {
+            return Ok(());
+        }
         while budget.excess(used) > 0 && self.give_up_rows(budget, used).await? {
             self.store.read(Store::reclaim).await?;
-            used = self.bytes_used().await?;
+            used = self.shrink_cache(budget, self.bytes_used().await?).await?;
         }
         let (used_mib, freed_mib) = (used >> 20, before.saturating_sub(used) >> 20);
         if !budget.is_short(used) {
@@ -139,17 +152,25 @@ impl Service {
         Ok(())
     }
 
+    /// What can be fetched again goes before any message. Gives the bytes that are then used.
+    async fn shrink_cache(&self, budget: Budget, used: u64) -> Result<u64> {
+        self.media.shrink_cache(budget.excess(used)).await?;
+        self.bytes_used().await
+    }
+
     /// Says whether any room could.
     async fn give_up_rows(&mut self, budget: Budget, used: u64) -> Result<bool> {
         // A long series of these must not leave the messages that come meanwhile without a time.
         clock::note_time(&self.store, &mut self.noted).await?;
         let cutoff = Cutoff::at(&self.store, budget.messages_at_least).await?;
-        let Some(cutoff) = cutoff else { return Ok(false) };
+        let began = Instant::now();
+        let Some(cutoff) = cutoff.filter(|_| began >= self.measure_after) else { return Ok(false) };
         let (rooms, mut holdings) = (self.rooms.all(), Vec::new());
         for room in &rooms {
             holdings.push(room.read(move |view| holding(view, cutoff)).await?);
         }
         let Some((chosen, row)) = budget::choose(&holdings, budget.excess(used), used) else {
+            self.measure_after = Instant::now() + began.elapsed() * REST_PER_MEASURING;
             return Ok(false);
         };
         rooms[chosen].expire_before(row, cutoff.time).await?;
@@ -169,5 +190,6 @@ impl Service {
 fn holding(view: &View, cutoff: Cutoff) -> Result<Holding> {
     let may_expire = view.status().is_steady && !view.status().state.is_partial();
     let old_until = if may_expire { cutoff.row_in(view)? } else { LogIndex::MIN };
-    Ok(Holding { stretches: view.stretches()?, old_until })
+    let bytes = view.store().bytes_of_room(view.number())?;
+    Ok(Holding { bytes, stretches: view.stretches()?, old_until })
 }

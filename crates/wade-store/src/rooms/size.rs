@@ -1,9 +1,9 @@
-//! Roughly how much space a room takes. Adding it all up would mean reading the whole history.
+//! How much space a room takes.
 
 use ruma::api::Direction;
 
 use super::RoomNumber;
-use crate::{Result, Store, tables::Table};
+use crate::{Result, Store, tables::Table, value::params};
 
 /// From each table, evenly spaced.
 const SAMPLES: u64 = 64;
@@ -18,6 +18,21 @@ pub struct RoomSize {
 }
 
 impl Store {
+    /// It adds up every event, state node and pending event, since a few large ones would escape a
+    /// sample. That reads much of the room.
+    pub fn bytes_of_room(&self, room: RoomNumber) -> Result<u64> {
+        let sql = "SELECT CAST(COALESCE(SUM(bytes), 0) AS BIGINT) FROM (
+                       SELECT SUM(LENGTH(block)) + COUNT(*) * ?4 AS bytes FROM events
+                           WHERE key >= ?2 AND key < ?3
+                       UNION ALL SELECT SUM(LENGTH(block)) FROM state_nodes WHERE key >= ?2 AND key < ?3
+                       UNION ALL SELECT SUM(LENGTH(record)) FROM pending WHERE room = ?1
+                   ) AS parts";
+        let keys = room.keys();
+        let bytes = self.value(sql, params![room, keys.start, keys.end, BYTES_BESIDE_AN_EVENT])?;
+        Ok(bytes.unwrap_or(0))
+    }
+
+    /// A quick estimate.
     pub fn room_size(&self, room: RoomNumber) -> Result<RoomSize> {
         let (events, event_bytes) = self.sample(Table::Events, room)?;
         let (_, state_bytes) = self.sample(Table::Nodes, room)?;

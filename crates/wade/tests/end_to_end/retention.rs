@@ -151,3 +151,64 @@ async fn another_servers_file_expires_and_an_upload_does_not() {
     assert_eq!(download(&bob, &ours).await.body().len(), 300);
     assert_eq!(download(&bob, &theirs).await.body().len(), 5000);
 }
+
+/// A server, Ada, her quiet room of 2,500 messages, and the oldest of those.
+async fn with_a_quiet_room(world: &World) -> (Server, User, String, String) {
+    let mut server = Server::new(world);
+    server.set("retention.messages_at_least", "1s").start().await;
+    let (ada, quiet) = public_room(&server).await;
+    let oldest = escape(&ada.say(&quiet, "The oldest of all").await);
+    chat(&ada, &quiet, 2500, "A short entry").await;
+    (server, ada, quiet, oldest)
+}
+
+/// Random, since PostgreSQL would compress anything else.
+fn long_text() -> String {
+    String::from_iter(noise(60_000).iter().map(|byte| char::from(b'#' + byte % 56)))
+}
+
+#[tokio::test]
+async fn a_quiet_room_does_not_pay_for_a_room_that_cannot_free_its_space() {
+    let (mut server, ada, quiet, oldest) = with_a_quiet_room(&World::new()).await;
+    let lobby = ada.create_public_room().await;
+    for _ in 0..200 {
+        ada.set_topic(&lobby, &long_text()).await;
+        ada.say(&lobby, &long_text()).await;
+    }
+    server.stop().await;
+    server.set("retention.disk_budget_mib", 32).start().await;
+
+    server.logs("no more messages may expire").await;
+    // The first warning may come before any message is old enough. This one is given up after them.
+    let (ada, busy) = (&ada, &ada.create_public_room().await);
+    let first = escape(&ada.say(busy, "The first").await);
+    chat(ada, busy, 3000, &long_text()[..3900]).await;
+    let has_paid = async || (ada.event(busy, &first).await.status == 404).then_some(());
+    eventually("a room that is above its share has paid", has_paid).await;
+    ada.event(&quiet, &oldest).await.ok();
+}
+
+#[tokio::test]
+async fn the_cache_of_media_goes_before_any_message() {
+    let world = World::new();
+    let (mut home, ada, quiet, oldest) = with_a_quiet_room(&world).await;
+    let away = world.wade().await;
+    let (bob, file) = (away.user("bob").await, noise(2 << 20));
+    for _ in 0..12 {
+        download(&ada, &upload(&bob, "theirs", "x/y", &file).await).await;
+    }
+    // With these, even a quarter of the budget is too much for the cache.
+    for _ in 0..6 {
+        upload(&ada, "ours", "x/y", &file).await;
+    }
+    home.stop().await;
+    home.set("retention.disk_budget_mib", 32).start().await;
+
+    let folder = home.data_dir().join("media");
+    let is_settled = async || {
+        (bytes_in(&folder) < 17 << 20 || ada.event(&quiet, &oldest).await.status != 200)
+            .then_some(())
+    };
+    eventually("the budget has been applied", is_settled).await;
+    ada.event(&quiet, &oldest).await.ok();
+}
