@@ -39,4 +39,4 @@ One run on a busy machine, with a thumbnail of 800 by 600:
 
 ## Whether it still stands
 
-Yes. `wade backup` leaves the folder to the operator's usual tools, and a standby must share it. Thumbnails of animations are still images, and there are no previews of links.
+Yes. `wade backup` copies the uploads, and a standby must share the folder ([or it does not start](bugs/a-failover-lost-the-uploads.md)). Thumbnails of animations are still images, and there are no previews of links.

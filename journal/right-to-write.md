@@ -31,7 +31,8 @@ transaction that holds the row, writes its own term, and only then loads anythin
 either came before that and is seen, or fails.
 
 **A lost answer.** The same row counts commits. The process reconnects, claims the row as a successor would, and reads the count. Claiming waits for the old
-transaction to end, and is itself a commit, so synchronous replicas have the old one too. A count that has gone down shows that the database has lost commits.
+transaction to end, and is itself a commit, so synchronous replicas have the old one too. A count that has gone down shows that the database has lost commits,
+and the next active process [treats it as restored](bugs/lost-commits-were-found-and-forgotten.md).
 
 **Answering.** The holder adds one to a counter in `wade_lease` twice a second, and may answer for 2.5 s after it *sent* a renewal
 that succeeded. A standby takes over once it has watched the counter stand still for 3 s. Each measures a duration on its own clock. The lease is

@@ -154,7 +154,8 @@ impl Folder {
     }
 }
 
-pub(crate) fn path_of(root: &Path, file: &str) -> PathBuf {
+/// Where the file of that name is, in the media folder `root`.
+pub fn path_of(root: &Path, file: &str) -> PathBuf {
     root.join(file.get(..2).unwrap_or_default()).join(file)
 }
 

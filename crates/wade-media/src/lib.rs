@@ -34,6 +34,7 @@ use wade_store::Store;
 
 pub use self::{
     answer::{MediaFile, Multipart},
+    folder::path_of,
     import::copy_into,
     labels::Labels,
     previews::Previews,
@@ -48,6 +49,8 @@ use self::{cache::Cache, folder::Folder, remote::Fetcher, thumbnail::Thumbnailer
 pub struct Settings {
     /// All the processes of one server share it.
     pub folder: PathBuf,
+    /// Uploads that were made until this time, in milliseconds since 1970, may be missing from the folder.
+    pub lost_until: u64,
     /// Both for an upload and for another server's file.
     pub max_file_bytes: u64,
     pub user_quota_bytes: u64,

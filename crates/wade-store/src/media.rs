@@ -31,6 +31,18 @@ pub struct MediaUsage {
     pub bytes: u64,
 }
 
+/// The files of the newest uploads, the newest first, and then of some others, since an ID is random.
+/// Those made until `?1` are left out.
+pub(crate) const SOME_UPLOADS: [&str; 2] = [
+    "SELECT file, last_used FROM media WHERE uploader IS NOT NULL AND last_used > ?1
+     ORDER BY last_used DESC LIMIT 32",
+    "SELECT file, last_used FROM media WHERE uploader IS NOT NULL AND last_used > ?1
+     ORDER BY server_name, media_id LIMIT 32",
+];
+
+/// An upload's name in the media folder, and when it was made.
+pub type UploadedFile = (String, u64);
+
 type Row = (OwnedServerName, String, String, String, u64, Option<String>, Option<String>, u64);
 
 fn record(row: Row) -> MediaRecord {
@@ -84,6 +96,12 @@ impl Store {
                    FROM media WHERE server_name = ?1 AND media_id = ?2";
         let rows = self.rows(sql, params![&*key.server_name, &*key.media_id])?;
         Ok(rows.into_iter().map(record).collect())
+    }
+
+    /// A sample of the uploads made after a time. It begins with the newest.
+    pub fn some_uploads(&self, after: u64) -> Result<Vec<UploadedFile>> {
+        let [newest, others] = SOME_UPLOADS.map(|sql| self.rows(sql, params![after]));
+        Ok([newest?, others?].concat())
     }
 
     /// The newest first.

@@ -9,7 +9,6 @@ use wade_appservices::Appservices;
 use wade_client::{ClientApi, Registration, WebClients};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, WebClient};
-use wade_rooms::Rooms;
 use wade_store::Store;
 use wade_tasks::spawn;
 
@@ -44,8 +43,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let enrolling = appservices.clone();
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let transport = Transport::new(identity.clone(), outgoing)?;
-    let rooms =
-        Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
+    let rooms = home.open_rooms().await?;
     spawn(erase_purged_rooms(store.clone()));
     let features = Features::start(
         &identity.server_name,

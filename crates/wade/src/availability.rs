@@ -3,7 +3,10 @@
 //! Processes that share a PostgreSQL database compete for its lease. The holder is *active*. The
 //! others *stand by*: they hold nothing in memory, and refuse every request with 503.
 
-use std::{future, time::Duration};
+use std::{
+    future,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use axum::{
@@ -18,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use wade_http::Connections;
 use wade_http::MatrixError;
 use wade_store::{
-    Error,
+    Error, Sqlite,
     postgres::{Address, Candidate, Lease, Postgres},
 };
 
@@ -27,22 +30,28 @@ use crate::{
     health::{READINESS_PATH, with_health},
     listener::Listener,
     storage::Storage,
+    uploads,
 };
 
 /// How often a standby tries a database that is away.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
+/// How often a standby makes sure that it could serve the uploads. The operator should hear that it
+/// cannot before it is needed.
+const CHECK_UPLOADS_EVERY: Duration = Duration::from_secs(10);
+
 /// Returns once this process has the right to write, and refuses requests until then.
 pub(crate) async fn stand_by(
     folder: DataDir,
     address: &Address,
+    media: &wade_media::Settings,
     listeners: [&Listener; 2],
 ) -> Result<Storage> {
     let mut candidate = Candidate::new(address);
     let refusing = CancellationToken::new();
     let _until_active = refusing.drop_guard_ref();
     let mut idle_listeners = Some(listeners);
-    let mut was_reachable = true;
+    let (mut was_reachable, mut next_check) = (true, Instant::now());
     loop {
         let outcome;
         (outcome, candidate) = spawn_blocking(move || {
@@ -52,7 +61,17 @@ pub(crate) async fn stand_by(
         .await?;
         match outcome {
             Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
-            Ok(None) => was_reachable = true,
+            Ok(None) => {
+                was_reachable = true;
+                if Instant::now() >= next_check {
+                    next_check = Instant::now() + CHECK_UPLOADS_EVERY;
+                    if !folder.path().join(Sqlite::FILE).exists() {
+                        folder.mark_as_on_postgres();
+                    }
+                    let media = media.clone();
+                    candidate = spawn_blocking(move || check_uploads(candidate, &media)).await??;
+                }
+            }
             // A wrong password, say. A database that is away may only be failing over.
             Err(error @ Error::Failed(_)) => {
                 return Err(error).with_context(|| format!("cannot use {address}"));
@@ -76,6 +95,15 @@ pub(crate) async fn stand_by(
     }
 }
 
+fn check_uploads(mut candidate: Candidate, media: &wade_media::Settings) -> Result<Candidate> {
+    // A database that cannot be asked now is asked at the takeover.
+    let mut check =
+        || uploads::check(media, &candidate.some_uploads(media.lost_until).unwrap_or_default());
+    // An admin may have deleted an upload between the question and the look at the folder.
+    check().or_else(|_| check())?;
+    Ok(candidate)
+}
+
 /// Lets `api` answer only while `lease` is valid.
 pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
     match lease {
@@ -84,10 +112,16 @@ pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
     }
 }
 
-/// Waits until the lease is gone for good, which without one is never.
+/// Waits until the lease is gone for good, which without one is never. If the database has lost
+/// commits, it also waits until the next active process is sure to know.
 pub(crate) async fn lost(lease: Option<&Lease>) {
     match lease {
-        Some(lease) => lease.lost().await,
+        Some(lease) => {
+            lease.lost().await;
+            while lease.report_lost_commits().await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+        }
         None => future::pending().await,
     }
 }

@@ -1,24 +1,58 @@
-//! `wade backup` and `wade restore`. A backup is a folder with the database and the secrets.
+//! `wade backup` and `wade restore`. A backup is a folder with the database, the secrets and the uploads.
 
-use std::{fs, path::Path};
-
-use anyhow::{Context, Result, bail, ensure};
-use ruma::ServerName;
-use wade_store::{Sqlite, SqliteFile};
-
-use crate::{
-    data_dir::{DataDir, LASTING_SECRETS, RESTORED_FILE},
-    settings::Settings,
+use std::{
+    fs,
+    path::{Path, PathBuf},
 };
 
-pub(crate) fn backup(settings: &Settings, folder: &Path) -> Result<()> {
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use ruma::ServerName;
+use wade_store::{Sqlite, SqliteFile, media::UploadedFile};
+
+use crate::{
+    data_dir::{DataDir, LASTING_SECRETS, RESTORED_FILE, ensure_on_sqlite},
+    settings::Settings,
+    uploads,
+};
+
+/// In a backup.
+const MEDIA_FOLDER: &str = "media";
+
+#[derive(Args)]
+pub(crate) struct Backup {
+    folder: PathBuf,
+    /// Leave out the users' uploads, since you back up the media folder with other tools.
+    #[arg(long)]
+    without_uploads: bool,
+}
+
+pub(crate) fn backup(
+    settings: &Settings,
+    Backup { folder, without_uploads }: Backup,
+) -> Result<()> {
+    let media = &settings.media;
     if let Some(database) = &settings.postgres {
         bail!(
-            "all of this server is in {database}, its signing key too; \
-             back that up with `pg_dump` or your usual tools, as docs/postgresql.md describes"
+            "this server is in {database}, its signing key too, and its uploads are in {}; \
+             back up the former with `pg_dump` and then copy the latter, as docs/postgresql.md describes",
+            media.folder.display()
         );
     }
-    copy(&settings.data_dir, folder, &settings.server_name, Purpose::Backup)?;
+    ensure_on_sqlite(&settings.data_dir)?;
+    let copy_uploads = |to: &DataDir, uploads: &[UploadedFile]| {
+        if without_uploads {
+            println!("The {} uploads in {} are left out", uploads.len(), media.folder.display());
+            return Ok(());
+        }
+        uploads::check(media, uploads)?;
+        let missing = uploads::copy(uploads, &media.folder, &folder.join(MEDIA_FOLDER), to)?;
+        if missing > 0 {
+            println!("{missing} uploads are missing from {}", media.folder.display());
+        }
+        Ok(())
+    };
+    copy(&settings.data_dir, &folder, &settings.server_name, Purpose::Backup, copy_uploads)?;
     println!("Backed up {} to {}", settings.server_name, folder.display());
     Ok(())
 }
@@ -30,7 +64,16 @@ pub(crate) fn restore(settings: &Settings, folder: &Path) -> Result<()> {
              `pg_restore` and run `wade restored`, or restore a SQLite backup without `storage.url` and run `wade migrate`"
         );
     }
-    copy(folder, &settings.data_dir, &settings.server_name, Purpose::Restore)?;
+    ensure_on_sqlite(&settings.data_dir)?;
+    let media = &settings.media.folder;
+    let copy_uploads = |to: &DataDir, uploads: &[UploadedFile]| {
+        let missing = uploads::copy(uploads, &folder.join(MEDIA_FOLDER), media, to)?;
+        if missing > 0 {
+            println!("{missing} uploads are not in the backup; copy them into {}", media.display());
+        }
+        Ok(())
+    };
+    copy(folder, &settings.data_dir, &settings.server_name, Purpose::Restore, copy_uploads)?;
     println!("Restored {} from {}", settings.server_name, folder.display());
     Ok(())
 }
@@ -42,7 +85,13 @@ enum Purpose {
 }
 
 /// Overwrites nothing. The database comes last, so a folder that has one is complete.
-fn copy(from: &Path, to: &Path, server_name: &ServerName, purpose: Purpose) -> Result<()> {
+fn copy(
+    from: &Path,
+    to: &Path,
+    server_name: &ServerName,
+    purpose: Purpose,
+    copy_uploads: impl FnOnce(&DataDir, &[UploadedFile]) -> Result<()>,
+) -> Result<()> {
     let path = from.join(Sqlite::FILE);
     let cannot_use = || format!("cannot use {}", path.display());
     let database = SqliteFile::open(&path).with_context(cannot_use)?;
@@ -65,5 +114,10 @@ fn copy(from: &Path, to: &Path, server_name: &ServerName, purpose: Purpose) -> R
     if purpose == Purpose::Restore {
         to.create(RESTORED_FILE, |_| Ok(()))?;
     }
-    to.create(Sqlite::FILE, |draft| Ok(database.copy_to(draft)?))
+    to.create(Sqlite::FILE, |draft| {
+        database.copy_to(draft)?;
+        // The server may be running, so it is the copy that says which uploads go with it.
+        let uploads = SqliteFile::open(draft)?.uploads()?;
+        copy_uploads(&to, &uploads)
+    })
 }

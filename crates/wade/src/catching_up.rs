@@ -1,8 +1,7 @@
 //! The operator's say in whether a stopped server will sign events before it has caught up.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ruma::OwnedRoomId;
-use wade_rooms::Rooms;
 
 use crate::{
     data_dir::{DataDir, RESTORED_FILE},
@@ -13,12 +12,9 @@ use crate::{
 
 /// `wade restored`, which is also the last step of `wade restore`.
 pub(crate) async fn restored(settings: &Settings) -> Result<()> {
-    // Opening the server then discards the one-time keys that may have been handed out since.
-    DataDir::open(&settings.data_dir)?.create(RESTORED_FILE, |_| Ok(()))?;
-    let (_home, rooms) = open(settings).await?;
-    for room in rooms.all() {
-        room.begin_catching_up().await?;
-    }
+    let storage = existing_storage(settings)?;
+    storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
+    Home::open(storage, &settings.server_name).await?.open_rooms().await?;
     println!("No event will be signed in a shared room until it has caught up with other servers");
     println!(
         "Other rooms wait for `federation.restored_wait_s`, in case a server has joined since"
@@ -28,7 +24,8 @@ pub(crate) async fn restored(settings: &Settings) -> Result<()> {
 
 /// `wade sign-anyway`, for one room or for all.
 pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) -> Result<()> {
-    let (_home, rooms) = open(settings).await?;
+    let home = Home::open(existing_storage(settings)?, &settings.server_name).await?;
+    let rooms = home.open_rooms().await?;
     let chosen = match room {
         Some(id) => vec![rooms.get(&id).with_context(|| format!("there is no room {id}"))?],
         None => rooms.all(),
@@ -42,9 +39,11 @@ pub(crate) async fn sign_anyway(settings: &Settings, room: Option<OwnedRoomId>) 
     Ok(())
 }
 
-async fn open(settings: &Settings) -> Result<(Home, Rooms)> {
+fn existing_storage(settings: &Settings) -> Result<Storage> {
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
-    let home = Home::open(storage, &settings.server_name).await?;
-    let rooms = Rooms::open(home.store.clone(), home.identity.clone()).await?;
-    Ok((home, rooms))
+    ensure!(
+        storage.has_run()?,
+        "no server has run on {storage}; is `storage.url` as the server has it?"
+    );
+    Ok(storage)
 }

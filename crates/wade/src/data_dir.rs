@@ -9,9 +9,14 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use rustix::process::geteuid;
+use wade_store::Sqlite;
 
 /// Says that the database has been put back to an earlier copy. The next start removes it.
 pub(crate) const RESTORED_FILE: &str = "restored";
+/// Says that the server is in PostgreSQL, so that a command which lacks its URL does not turn to SQLite.
+pub(crate) const ON_POSTGRES_FILE: &str = "on-postgresql";
+/// What `wade migrate` leaves of the database.
+pub(crate) const MIGRATED_FILE: &str = "migrated.sqlite";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.
@@ -62,6 +67,15 @@ impl DataDir {
         Ok(secret.trim().to_owned())
     }
 
+    /// See [`ON_POSTGRES_FILE`]. A full disk must not keep a process from taking over.
+    pub(crate) fn mark_as_on_postgres(&self) {
+        if !self.path.join(ON_POSTGRES_FILE).exists()
+            && let Err(error) = self.create(ON_POSTGRES_FILE, |_| Ok(()))
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+
     /// Renames a file, in a way that survives a power cut.
     pub(crate) fn rename(&self, from: &str, to: &str) -> Result<()> {
         let renamed = fs::rename(self.path.join(from), self.path.join(to));
@@ -73,23 +87,60 @@ impl DataDir {
     /// Makes a private file, which `fill` writes under another name. After a power cut the file is
     /// whole or absent, and once this returns it is whole.
     pub(crate) fn create(&self, name: &str, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-        let path = self.path.join(name);
+        self.create_at(&self.path.join(name), fill)
+    }
+
+    /// [`Self::create`] for a file anywhere, with the folders that it needs.
+    pub(crate) fn create_at(
+        &self,
+        path: &Path,
+        fill: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<()> {
         let draft = path.with_added_extension("draft");
         let create = || -> Result<()> {
+            let folder = self.own_folder(path.parent().context("it is no file")?)?;
             let file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            // Root may be running a command for a server that has a user of its own.
-            if geteuid().is_root() {
-                fchown(&file, Some(self.locked.metadata()?.uid()), None).ok();
-            }
+            self.adopt(&file)?;
             fill(&draft)?;
             file.sync_all()?;
-            fs::rename(&draft, &path)?;
-            Ok(self.locked.sync_all()?)
+            fs::rename(&draft, path)?;
+            Ok(folder.sync_all()?)
         };
         // A draft that filled the disk must not keep it full.
         let created = create().inspect_err(|_| drop(fs::remove_file(&draft)));
         created.with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    fn own_folder(&self, path: &Path) -> io::Result<File> {
+        if path.as_os_str().is_empty() || path.try_exists()? {
+            return File::open(path.join("."));
+        }
+        path.parent().map(|parent| self.own_folder(parent)).transpose()?;
+        let folder = create_folder(path)?;
+        self.adopt(&folder).map(|()| folder)
+    }
+
+    /// Root may be running a command for a server that has a user of its own.
+    fn adopt(&self, file: &File) -> io::Result<()> {
+        if geteuid().is_root() {
+            fchown(file, Some(self.locked.metadata()?.uid()), None).ok();
+        }
+        Ok(())
+    }
+}
+
+/// Fails if the server of the data folder at `path` is known to be in PostgreSQL.
+pub(crate) fn ensure_on_sqlite(path: &Path) -> Result<()> {
+    let has = |name| path.join(name).exists();
+    let sign = [ON_POSTGRES_FILE, MIGRATED_FILE].into_iter().find(|&name| has(name));
+    match sign.filter(|&name| name == ON_POSTGRES_FILE || !has(Sqlite::FILE)) {
+        None => Ok(()),
+        Some(name) => bail!(
+            "this server is in PostgreSQL, and neither `storage.url` nor WADE_STORAGE__URL is set; \
+             if it really is to be on SQLite, move {} away",
+            path.join(name).display()
+        ),
     }
 }
 

@@ -34,7 +34,7 @@ impl Embedded {
     ) -> Result<Self> {
         let mut settings = Settings::load(Some(settings_file))?;
         settings.federation.outgoing.network = Some(network);
-        let storage = Storage::local(DataDir::open(&settings.data_dir)?);
+        let storage = Storage::local(DataDir::open(&settings.data_dir)?)?;
         let home = Home::open_with(storage, &settings.server_name, |_| Ok(store)).await?;
         let connections = Connections::new(settings.trusted_proxies.clone());
         let Assembled { client_api, federation_api, .. } = assemble(settings, &home).await?;

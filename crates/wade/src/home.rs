@@ -5,6 +5,7 @@ use std::{fs, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use ruma::ServerName;
 use wade_graph::Identity;
+use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use crate::{
@@ -58,15 +59,32 @@ impl Home {
                 store.commit(batch).await?;
             }
         }
-        let restored = storage.folder.path().join(RESTORED_FILE);
-        if restored.try_exists()? {
-            let mut batch = Batch::default();
-            batch.distrust_restored_keys();
-            store.commit(batch).await.with_context(|| storage.cannot_use())?;
-            fs::remove_file(restored)?;
-        }
         // Only now, so that a start with the wrong key or name leaves nothing in the database.
         storage.share_secret(SIGNING_KEY_FILE, &key)?;
         Ok(Self { identity: Arc::new(identity), store, storage })
+    }
+
+    /// If the database is known to be older than it was, this sees to it that no one-time key is handed
+    /// out twice, and that no room signs before it has caught up.
+    pub(crate) async fn open_rooms(&self) -> Result<Rooms> {
+        let Self { identity, store, storage } = self;
+        let rooms = Rooms::open(store.clone(), identity.clone()).await;
+        let rooms = rooms.with_context(|| storage.cannot_use())?;
+        let restored = storage.folder.path().join(RESTORED_FILE);
+        let is_restored = restored.try_exists()?;
+        if is_restored || storage.has_lost_commits()? {
+            let mut batch = Batch::default();
+            batch.distrust_restored_keys();
+            store.commit(batch).await.with_context(|| storage.cannot_use())?;
+            for room in rooms.all() {
+                room.begin_catching_up().await?;
+            }
+            // Last, so that a crash has it all done again.
+            storage.forget_lost_commits()?;
+            if is_restored {
+                fs::remove_file(restored)?;
+            }
+        }
+        Ok(rooms)
     }
 }

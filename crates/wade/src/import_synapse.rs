@@ -59,7 +59,7 @@ impl ImportSynapse {
         // A dry run that was killed has left it.
         fs::remove_dir_all(&scratch).ok();
         let storage = match purpose {
-            Purpose::DryRun => Storage::local(DataDir::open(&scratch)?),
+            Purpose::DryRun => Storage::local(DataDir::open(&scratch)?)?,
             Purpose::Move => Storage::open(folder, ours.postgres.as_ref())?,
         };
         let outcome = import(&synapse, &storage, ours).and_then(|(store, identity)| {

@@ -29,6 +29,7 @@ mod serve;
 mod settings;
 mod storage;
 mod tls;
+mod uploads;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -78,8 +79,8 @@ enum Configured {
     },
     /// Fill a new server from a stopped Synapse, which is left as it is.
     ImportSynapse(import_synapse::ImportSynapse),
-    /// Copy the database and the secrets into a folder. The server may be running.
-    Backup { folder: PathBuf },
+    /// Copy the database, the secrets and the uploads into a folder. The server may be running.
+    Backup(backup::Backup),
     /// Bring a backup into a data folder that has no database.
     Restore { folder: PathBuf },
     /// Tell a stopped server that its database is an old copy, so that it catches up before it signs.
@@ -121,7 +122,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::RotateKey => rotate_key::rotate_key(&settings),
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
-        Configured::Backup { folder } => backup::backup(&settings, &folder),
+        Configured::Backup(backup) => backup::backup(&settings, backup),
         Configured::Restore { folder } => backup::restore(&settings, &folder)
             .and_then(|()| runtime.block_on(catching_up::restored(&settings))),
         Configured::Restored => runtime.block_on(catching_up::restored(&settings)),

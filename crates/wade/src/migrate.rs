@@ -8,13 +8,10 @@ use wade_store::{
 };
 
 use crate::{
-    data_dir::{DataDir, LASTING_SECRETS},
+    data_dir::{DataDir, LASTING_SECRETS, MIGRATED_FILE},
     settings::Settings,
     storage::open_postgres,
 };
-
-/// The old database is set aside, so that no server is started on it by mistake.
-const OLD_DATABASE: &str = "migrated.sqlite";
 
 pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let address =
@@ -55,11 +52,13 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
         copied.context("the server was not moved, and is still on SQLite")?;
 
     drop(source);
-    folder.rename(Sqlite::FILE, OLD_DATABASE)?;
+    // So that no server is started on SQLite by mistake.
+    folder.mark_as_on_postgres();
+    folder.rename(Sqlite::FILE, MIGRATED_FILE)?;
     println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);
     for (table, rows) in left_behind {
         println!("Left behind {rows} of the rows of `{table}`, whose keys are kilobytes long");
     }
-    println!("{} is no longer used", folder.path().join(OLD_DATABASE).display());
+    println!("{} is no longer used", folder.path().join(MIGRATED_FILE).display());
     Ok(())
 }

@@ -22,6 +22,7 @@ use crate::{
     settings::Settings,
     storage::Storage,
     tls::Presented,
+    uploads,
 };
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
@@ -40,14 +41,17 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let connections = Connections::new(settings.trusted_proxies.clone());
     let folder = existing.map_or_else(open_folder, Ok)?;
     let storage = match &settings.postgres {
-        None => Storage::local(folder),
+        None => Storage::local(folder)?,
         Some(address) => tokio::select! {
-            storage = availability::stand_by(folder, address, [&clients, &peers]) => storage?,
+            storage = availability::stand_by(folder, address, &settings.media, [&clients, &peers]) => storage?,
             () = &mut stop_signal => return Ok(()),
         },
     };
     let lease = storage.lease();
     let home = Home::open(storage, &settings.server_name).await?;
+    let after = settings.media.lost_until;
+    let some_uploads = home.store.read(move |store| store.some_uploads(after)).await;
+    uploads::check(&settings.media, &some_uploads.with_context(|| home.storage.cannot_use())?)?;
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);

@@ -8,7 +8,7 @@ use wade_store::{
     postgres::{Address, Lease, Postgres},
 };
 
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, ensure_on_sqlite};
 
 /// No other process uses it for as long as this value lives. It is displayed as its database.
 pub(crate) struct Storage {
@@ -20,13 +20,14 @@ impl Storage {
     /// For a command that needs the server to be stopped.
     pub(crate) fn open(folder: DataDir, postgres: Option<&Address>) -> Result<Self> {
         match postgres {
-            None => Ok(Self::local(folder)),
+            None => Self::local(folder),
             Some(address) => Self::on_postgres(folder, open_postgres(address)?),
         }
     }
 
-    pub(crate) fn local(folder: DataDir) -> Self {
-        Self { folder, postgres: None }
+    pub(crate) fn local(folder: DataDir) -> Result<Self> {
+        ensure_on_sqlite(folder.path())?;
+        Ok(Self { folder, postgres: None })
     }
 
     pub(crate) fn on_postgres(folder: DataDir, postgres: Postgres) -> Result<Self> {
@@ -38,6 +39,7 @@ impl Storage {
             "{storage} is empty, and this server is in {}; move it with `wade migrate`",
             sqlite.display()
         );
+        storage.folder.mark_as_on_postgres();
         Ok(storage)
     }
 
@@ -67,6 +69,17 @@ impl Storage {
             Some(postgres) => postgres.has_owner().with_context(|| self.cannot_use()),
             None => Ok(self.folder.path().join(Sqlite::FILE).exists()),
         }
+    }
+
+    /// Whether a process has found that the database went back in time, and nothing has been done about it.
+    pub(crate) fn has_lost_commits(&self) -> Result<bool> {
+        let found = self.postgres.as_ref().map_or(Ok(false), Postgres::has_lost_commits);
+        found.with_context(|| self.cannot_use())
+    }
+
+    pub(crate) fn forget_lost_commits(&self) -> Result<()> {
+        let outcome = self.postgres.as_ref().map_or(Ok(()), Postgres::forget_lost_commits);
+        outcome.with_context(|| self.cannot_use())
     }
 
     /// The secret that the processes share, or else the one in the file `name`, or else a new one.

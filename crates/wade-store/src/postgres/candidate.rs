@@ -13,9 +13,11 @@ use super::{
     connection::block_on,
     lease::{Lease, Stamp},
     link::Link,
+    losses,
 };
 use crate::{
     Error, Result, Succession, Value,
+    media::{SOME_UPLOADS, UploadedFile},
     value::{Row, params},
 };
 
@@ -29,12 +31,14 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// These tables are outside the versioned schema, because only the holder may migrate that. The
 /// lock keeps two new processes from creating them at once. An older database's column is looked for
 /// first, since even an `ALTER` that changes nothing would wait for a backup, and stop all renewals.
-const CREATE_TABLES: &str = "
+pub(super) const CREATE_TABLES: &str = "
     SELECT pg_advisory_xact_lock(hashtext('wade'));
     CREATE TABLE IF NOT EXISTS wade_lease AS
         SELECT 0::BIGINT AS term, 0::BIGINT AS renewals, false AS is_held, 0::BIGINT AS succession;
     CREATE TABLE IF NOT EXISTS wade_writer AS SELECT 0::BIGINT AS term, 0::BIGINT AS last_commit;
     CREATE TABLE IF NOT EXISTS wade_secrets (name TEXT PRIMARY KEY, secret TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS wade_takeovers (term BIGINT NOT NULL, last_commit BIGINT NOT NULL);
+    CREATE TABLE IF NOT EXISTS wade_losses (term BIGINT NOT NULL);
     DO $$ BEGIN
         IF NOT EXISTS (SELECT FROM pg_attribute
                        WHERE attrelid = 'wade_lease'::regclass AND attname = 'succession') THEN
@@ -48,6 +52,8 @@ pub struct Candidate {
     has_tables: bool,
     /// What it last saw over the present connection.
     seen: Option<Sight>,
+    /// The number of the last commit that it has seen, over any connection.
+    last_commit: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -63,12 +69,22 @@ struct Sight {
 
 impl Candidate {
     pub fn new(address: &Address) -> Self {
-        Self { link: Link::new(address), has_tables: false, seen: None }
+        Self { link: Link::new(address), has_tables: false, seen: None, last_commit: 0 }
     }
 
     /// Blocks until it has taken the lease, or has seen that another process is renewing it.
     pub fn try_acquire(&mut self) -> Result<Option<Lease>> {
         block_on(self.watch()).inspect_err(|_| self.seen = None)
+    }
+
+    /// As [`crate::Store::some_uploads`]. It blocks.
+    pub fn some_uploads(&mut self, after: u64) -> Result<Vec<UploadedFile>> {
+        let mut uploads = Vec::new();
+        for sql in SOME_UPLOADS {
+            let rows = block_on(self.link.run(sql, params![after]));
+            uploads.extend(rows.inspect_err(|_| self.seen = None)?.into_iter().map(Row::read));
+        }
+        uploads.into_iter().collect()
     }
 
     async fn watch(&mut self) -> Result<Option<Lease>> {
@@ -97,10 +113,15 @@ impl Candidate {
     }
 
     async fn look(&mut self) -> Result<Sight> {
-        let sql = "SELECT term, renewals, is_held FROM wade_lease";
+        let sql =
+            "SELECT wade_lease.term, renewals, is_held, last_commit FROM wade_lease, wade_writer";
         let mut rows = self.link.run(sql, params![]).await?;
-        let (term, renewals, is_held): (i64, i64, bool) =
+        let (term, renewals, is_held, last_commit): (i64, i64, bool, i64) =
             Row::read(rows.pop().unwrap_or_default())?;
+        if last_commit < self.last_commit {
+            losses::report(&mut self.link).await?;
+        }
+        self.last_commit = last_commit;
         let before = self.seen.filter(|before| before.term == term);
         let saw_renewal = before.is_some_and(|before| match renewals.cmp(&before.renewals) {
             Ordering::Less => false,

@@ -10,6 +10,7 @@ mod copy;
 mod dialect;
 mod lease;
 mod link;
+mod losses;
 mod readers;
 mod space;
 mod writer;

@@ -11,6 +11,7 @@ use super::{
     connection::{Connection, Rows},
     dialect::{translate, with_rows},
     lease::Lease,
+    losses::NOTE_TAKEOVER,
 };
 use crate::{
     Error, Result, Transaction, Value,
@@ -48,7 +49,8 @@ impl Writer {
     pub(super) fn claim(&mut self) -> Result<()> {
         let found = self.connect()?;
         self.lease.set_last_commit(found);
-        Ok(())
+        let connection = self.connection.as_mut().expect("it has just been opened");
+        self.lease.run(connection.run_one(NOTE_TAKEOVER, &[self.lease.term().into()])).map(drop)
     }
 
     /// Opens a connection and claims the row. Returns the number of the last commit.
@@ -67,7 +69,6 @@ impl Writer {
         })?;
         let (found,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
         if found < self.lease.last_commit() {
-            tracing::error!("the database has lost commits; is its replication synchronous?");
             return Err(self.step_down());
         }
         self.connection = Some(connection);

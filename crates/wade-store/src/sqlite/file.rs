@@ -20,6 +20,16 @@ impl SqliteFile {
         Ok(self.0.query_one("SELECT server_name FROM owner", (), |row| row.get(0))?)
     }
 
+    /// The file and the time of every upload, the newest first.
+    pub fn uploads(&self) -> Result<Vec<(String, u64)>> {
+        let sql =
+            "SELECT file, last_used FROM media WHERE uploader IS NOT NULL ORDER BY last_used DESC";
+        let mut uploads = self.0.prepare(sql)?;
+        let uploads =
+            uploads.query_map((), |row| Ok((row.get(0)?, row.get::<_, i64>(1)?.unsigned_abs())))?;
+        Ok(uploads.collect::<Result<_, _>>()?)
+    }
+
     /// Reads every page, and compares every index with its table.
     pub fn check(&self) -> Result<()> {
         let flaw: String = self.0.query_one("PRAGMA integrity_check(1)", (), |row| row.get(0))?;

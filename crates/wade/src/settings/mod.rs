@@ -331,6 +331,7 @@ fn read_media(
     rate_limits: RateLimits,
 ) -> Result<wade_media::Settings> {
     let folder = source.take("media.dir")?.unwrap_or_else(|| data_dir.join("media"));
+    let lost_until = source.take("media.lost_until")?.unwrap_or(0);
     let mut bytes = |name, default_mib: u32| {
         anyhow::Ok(u64::from(source.take(name)?.unwrap_or(default_mib)) << 20)
     };
@@ -340,6 +341,7 @@ fn read_media(
         cache_bytes: bytes("media.cache_mib", 2048)?,
         allow_unauthenticated: source.take("media.allow_unauthenticated")?.unwrap_or(false),
         folder: source.resolve(folder),
+        lost_until,
         rate_limits,
     })
 }

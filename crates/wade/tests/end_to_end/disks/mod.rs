@@ -8,6 +8,7 @@ mod full;
 mod keys;
 mod old;
 mod power;
+mod uploads;
 
 use std::{
     fs,

@@ -162,6 +162,18 @@ impl Server {
         self.stands_by().await;
     }
 
+    /// Starts it, and gives the last words with which it ends instead of serving.
+    pub(crate) async fn refuses_to_start(&self) -> String {
+        let process = Process::spawn(self.command("serve"), &self.folder.join("wade.log"));
+        let (client, is_ready) =
+            (self.client(), async |it: &Client| it.is_ready().await.then_some(()));
+        tokio::select! {
+            status = process.exit() => assert!(!status.success()),
+            () = eventually("it ends", async || is_ready(&client).await) => panic!("it has started"),
+        }
+        self.log().lines().last().unwrap().to_owned()
+    }
+
     pub(crate) async fn stands_by(&self) {
         let is_refusing = async || (self.client().readiness().await == Some(503)).then_some(());
         eventually("the process stands by", is_refusing).await;

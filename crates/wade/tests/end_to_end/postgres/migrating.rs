@@ -78,3 +78,40 @@ async fn backup_and_restore_name_the_tools_to_use_instead() {
     assert!(complaint(server.command("backup").arg("unused")).contains("pg_dump"));
     assert!(complaint(server.command("restore").arg("unused")).contains("pg_restore"));
 }
+
+#[tokio::test]
+async fn without_the_url_no_command_turns_to_an_empty_sqlite_database() {
+    let world = World::on_postgres();
+    let mut server = Server::new(&world);
+    let mut standby = server.second_process();
+    server.start().await;
+    standby.start_as_standby().await;
+    standby.stop().await;
+    let mut migrated = World::on_sqlite().wade().await;
+    tokio::join!(server.stop(), migrated.stop());
+    migrated.set("storage.url", Cluster::shared().new_schema().unwrap());
+    assert!(migrated.command("migrate").output().unwrap().status.success());
+
+    let backup = world.folder("backup");
+    for server in [&mut server, &mut standby, &mut migrated] {
+        server.unset("storage.url");
+        for command in ["restored", "sign-anyway", "rotate-key"] {
+            assert!(complaint(&mut server.command(command)).contains("is in PostgreSQL"));
+        }
+        for command in ["backup", "restore"] {
+            assert!(complaint(server.command(command).arg(&backup)).contains("is in PostgreSQL"));
+        }
+        assert!(server.refuses_to_start().await.contains("is in PostgreSQL"));
+        assert!(!server.data_dir().join("wade.sqlite").exists());
+    }
+}
+
+#[tokio::test]
+async fn an_empty_database_is_not_marked_as_restored() {
+    for world in [World::on_sqlite(), World::on_postgres()] {
+        let server = Server::new(&world);
+        for command in ["restored", "sign-anyway"] {
+            assert!(complaint(&mut server.command(command)).contains("no server has run"));
+        }
+    }
+}

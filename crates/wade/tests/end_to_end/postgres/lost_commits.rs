@@ -1,0 +1,104 @@
+//! The database goes back in time under a running server, as after a failover to a replica that lagged.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Server, User, World, eventually};
+
+/// Ada has one one-time key, and a room that another server may have joined.
+struct Scene {
+    active: Server,
+    ada: User,
+    room: String,
+    /// The database before the key was claimed and Ada spoke.
+    old: String,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let mut active = Server::new(&World::on_postgres());
+        active.set("rooms.partial_state_wait_s", 0).start().await;
+        let ada = active.user("ada").await;
+        let room = ada.create_public_room().await;
+        let key = json!({ "signed_curve25519:once": { "key": "k", "signatures": {} } });
+        ada.post("/keys/upload", json!({ "one_time_keys": key })).await.ok();
+        let (cluster, url) = active.postgres().unwrap();
+        let old = cluster.dump(url).unwrap();
+        let scene = Self { active, ada, room, old };
+        assert!(!scene.claim(&scene.active).await.is_null());
+        scene.ada.say(&scene.room, "Lost").await;
+        scene
+    }
+
+    async fn claim(&self, server: &Server) -> Value {
+        let Self { ada, .. } = self;
+        let wanted =
+            json!({ "one_time_keys": { &ada.id: { &ada.device_id: "signed_curve25519" } } });
+        let answer = server.client().with_token(&ada.token).post("/keys/claim", wanted).await.ok();
+        answer["one_time_keys"][&ada.id][&ada.device_id].clone()
+    }
+
+    fn lose_commits(&self) {
+        let (cluster, url) = self.active.postgres().unwrap();
+        // Nobody may see it half done.
+        let script = format!("BEGIN; {} COMMIT;", self.old);
+        let mut attempts = (0..20).map(|_| cluster.sql(url, &script));
+        assert!(attempts.any(|outcome| outcome.is_ok()), "each attempt met a deadlock");
+    }
+
+    async fn is_as_after_a_restore(&self, server: &Server) {
+        let client = server.client().with_token(&self.ada.token);
+        let send = format!("/rooms/{}/send/m.room.message/next", self.room);
+        let answer = client.put(&send, json!({ "body": "Next" })).await;
+        answer.refused(503, "ORG.RIVERBENDCOMMONS.CATCHING_UP");
+        assert_eq!(self.claim(server).await, Value::Null);
+    }
+}
+
+async fn is_ready_for_the(times: usize, server: &Server) {
+    let is_ready = async || (server.log().matches("is ready").count() >= times).then_some(());
+    eventually("the process is active", is_ready).await;
+}
+
+#[tokio::test]
+async fn a_process_that_finds_commits_lost_goes_on_as_after_a_restore() {
+    let mut scene = Scene::new().await;
+    scene.lose_commits();
+    is_ready_for_the(2, &scene.active).await;
+    scene.is_as_after_a_restore(&scene.active).await;
+
+    // It is done once, and not at every start.
+    scene.active.stop().await;
+    assert!(scene.active.command("sign-anyway").output().unwrap().status.success());
+    scene.active.start().await;
+    scene.ada.say(&scene.room, "Next").await;
+}
+
+#[tokio::test]
+async fn so_does_a_standby_that_has_seen_those_commits() {
+    let mut scene = Scene::new().await;
+    let mut standby = scene.active.second_process();
+    standby.start_as_standby().await;
+    scene.active.kill();
+    scene.lose_commits();
+    is_ready_for_the(1, &standby).await;
+    scene.is_as_after_a_restore(&standby).await;
+}
+
+#[tokio::test]
+async fn and_a_successor_that_hears_of_the_loss_only_after_it_has_taken_over() {
+    let scene = Scene::new().await;
+    scene.active.signal(Signal::STOP);
+    scene.lose_commits();
+    let successor = scene.active.second_process().started().await;
+    // It soon has as many commits as were lost.
+    for name in ["bob", "cy", "dee", "eve"] {
+        successor.user(name).await;
+    }
+    scene.active.signal(Signal::CONT);
+    scene.active.logs("starts over").await;
+
+    let is_next = |server: &Server| server.log().matches("is ready").count() >= 2;
+    let find = async || [&scene.active, &successor].into_iter().find(|it| is_next(it));
+    scene.is_as_after_a_restore(eventually("a process has started afresh", find).await).await;
+}
