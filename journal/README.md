@@ -66,6 +66,7 @@ is the machine's load average.
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
+- [A gap of any length closes](long-gaps.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 

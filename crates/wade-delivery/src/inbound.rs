@@ -6,10 +6,15 @@
 mod admission;
 pub mod joins;
 mod key_queue;
+mod refusals;
 mod reminders;
 mod repeats;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::join_all;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
@@ -28,7 +33,7 @@ use wade_rooms::{Error, Result, Room, Rooms, Status};
 use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
-use self::{admission::Admission, joins::Joins, key_queue::KeyQueue};
+use self::{admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals};
 use crate::outside::outside_event;
 
 /// Less than senders wait for an answer.
@@ -47,6 +52,7 @@ pub struct Inbox {
     reminders: Reminders,
     key_queue: KeyQueue,
     admission: Admission,
+    refusals: Refusals,
     pushed_by_strangers: Arc<RateLimiter<Address>>,
 }
 
@@ -72,6 +78,10 @@ fn possible_ids(room: &RoomId, pdus: &[Box<RawValue>]) -> Vec<OwnedEventId> {
         Some(_) => &[RoomVersion::V10, RoomVersion::V11],
         None => &[RoomVersion::V12],
     };
+    ids_in(versions, room, pdus)
+}
+
+fn ids_in(versions: &[RoomVersion], room: &RoomId, pdus: &[Box<RawValue>]) -> Vec<OwnedEventId> {
     let ids = |pdu| versions.iter().filter_map(move |&version| parse(version, room, pdu).ok());
     pdus.iter().flat_map(|pdu| ids(pdu)).map(|event| event.id().to_owned()).collect()
 }
@@ -94,6 +104,7 @@ impl Inbox {
             reminders,
             key_queue,
             admission: Admission::default(),
+            refusals: Refusals::new(),
             pushed_by_strangers: RateLimiter::new(strangers::PUSHED_BYTES, RateLimits::Enforced)
                 .into(),
         })
@@ -107,9 +118,37 @@ impl Inbox {
         address: Address,
     ) -> Result<Report> {
         let takes = by_room(pdus).into_iter();
-        let takes = takes.map(|(room, pdus)| self.take_pushed(room, pdus, origin, address));
+        let takes = takes.map(|(room, pdus)| self.take_or_refuse(room, pdus, origin, address));
         let reports = join_all(takes).await.into_iter().collect::<Result<Vec<_>>>()?;
         Ok(reports.into_iter().flatten().collect())
+    }
+
+    /// Fails if the sender is to try again, which a plain one is asked to do only for [a while](refusals).
+    async fn take_or_refuse(
+        &self,
+        id: OwnedRoomId,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+        address: Address,
+    ) -> Result<Report> {
+        let flow = (origin.clone(), id.clone());
+        let is_plain = !self.peer_clients.keys.shares(origin, Extension::Heads);
+        let copies =
+            (is_plain && self.refusals.have_gone_on(&flow, Instant::now())).then(|| pdus.clone());
+        match (self.take_pushed(id.clone(), pdus, origin, address).await, copies) {
+            (Err(Error::Busy), Some(pdus)) => {
+                let ids = match self.rooms.get(&id) {
+                    Some(room) => ids_in(&[room.version()], &id, &pdus),
+                    None => possible_ids(&id, &pdus),
+                };
+                Ok(ids.into_iter().map(|id| (id, Err("The room is too busy".into()))).collect())
+            }
+            (Err(Error::Busy), None) => {
+                self.refusals.record(flow, Instant::now());
+                Err(Error::Busy)
+            }
+            (outcome, _) => outcome.inspect(|_| self.refusals.end(&flow)),
+        }
     }
 
     /// Charges what a stranger pushes to its address. If the strangers' share is used up, an honest

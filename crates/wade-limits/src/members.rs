@@ -35,6 +35,15 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 
+/// Each room's fetched events that wait in memory, weighed likewise. Beyond the total, those of
+/// whoever has most make way. When all rooms together are full, a room has only a share.
+pub const FETCHED: Quota = Quota { name: "member_fetched", each: 2048, light: 128, total: 20_000 };
+
+/// Bytes of one room's events that we fetch from one member. A gap may be endless, and is kept on
+/// disk. This is two hours of the busiest room, and a longer gap comes from several servers.
+pub const FETCHED_BYTES: Rate =
+    Rate::each("member_fetched_bytes", 2000 * MIB, Duration::from_hours(2));
+
 /// All rooms' pending events together, by room. One room that is full leaves a third of the first
 /// half to the others, and however many are full, a light room has the second half.
 pub const PENDING_IN_ALL_ROOMS: Quota =

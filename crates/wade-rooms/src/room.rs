@@ -491,6 +491,17 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
+    /// Records that a peer does not know the state before `event`, so that messages do not wait for it.
+    pub async fn report_denied(&self, event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.report_denied(&event)).await
+    }
+
+    /// Makes boundary events of some pushed events that have waited for too long. Call it about once
+    /// a minute, while peers answer and events are still missing.
+    pub async fn review_waiting(&self) -> Result<()> {
+        self.writer.call(|engine| engine.review_waiting()).await
+    }
+
     /// Takes a witness's word that `servers` are in the room too, if the witness is known to be in
     /// it or the room is public. Full state needs nobody's word.
     pub async fn add_listed_servers(

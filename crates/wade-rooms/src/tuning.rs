@@ -25,6 +25,10 @@ pub(crate) struct Tuning {
     pub(crate) sweep_rows: usize,
     /// How many rows are moved before their descendants in one commit.
     pub(crate) moved_rows: usize,
+    /// Fetched events of this weight wait in memory, before any of them is shelved.
+    pub(crate) fetched_in_memory: usize,
+    /// How many events' shelved children are listed together.
+    pub(crate) parents_on_a_page: u32,
 }
 
 impl Tuning {
@@ -39,5 +43,7 @@ impl Tuning {
         long_resync: 1000,
         sweep_rows: 512,
         moved_rows: 128,
+        fetched_in_memory: 2048,
+        parents_on_a_page: 1024,
     };
 }

@@ -32,9 +32,11 @@ pub(crate) async fn send(
             Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
             Error::Store(error) => error.into(),
             error => MatrixError::internal(error),
-        })?;
-    // After the events, since an EDU may be about a user whose join is among them.
+        });
+    // After the events, since an EDU may be about a user whose join is among them. They are taken
+    // even if a room has refused its events, since a plain server may never send them again.
     edu_handlers.dispatch(&peer.0, request.edus.into_iter().map(Raw::into_json).collect()).await?;
+    let report = report?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
     let digest = match landmark.filter(was_taken) {
         Some(landmark) => digests.compare(&peer.0, landmark).await?,

@@ -45,6 +45,8 @@ const SEARCH_WHILE_OUT: Duration = Duration::from_mins(5);
 /// Each may fetch and authorize 2,000 events, and a member can bring it about.
 const TURNS_TO_HISTORY: Backoff = Backoff::new(Duration::from_mins(1), Duration::from_hours(1));
 
+const BETWEEN_REVIEWS: Duration = Duration::from_mins(1);
+
 pub(super) fn lacks_something(status: &Status) -> bool {
     !status.missing.is_empty() || !status.boundary_events.is_empty() || status.resync.is_some()
 }
@@ -68,6 +70,9 @@ pub(super) struct Driver {
 
     /// When we may next turn to the history, and the pause that ends then.
     history: (Instant, Duration),
+
+    /// When the room last [reviewed](Room::review_waiting) its waiting events.
+    reviewed: Instant,
 
     tasks: JoinSet<Done>,
     state_requests: Vec<(OwnedEventId, AbortHandle)>,
@@ -98,6 +103,7 @@ impl Driver {
             boundary_events: OrdMap::new(),
             resync: None,
             history: (Instant::now(), Duration::ZERO),
+            reviewed: Instant::now(),
             tasks: JoinSet::new(),
             state_requests: Vec::new(),
         }
@@ -271,6 +277,15 @@ impl Driver {
         });
     }
 
+    /// Only after an answer: when a partition heals, the gap must be filled and not skipped.
+    fn review_if_due(&mut self) {
+        if self.reviewed.elapsed() >= BETWEEN_REVIEWS {
+            self.reviewed = Instant::now();
+            let room = self.room.clone();
+            self.tasks.spawn(change(async move { room.review_waiting().await }));
+        }
+    }
+
     fn conclude(&mut self, done: Done) {
         match done {
             Done::Asked(request, Ok(Answer { size, events })) => {
@@ -279,6 +294,7 @@ impl Driver {
                 {
                     self.repair.pull_backlog(&self.room, &request.server, before.clone());
                 }
+                self.review_if_due();
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
                 self.step_gaps(missing_events::Input::Ended(
@@ -290,6 +306,7 @@ impl Driver {
                 tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
                 let outcome = match failure.status() {
                     Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN) => {
+                        self.review_if_due();
                         missing_events::Outcome::Refused
                     }
                     _ => missing_events::Outcome::Unreachable,
@@ -297,6 +314,10 @@ impl Driver {
                 self.step_gaps(missing_events::Input::Ended(request, outcome));
             }
             Done::StateRequest(request, outcome) => {
+                if matches!(outcome, state::Outcome::Denied | state::Outcome::Unusable) {
+                    let (room, event) = (self.room.clone(), request.event.clone());
+                    self.tasks.spawn(change(async move { room.report_denied(event).await }));
+                }
                 self.step_states(state::Input::Ended(request, outcome));
             }
             // The room goes on lacking it, so the machines will ask again.

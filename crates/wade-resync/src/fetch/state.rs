@@ -301,7 +301,9 @@ impl StateSearches {
         self.pause(now, lane, &event);
         let search = self.searches.get_mut(&event)?;
         search.record(now, lane, server, outcome);
-        if !search.is_hopeless(now, sources) || self.is_join(&event) {
+        // Without the first state there is nothing to go on with.
+        let is_overdue = !self.awaits_first_state && search.is_overdue(now);
+        if !(is_overdue || search.is_hopeless(now, sources)) || self.is_join(&event) {
             return None;
         }
         // The room sets a parent of the join aside only once it knows the state at the join.

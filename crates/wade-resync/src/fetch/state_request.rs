@@ -46,6 +46,8 @@ impl StateRequest {
             match failure {
                 Failure::Peer(_, wade_net::Error::TimedOut) => Outcome::TimedOut,
                 _ if failure.status() == Some(StatusCode::NOT_FOUND) => Outcome::Denied,
+                // It does not count us in. If it is right, only full state will show us that.
+                _ if failure.status() == Some(StatusCode::FORBIDDEN) => Outcome::Denied,
                 _ => Outcome::Failed,
             }
         })

@@ -38,8 +38,8 @@ use self::{
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
         heads::RoomHeads, pending::Pending, policy::Policy, quotas::Quotas, resolve::Merges,
-        sender_order::SenderOrder, soft_failure::SoftFailures, stalled_timeline::StalledMessages,
-        stand_ins::Keyless, tips::TipTracker,
+        sender_order::SenderOrder, shelf::Shelf, soft_failure::SoftFailures,
+        stalled_timeline::StalledMessages, stand_ins::Keyless, tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -82,6 +82,7 @@ pub(crate) struct Engine {
 
     // Receiving.
     pending: Pending,
+    shelf: Shelf,
     heads: RoomHeads,
     tips: TipTracker,
     current: CurrentState,
@@ -131,6 +132,7 @@ impl Engine {
                 cache.store.pending(cache.number)?,
                 Quotas::new(&cache, outbox.destinations().clone()),
             ),
+            shelf: Shelf::default(),
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
             current,
@@ -184,13 +186,13 @@ impl Engine {
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices,
+            history_order, gap_notices, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices,
+            history_order, gap_notices, shelf,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -214,6 +216,7 @@ impl Engine {
         let may_resume = self.pending.has_deferred() && self.heads.vacancies() > 0;
         self.pending.ready() > 0
             || may_resume
+            || self.payer_to_resume().is_some()
             || self.reauth.has_work()
             || self.history_order.has_work()
             || self.gap_notices.is_due()

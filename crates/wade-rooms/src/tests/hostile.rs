@@ -95,9 +95,10 @@ fn an_endless_chain_of_parents_does_not_keep_other_gaps_open() {
     let next = model.add(message(FOUNDER, "and then"));
     let mut flood = chain(&mut model, &start, members::PENDING.total / 100, &"x".repeat(60_000));
     server.push(&model, &flood.pop().unwrap());
-    let mut outcomes =
-        flood.iter().rev().map(|id| server.offer(model[id].event.clone(), Arrival::Fetched));
-    assert!(outcomes.any(|outcome| matches!(outcome, Err(Error::Busy))));
+    for id in flood[1..].iter().rev() {
+        server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+        assert!(server.engine.status().pending < 10);
+    }
 
     server.push(&model, &next);
     server.offer(model[&missed].event.clone(), Arrival::Fetched).unwrap();

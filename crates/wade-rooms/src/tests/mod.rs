@@ -16,6 +16,7 @@ mod hostile;
 mod import;
 mod late_boundary_events;
 mod latecomers;
+mod long_gaps;
 mod merging;
 mod model;
 mod oracle;

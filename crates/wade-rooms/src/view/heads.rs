@@ -108,8 +108,13 @@ impl View {
         let mut milestones = Vec::new();
         for distance in distances.chain([length]) {
             let row = self.cache.store.log_row(self.cache.number, LogIndex(end.0 - distance))?;
-            let event = row.map(|row| self.event(row.event)).transpose()?;
-            milestones.extend(event.map(|event| event.id().to_owned()));
+            let Some(LogRow { event, .. }) = row else { continue };
+            // A peer takes us to have a milestone's ancestors. We may lack those of a message that
+            // was shown early, and of a bridge.
+            let meta = self.meta(event)?;
+            if meta.log_index.is_some() && (meta.supplied_state.is_none() || distance == length) {
+                milestones.push(self.event(event)?.id().to_owned());
+            }
         }
         Ok(milestones)
     }

@@ -24,6 +24,8 @@ const DENIALS: usize = 3;
 pub(crate) const DENYING: Duration = Duration::from_secs(60);
 /// Or when one has for this long, since the others may all be dead.
 const LONE_DENYING: Duration = Duration::from_secs(300);
+/// Or when every request has failed for this long. It leaves time to turn full within ten minutes.
+pub(crate) const FAILING: Duration = Duration::from_secs(300);
 
 pub(super) struct Search {
     pub(super) began: Instant,
@@ -134,6 +136,11 @@ impl Search {
             Outcome::GaveParents => attempts.tried.retain(|tried| *tried != server),
             Outcome::Supplied | Outcome::Failed => {}
         }
+    }
+
+    /// Whether it has got nowhere for long, whatever the failures were.
+    pub(super) fn is_overdue(&self, now: Instant) -> bool {
+        self.failures > 1 && now >= self.began + FAILING
     }
 
     pub(super) fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {

@@ -225,6 +225,17 @@ fn a_later_boundary_event_whose_state_never_verifies_is_set_aside_and_holds_up_n
 }
 
 #[test]
+fn a_later_boundary_event_is_set_aside_in_the_end_whatever_the_failures_are() {
+    for outcome in [Outcome::Failed, Outcome::TimedOut] {
+        let mut story = Story::with_the_first_state();
+        story.boundary_event("boundary", "origin");
+        let set_aside = Effect::SetAside(event("boundary"));
+        assert!(!story.frustrate(Duration::from_mins(3), outcome).contains(&set_aside));
+        assert!(story.frustrate(Duration::from_mins(3), outcome).contains(&set_aside));
+    }
+}
+
+#[test]
 fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_set_aside() {
     let mut story = Story::just_joined();
     story.boundary_event("parent", "resident");

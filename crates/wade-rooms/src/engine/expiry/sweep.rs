@@ -68,12 +68,12 @@ impl Engine {
         }
         // Of an event's rows, its last decides.
         if Some(row.log_index) != meta.log_index.max(meta.shown_early) {
-            if is_due && self.pending.get(event.id()).is_none() {
+            if is_due && !self.is_pending_or_shelved(&event) {
                 self.buffer.remove_log_row(row.log_index);
             }
             return Ok(());
         }
-        if self.pending.get(event.id()).is_some() || !self.finish_redaction(&event, edits)? {
+        if self.is_pending_or_shelved(&event) || !self.finish_redaction(&event, edits)? {
             return Ok(());
         }
         // Re-authorization looks through these to find which head an event follows.
@@ -110,7 +110,7 @@ impl Engine {
                 continue;
             }
             let event = cache.store.event(cache.number, &cache.id, index)?;
-            if self.pending.get(event.id()).is_some() {
+            if self.is_pending_or_shelved(&event) {
                 continue;
             } else if meta.first_cited.is_some() || self.is_named(index, &named) {
                 edits.erase(&event)?;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventHash, EventIndex, Graph};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Pdu};
 use wade_store::rooms::LogIndex;
 
 use crate::{
@@ -46,6 +46,17 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// A hole is closed only when `parent` is in the graph. Its child is not pending, and so would
+    /// not notice that it has been stored as an outlier, or has had to make way.
+    pub(crate) fn seek_if_bridged(&mut self, parent: &Pdu) -> Result<()> {
+        let child = self.bridged_children(parent.hash()).next();
+        let Some(child) = child.filter(|_| self.pending.get(parent.id()).is_none()) else {
+            return Ok(());
+        };
+        let child = self.buffer.event(child)?;
+        self.seek_holes(&child, child.sender().server_name())
     }
 
     pub(crate) fn resume_seeking_holes(&mut self) -> Result<()> {

@@ -233,6 +233,7 @@ impl Engine {
             self.add_lasting_tip(&self.buffer.event(head)?.pdu)?;
         }
         let boundary = self.log.join_boundary();
+        self.clear_shelf();
         self.pending.start_over(|event| boundary.is_after(event));
         self.resume_asking_for_assumed_states()?;
         *self.unconfirmed_auth = Default::default();

@@ -369,6 +369,9 @@ impl Engine {
         self.turn_full(&reauth.without_state)?;
         self.add_hidden_destinations()?;
         self.check_all_bridges()?;
+        if self.clear_shelf() {
+            self.resume_seeking_holes()?;
+        }
         self.pending.look_at_all();
         self.announce()
     }

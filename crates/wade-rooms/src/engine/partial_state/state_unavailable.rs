@@ -29,6 +29,10 @@ impl Engine {
             // Its branch may be cut off by a lost event, and then nothing else leads to its parents.
             self.keep_as_history(&boundary_event)?;
         }
+        self.ask_at_newest_descendant(id)?;
+        if self.pending.get(id).is_some() {
+            self.unshelve_children_of(&boundary_event)?;
+        }
         for (child, origin) in self.pending.children_of(id) {
             let stored = self.buffer.find_meta(&child)?;
             if stored

@@ -94,6 +94,7 @@ impl Engine {
         let event = self.buffer.event(index)?;
         // If its sender's clock was put back, only its ancestors can tell which event is the later.
         if meta.log_index.or(meta.shown_early).is_none()
+            && self.pending.may_keep_on_disk(id)
             && self.deeper_one_shown(&event)?.is_none()
             && self.may_be_shown_early(&event)?
             && !self.may_be_secret(&event)?

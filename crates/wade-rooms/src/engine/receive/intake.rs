@@ -65,9 +65,12 @@ impl Engine {
         // Events that need nothing more are welcome beyond the quota, since the others may be
         // waiting for just these.
         let is_overdraft = missing == 0 && !fits(self, 0);
-        match is_overdraft {
-            true => self.pending.quotas.check_overdraft(origin, own)?,
-            false => self.pending.quotas.check_pushed(origin, own + MISSING_WEIGHT * missing)?,
+        let checked = match is_overdraft {
+            true => self.pending.quotas.check_overdraft(origin, own),
+            false => self.pending.quotas.check_pushed(origin, own + MISSING_WEIGHT * missing),
+        };
+        if checked.is_err() {
+            return self.seek_what_they_lack(events, origin).and(checked);
         }
         for event in events {
             let new = is_overdraft.then(|| event.id().to_owned());
@@ -76,6 +79,19 @@ impl Engine {
                 self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
             }
             new.inspect(|id| self.pending.overdraw(id));
+        }
+        Ok(())
+    }
+
+    /// A quota may stay full for good. So we look for what the first few of the refused `events` lack,
+    /// and they need nothing more when they come again.
+    fn seek_what_they_lack(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        for event in events {
+            if !self.pending.quotas.is_light_in_fetched(origin) {
+                break;
+            } else if !self.is_boundary_event(&event) && self.is_to_be_added(&event)? {
+                self.pending.add_refused(event, origin);
+            }
         }
         Ok(())
     }
@@ -108,14 +124,23 @@ impl Engine {
     fn count_missing(&mut self, events: &[Verified]) -> Result<usize> {
         let (mut earlier, mut missing) = (HashSet::new(), HashSet::new());
         for event in events {
+            let stored = self.buffer.find_meta(event.id())?;
+            if stored.is_some_and(|(_, meta)| self.mode().auth_result(&meta).is_some()) {
+                continue;
+            }
             for parent in event.prev_events().iter().filter(|&id| !earlier.contains(&**id)) {
                 let found = self.buffer.find_meta(parent)?;
-                if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
+                // A parent that lacked nothing when it came is only waiting for its turn.
+                if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none())
+                    && self.pending.get(parent).is_none_or(|it| !it.charge.is_overdraft())
+                {
                     missing.insert(parent);
                 }
             }
             for cited in event.auth_events().iter().filter(|&id| !earlier.contains(&**id)) {
-                if self.buffer.find(cited)?.is_none() {
+                if self.buffer.find(cited)?.is_none()
+                    && self.pending.get(cited).is_none_or(|it| !it.charge.is_overdraft())
+                {
                     missing.insert(cited);
                 }
             }
@@ -192,11 +217,14 @@ impl Engine {
     pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
         self.pending.resume_deferred(self.heads.vacancies());
         let mut owed = 0..(STEPS_FOR_EACH_READY * self.pending.ready()).min(MOST_OWED_STEPS);
-        while (owed.next().is_some() || has_time())
-            && let Some(id) = self.pending.next_ready()
-        {
-            self.advance(&id)?;
+        while owed.next().is_some() || has_time() {
+            if let Some(id) = self.pending.next_ready() {
+                self.advance(&id)?;
+            } else if !self.resume_postponed()? {
+                break;
+            }
         }
+        self.make_room()?;
         self.refresh_current()
     }
 
@@ -291,6 +319,7 @@ impl Engine {
         }
         let (mode, meta) = (self.mode(), self.buffer.meta(event.index)?);
         if mode.auth_result(&meta).is_some() {
+            self.unshelve_children_of(event)?;
             self.pending.remove(event.id());
             self.tips.remove_waiting(event.hash());
             return Ok(());
@@ -426,6 +455,9 @@ impl Engine {
             self.pending.get(parent).is_some() || self.pending.missing.contains_key(parent);
         if !is_on_its_way && let Some((index, meta)) = self.buffer.find_meta(parent)? {
             if self.mode().auth_result(&meta).is_some() {
+                return Ok(());
+            } else if self.shelf.has(index) {
+                self.pending.wait(child.id(), parent);
                 return Ok(());
             }
             // An outlier needs only to be added to the graph.

@@ -117,6 +117,7 @@ impl Engine {
     /// `event` has been stored or proven, so whatever needs it can get further.
     fn wake_waiters_of(&mut self, event: &Pdu) -> Result<()> {
         self.pending.stored(event.id());
+        self.seek_if_bridged(event)?;
         // The join is not pending, so it would not notice that its parent came as an outlier.
         if self.is_join_parent(event) {
             self.request_join_parents()?;

@@ -56,7 +56,11 @@ pub(crate) struct Waiting {
     /// It is on the list of [`super::stalled_timeline`], or has been.
     is_stalled: bool,
     is_ready: bool,
+    /// It was fetched, and is saved all the same.
+    is_kept: bool,
     is_saved: bool,
+    /// How many [reviews](super::stuck) have found it waiting.
+    reviews: u8,
 }
 
 impl Pending {
@@ -145,7 +149,7 @@ impl Pending {
                 self.quotas.payer_for_fetched(&event, citer.map(|it| &it.charge), origin)
             }
         };
-        let charge = self.quotas.open(payer);
+        let charge = self.quotas.open(payer, arrival);
         self.add_at_cost_of(charge, event, origin, needed_as, arrival);
     }
 
@@ -155,8 +159,18 @@ impl Pending {
         if self.quotas.check_rejected(payer, &tip).is_ok()
             && self.quotas.check_pushed(payer, weight(&tip)).is_ok()
         {
-            let charge = self.quotas.open(payer);
+            let charge = self.quotas.open(payer, Arrival::Pushed);
             self.add_at_cost_of(charge, tip, source, needed_as, Arrival::Pushed);
+        }
+    }
+
+    /// Adds an event that `origin` is told to send again. It is not saved, and may make way.
+    pub(super) fn add_refused(&mut self, event: Verified, origin: &ServerName) {
+        let id = event.id().to_owned();
+        if self.get(&id).is_none() {
+            let charge = self.quotas.open(origin, Arrival::Fetched);
+            self.add_at_cost_of(charge, event, origin, NeededAs::Parent, Arrival::Fetched);
+            self.events.entry(id).and_modify(|waiting| waiting.is_needed = false);
         }
     }
 
@@ -184,7 +198,9 @@ impl Pending {
                 is_waiting_for_state: false,
                 is_stalled: false,
                 is_ready: false,
+                is_kept: false,
                 is_saved: false,
+                reviews: 0,
             }
         });
         if event.body() == Body::Intact {
@@ -194,6 +210,7 @@ impl Pending {
         waiting.is_needed |= arrival == Arrival::Fetched && needed_as == NeededAs::Parent;
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
+            self.quotas.move_to_pushed(&mut waiting.charge);
             self.unsaved.push(id.clone());
         }
         let growth = weight(&waiting.event).saturating_sub(old);
@@ -269,7 +286,11 @@ impl Pending {
     }
 
     fn stop_seeking(&mut self, id: &EventId) {
-        self.missing.remove(id);
+        if let Some(citer) =
+            self.missing.remove(id).and_then(|it| self.events.get_mut(&it.cited_by))
+        {
+            self.quotas.refund_search(&mut citer.charge, &citer.event);
+        }
         self.keyless.remove(id);
         if let Some(hash) = self.holes.remove(id).and_then(|_| EventHash::of(id)) {
             self.hole_quota.remove(hash);
@@ -308,7 +329,29 @@ impl Pending {
     pub(crate) fn stored(&mut self, id: &EventId) {
         self.stop_seeking(id);
         self.look_again(id);
+        self.release_waiters(id);
+    }
+
+    /// Has whatever waits for `id` looked at again, so that it says anew what it needs.
+    pub(super) fn release_waiters(&mut self, id: &EventId) {
         self.waiters.remove(id).iter().flatten().for_each(|waiter| self.look_again(waiter));
+    }
+
+    /// The events that nobody was told we have, oldest first, each with its payer.
+    pub(super) fn evictable(&self) -> Vec<(OwnedServerName, OwnedEventId)> {
+        let may_go = |it: &&Waiting| it.arrival == Arrival::Fetched && !it.is_kept;
+        let mut all = Vec::from_iter(self.events.values().filter(may_go));
+        all.sort_unstable_by_key(|it| (it.event.depth(), it.event.hash()));
+        all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()
+    }
+
+    /// The event, if it has been looked at and nothing but its parents can get it further.
+    pub(super) fn idle(&self, id: &EventId) -> Option<std::sync::Arc<Verified>> {
+        let waiting = self.get(id).filter(|it| it.is_needed && it.is_cited)?;
+        let is_busy = waiting.is_ready
+            || waiting.is_waiting_for_state
+            || self.boundary_events.contains_key(id);
+        (!is_busy).then(|| waiting.event.clone())
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {
@@ -401,9 +444,28 @@ impl Pending {
 
     /// Has a fetched event saved at the commit, as pushed ones are.
     pub(crate) fn keep_on_disk(&mut self, id: &EventId) {
-        if self.get(id).is_some_and(|waiting| !waiting.is_saved) {
+        if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_saved) {
+            waiting.is_kept = true;
+            self.quotas.move_to_pushed(&mut waiting.charge);
             self.unsaved.push(id.to_owned());
         }
+    }
+
+    /// Whether the event is saved anyway, or its payer has room for it to be.
+    pub(crate) fn may_keep_on_disk(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|Waiting { arrival, charge, event, .. }| {
+            *arrival == Arrival::Pushed || self.quotas.has_room_for(charge.payer(), weight(event))
+        })
+    }
+
+    /// Counts a review, and gives the pushed events that have now seen `at_least` that many.
+    pub(super) fn count_review(&mut self, at_least: u8) -> Vec<std::sync::Arc<Verified>> {
+        let pushed = self.events.values_mut().filter(|it| it.arrival == Arrival::Pushed);
+        let overdue = pushed.filter_map(|waiting| {
+            waiting.reviews = waiting.reviews.saturating_add(1);
+            (waiting.reviews >= at_least).then(|| waiting.event.clone())
+        });
+        overdue.collect()
     }
 
     pub(crate) fn defer(&mut self, id: &EventId) {

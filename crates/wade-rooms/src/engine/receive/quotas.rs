@@ -6,10 +6,10 @@
 
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::Pdu;
-use wade_limits::{Claim, RateLimiter, RateLimits, Usage, members, strangers};
+use wade_limits::{Claim, Quota, RateLimiter, RateLimits, Usage, members, strangers};
 use wade_store::rooms::RoomNumber;
 
-use crate::{Destinations, Error, Result, cache::ReadCache};
+use crate::{Arrival, Destinations, Error, Result, cache::ReadCache};
 
 /// What each missing event adds to the weight of the event that cites it. It takes a search of its
 /// own, and requests to other servers.
@@ -32,6 +32,10 @@ impl Charge {
     pub(super) fn payer(&self) -> &OwnedServerName {
         &self.payer
     }
+
+    pub(super) fn is_overdraft(&self) -> bool {
+        self.account == Account::Overdraft
+    }
 }
 
 /// A server, and whether the events are its own. Others can get an honest server to pass on rejected
@@ -42,9 +46,11 @@ fn bearer(payer: &ServerName, event: &Pdu) -> Bearer {
     (payer.to_owned(), event.sender().server_name() == payer)
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Account {
     Member,
+    /// A member's, for events that nobody was told we have.
+    Fetched,
     Strangers,
     Overdraft,
 }
@@ -53,11 +59,13 @@ pub(crate) struct Quotas {
     /// The servers in the room, as of the last time that we were given events.
     in_room: Destinations,
     members: Usage<OwnedServerName>,
+    fetched: Usage<OwnedServerName>,
     strangers: Usage<()>,
     overdraft: Usage<OwnedServerName>,
-    /// The sum of the three above, as this room's part of the total for all rooms.
+    /// The sum of the four above, as this room's part of the total for all rooms.
     of_room: Claim<RoomNumber>,
     rejected_bytes: RateLimiter<Bearer>,
+    fetched_from_members: RateLimiter<OwnedServerName>,
     fetched_from_strangers: RateLimiter<()>,
 }
 
@@ -66,10 +74,12 @@ impl Quotas {
         Self {
             in_room,
             members: Usage::new(members::PENDING),
+            fetched: Usage::new(members::FETCHED),
             strangers: Usage::new(strangers::PENDING),
             overdraft: Usage::new(members::PENDING_OVERDRAFT),
             of_room: cache.caches.pending.restore(cache.number, 0),
             rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
+            fetched_from_members: RateLimiter::new(members::FETCHED_BYTES, RateLimits::Enforced),
             fetched_from_strangers: RateLimiter::new(
                 strangers::FETCHED_BYTES,
                 RateLimits::Enforced,
@@ -96,6 +106,7 @@ impl Quotas {
 
     pub(super) fn has_charged_others_than(&self, payer: &ServerName) -> bool {
         self.members.in_all() > self.members.of(payer)
+            || self.fetched.in_all() > self.fetched.of(payer)
     }
 
     pub(super) fn check_pushed(&self, origin: &ServerName, weight: usize) -> Result<()> {
@@ -111,18 +122,45 @@ impl Quotas {
         self.overdraft.check(origin, weight).or(Err(Error::Busy))
     }
 
-    /// One gap may take far more than a server's share. But it may be endless, so a reserve is
-    /// kept for closing the others.
+    /// What a member gives us is not refused for want of memory: see [`super::shelf`].
     pub(super) fn check_fetched(&self, origin: &ServerName, bytes: usize) -> Result<()> {
         let has_room = if self.in_room.contains(origin) {
-            let (quota, own) = (members::PENDING, self.members.of(origin));
-            let reserve = if own < quota.each { quota.each } else { 0 };
-            self.members.in_all() < quota.total / 2 + reserve
+            self.fetched_from_members.spend(&origin.to_owned(), bytes).is_ok()
         } else {
             self.strangers.in_all() + bytes / 1024 < strangers::PENDING.total
                 && self.fetched_from_strangers.spend(&(), bytes).is_ok()
+                && self.of_room.check(0).is_ok()
         };
-        (has_room && self.of_room.check(0).is_ok()).then_some(()).ok_or(Error::Busy)
+        has_room.then_some(()).ok_or(Error::Busy)
+    }
+
+    /// The weight of the events in memory that may have been fetched.
+    pub(super) fn fetched(&self) -> usize {
+        self.fetched.in_all() + self.strangers.in_all()
+    }
+
+    pub(super) fn fetched_for(&self, member: &ServerName) -> usize {
+        self.fetched.of(member)
+    }
+
+    /// How many quarters of the memory for members' fetched events are used up.
+    pub(super) fn fetched_quarters(&self) -> usize {
+        self.fetched_quarters_if_grown_by(0)
+    }
+
+    fn fetched_quarters_if_grown_by(&self, growth: usize) -> usize {
+        let (Quota { each, total, .. }, used) = (members::FETCHED, self.fetched.in_all());
+        4 * used / if used < each / 2 || self.of_room.check(growth).is_ok() { total } else { each }
+    }
+
+    pub(super) fn is_light_in_fetched(&self, payer: &ServerName) -> bool {
+        self.in_room.contains(payer) && self.fetched.of(payer) < members::FETCHED.light
+    }
+
+    /// Only well below the point at which events make way, or they would come and go for ever.
+    pub(super) fn has_room_to_resume(&self, payer: &ServerName) -> bool {
+        let is_light = self.fetched.of(payer) < members::FETCHED.light;
+        self.fetched_quarters_if_grown_by(members::FETCHED.total) < if is_light { 3 } else { 2 }
     }
 
     pub(super) fn charge_rejected(&self, payer: &ServerName, event: &Pdu) {
@@ -142,9 +180,12 @@ impl Quotas {
     }
 
     /// A charge of nothing yet.
-    pub(super) fn open(&self, payer: &ServerName) -> Charge {
-        let account =
-            if self.in_room.contains(payer) { Account::Member } else { Account::Strangers };
+    pub(super) fn open(&self, payer: &ServerName, arrival: Arrival) -> Charge {
+        let account = match (self.in_room.contains(payer), arrival) {
+            (true, Arrival::Pushed) => Account::Member,
+            (true, Arrival::Fetched) => Account::Fetched,
+            (false, _) => Account::Strangers,
+        };
         Charge { payer: payer.to_owned(), account, weight: 0 }
     }
 
@@ -152,6 +193,7 @@ impl Quotas {
         charge.weight += weight;
         match charge.account {
             Account::Member => self.members.add(charge.payer.clone(), weight),
+            Account::Fetched => self.fetched.add(charge.payer.clone(), weight),
             Account::Strangers => self.strangers.add((), weight),
             Account::Overdraft => self.overdraft.add(charge.payer.clone(), weight),
         }
@@ -160,24 +202,46 @@ impl Quotas {
 
     /// Gives back all of `charge`, and says how much that was.
     pub(super) fn release(&mut self, charge: &mut Charge) -> usize {
-        let weight = std::mem::take(&mut charge.weight);
+        let weight = charge.weight;
+        self.remove(charge, weight);
+        weight
+    }
+
+    /// Gives back what `event` was charged for one missing event, which has come.
+    pub(super) fn refund_search(&mut self, charge: &mut Charge, event: &Pdu) {
+        self.remove(charge, charge.weight.saturating_sub(weight(event)).min(MISSING_WEIGHT));
+    }
+
+    fn remove(&mut self, charge: &mut Charge, weight: usize) {
+        charge.weight -= weight;
         match charge.account {
             Account::Member => self.members.remove(&charge.payer, weight),
+            Account::Fetched => self.fetched.remove(&charge.payer, weight),
             Account::Strangers => self.strangers.remove(&(), weight),
             Account::Overdraft => self.overdraft.remove(&charge.payer, weight),
         }
         self.update_total();
-        weight
     }
 
     fn update_total(&mut self) {
-        let all = self.members.in_all() + self.strangers.in_all() + self.overdraft.in_all();
+        let all = self.members.in_all() + self.fetched() + self.overdraft.in_all();
         self.of_room.resize(all);
     }
 
+    /// For an event that is saved from now on, and so can no longer make way.
+    pub(super) fn move_to_pushed(&mut self, charge: &mut Charge) {
+        if charge.account == Account::Fetched {
+            self.move_to(Account::Member, charge);
+        }
+    }
+
     pub(super) fn move_to_overdraft(&mut self, charge: &mut Charge) {
+        self.move_to(Account::Overdraft, charge);
+    }
+
+    fn move_to(&mut self, account: Account, charge: &mut Charge) {
         let weight = self.release(charge);
-        charge.account = Account::Overdraft;
+        charge.account = account;
         self.add(charge, weight);
     }
 }

@@ -8,7 +8,7 @@ use wade_limits::{Quota, members, strangers};
 use wade_protocol::heads;
 
 use super::attacker::{Member, event, invented_id, names, push, until_refused};
-use crate::harness::{Puppet, Victim};
+use crate::harness::{Puppet, Victim, texts};
 
 fn large(parents: &[String]) -> Value {
     json!({ "content": { "body": "x".repeat(63_000) }, "prev_events": parents })
@@ -54,6 +54,32 @@ async fn members_with_many_names_leave_room_for_the_others_events_to_wait() {
     };
     victim.withstands(join_all(hostile.iter().map(flood))).await;
     an_early_message_is_taken(&victim, &honest).await;
+}
+
+#[tokio::test]
+async fn a_room_that_refuses_a_servers_events_does_not_keep_out_its_messages_to_devices() {
+    let victim = Victim::new().await;
+    let (Victim { server, ada, room, .. }, member) = (&victim, Member::join(&victim).await);
+    let body = "x".repeat(63_000);
+    let make = || member.message(room, &invented_ids(1), &body);
+    until_refused(&member.server, &victim, (10, 400), make).await;
+    let (sender, messages) = (member.server.user(), json!({ &ada.id: { "*": {} } }));
+    let edu = json!({ "sender": sender, "type": "key", "message_id": "1", "messages": messages });
+    let transaction = json!({
+        "origin": member.server.name(),
+        "origin_server_ts": 0,
+        "pdus": Vec::from_iter((0..10).map(|_| make().1)),
+        "edus": [{ "edu_type": "m.direct_to_device", "content": edu }],
+    });
+
+    for _ in 0..2 {
+        let target = "/_matrix/federation/v1/send/busy";
+        let answer = member.server.put(server.name(), target, transaction.to_string()).await;
+        answer.refused(429, "M_LIMIT_EXCEEDED");
+    }
+
+    let sync = ada.get("/sync").await.ok();
+    assert_eq!(texts(&sync["to_device"]["events"], "/type"), ["key"]);
 }
 
 /// Each room stays within its own quotas.

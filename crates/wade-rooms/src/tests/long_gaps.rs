@@ -1,0 +1,261 @@
+//! A gap of any length closes in bounded memory, and nothing that waits holds up the rest.
+
+use rand::seq::IndexedRandom;
+use ruma::{OwnedEventId, ServerName, server_name};
+use serde_json::json;
+use wade_graph::{EventHash, RoomVersion, Verified};
+use wade_limits::members;
+use wade_store::Store;
+
+use super::{
+    cases::for_seeds,
+    model::{FOUNDER, Model, member, message, reissued, topic},
+    random,
+    server::Server,
+};
+use crate::{Arrival, Display, Error};
+
+const BOB: &str = "@bob:far";
+const ROGUES: [&str; 3] = ["@mallory:rogue", "@eve:shady", "@trudy:murky"];
+const VERSION: RoomVersion = RoomVersion::V12;
+
+fn room() -> (Server, Model, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(VERSION, 1);
+    ROGUES
+        .iter()
+        .chain(&[BOB, "@ada:home"])
+        .for_each(|user| _ = model.add(member(user, user, "join")));
+    let mut server = Server::founding(&Store::open_in(folder.path()).unwrap(), "home", &model);
+    model.order.iter().for_each(|id| server.push(&model, id));
+    (server, model, folder)
+}
+
+/// It weighs over a hundred ordinary events.
+fn large() -> String {
+    "x".repeat(60_000)
+}
+
+fn invented(number: usize) -> String {
+    format!("${number:042}A")
+}
+
+/// A large message of `user`, with `field` replaced.
+fn junk(model: &mut Model, user: &str, field: &str, ids: &[String]) -> Verified {
+    let event = model.sign_after(message(user, &large()), &model.heads(), &[]);
+    reissued(VERSION, &event, field, json!(ids))
+}
+
+/// Fetches up to `most` missing events, and gives the most that were pending meanwhile.
+fn fetch(server: &mut Server, model: &Model, most: usize) -> usize {
+    let mut peak = 0;
+    for _ in 0..most {
+        let missing = server.engine.status().missing;
+        let Some(id) = missing.keys().find(|id| model.order.contains(id)) else { break };
+        server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+        peak = peak.max(server.engine.status().pending);
+    }
+    peak
+}
+
+#[test]
+fn a_gap_that_outweighs_every_quota_closes_in_little_memory_even_with_a_restart_halfway() {
+    let (mut server, mut model, _folder) = room();
+    let length = members::PENDING.total / 100;
+    let mut missed = Vec::from_iter((0..length).map(|_| model.add(message(BOB, &large()))));
+    missed.push(model.add(topic(FOUNDER, "Soldering")));
+    server.push(&model, &missed[length]);
+
+    let before = fetch(&mut server, &model, length / 2);
+    server.restart();
+    let at_restart = server.engine.status().pending;
+    let after = fetch(&mut server, &model, length / 2);
+
+    assert!(before.max(at_restart).max(after) < 10, "{before}, {at_restart}, {after}");
+    assert!(server.shown(Display::Live).ends_with(&missed));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn any_graph_that_is_fetched_in_any_order_ends_whole() {
+    for_seeds(100, |case| {
+        let (rng, mut model) = (&mut case.rng(), random::room(case));
+        let mut server = Server::founding(&case.store, "watcher", &model);
+        model.order.iter().for_each(|id| server.push(&model, id));
+        for mut rng in case.steps(60) {
+            random::grow(&mut model, &mut rng, 0);
+        }
+        model.heads().iter().for_each(|id| server.push(&model, id));
+        while let Some(id) = Vec::from_iter(server.engine.status().missing.keys()).choose(rng) {
+            server.offer(model[*id].event.clone(), Arrival::Fetched).unwrap();
+            match rand::RngExt::random_range(rng, 0..30) {
+                0 => server.restart(),
+                1 => server.push(&model, model.order.choose(rng).unwrap()),
+                _ => {}
+            }
+        }
+        server.assert_agrees(&model);
+    });
+}
+
+#[test]
+fn members_whose_ancestors_never_end_and_cannot_be_shelved_keep_no_other_gap_open() {
+    for field in ["prev_events", "auth_events"] {
+        let (mut server, mut model, _folder) = room();
+        for (rogue, user) in ROGUES.into_iter().enumerate() {
+            let mut chain = vec![junk(&mut model, user, field, &[invented(0)])];
+            for n in 1..250 {
+                let cited = [chain[n - 1].id().to_string(), invented(1000 * rogue + n)];
+                chain.push(junk(&mut model, user, field, &cited));
+            }
+            server.offer(chain.pop().unwrap(), Arrival::Pushed).unwrap();
+            for event in chain.into_iter().rev() {
+                server.offer(event, Arrival::Fetched).ok();
+            }
+        }
+        let missed = [model.add(message(BOB, "missed")), model.add(topic(FOUNDER, "Soldering"))];
+        server.push(&model, &missed[1]);
+        fetch(&mut server, &model, 1);
+
+        assert!(server.shown(Display::Live).ends_with(&missed), "{field}");
+        assert!(server.engine.status().pending < members::FETCHED.total / 100, "{field}");
+    }
+}
+
+#[test]
+fn a_gap_with_more_loose_ends_than_fit_in_memory_closes() {
+    let (mut server, mut model, _folder) = room();
+    let (start, mut trunk, mut twigs) = (model.heads(), model.heads(), Vec::new());
+    for _ in 0..members::PENDING.total / 200 {
+        twigs.push(model.add_after(message(BOB, "twig"), &start, &[]));
+        let parents = [&trunk[..], &twigs[twigs.len() - 1..]].concat();
+        trunk = vec![model.add_after(message(BOB, &large()), &parents, &[])];
+    }
+    server.push(&model, &trunk[0]);
+    while let Some(id) = server.engine.status().missing.keys().find(|id| !twigs.contains(id)) {
+        server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+    }
+    assert!(server.engine.status().pending < members::FETCHED.total / 100);
+
+    server.fetch_all(&model);
+
+    server.assert_agrees(&model);
+}
+
+/// Pushes events that wait for ever, until not even a small one fits.
+fn fill_quota(server: &mut Server, model: &mut Model, user: &str) {
+    for body in [large(), String::new()] {
+        for n in 0.. {
+            let event = model.sign_after(message(user, &body), &model.heads(), &[]);
+            let event = reissued(VERSION, &event, "prev_events", json!([invented(n)]));
+            let origin = event.sender().server_name().to_owned();
+            if server.engine.receive(vec![event], &origin, Arrival::Pushed).is_err() {
+                // A restart forgets what was refused.
+                server.run();
+                server.restart();
+                break;
+            }
+            server.run();
+        }
+    }
+}
+
+#[test]
+fn a_server_whose_quota_stays_full_is_still_heard_after_a_gap() {
+    let (mut server, mut model, _folder) = room();
+    fill_quota(&mut server, &mut model, BOB);
+    let missed = [model.add(message(BOB, "missed")), model.add(message(BOB, &large()))];
+    let push = |server: &mut Server| server.offer(model[&missed[1]].event.clone(), Arrival::Pushed);
+    assert!(matches!(push(&mut server), Err(Error::Busy)));
+
+    fetch(&mut server, &model, 1);
+
+    push(&mut server).unwrap();
+    assert!(server.shown(Display::Live).ends_with(&missed));
+}
+
+#[test]
+fn a_full_quota_takes_a_page_whose_parents_only_wait_for_their_turn() {
+    let (mut server, mut model, _folder) = room();
+    fill_quota(&mut server, &mut model, BOB);
+    let pages = [(); 2].map(|()| model.add(message(BOB, &large())));
+    let far: &ServerName = server_name!("far");
+
+    for id in &pages {
+        server.engine.receive(vec![model[id].event.clone()], far, Arrival::Pushed).unwrap();
+    }
+
+    server.run();
+    assert!(server.shown(Display::Live).ends_with(&pages));
+}
+
+#[test]
+fn a_message_that_was_shown_past_a_gap_is_no_milestone() {
+    let (mut server, mut model, _folder) = room();
+    model.add(message(BOB, "missed"));
+    let early = [BOB, FOUNDER].map(|user| model.add(message(user, "later")));
+    early.iter().for_each(|id| server.push(&model, id));
+    server.wait_for(std::time::Duration::from_secs(5));
+    assert!(server.shown(Display::Live).ends_with(&early));
+
+    let view = server.view();
+    let milestones = view.milestones().unwrap();
+
+    assert!(!milestones.is_empty());
+    assert!(milestones.iter().all(|id| view.is_in_graph(EventHash::of(id).unwrap()).unwrap()));
+}
+
+#[test]
+fn a_hole_that_comes_as_an_outlier_is_added_to_the_graph_and_shown() {
+    let (mut server, mut model, _folder) = room();
+    let [hole, bridge] = [message(BOB, "missed"), topic(FOUNDER, "new")].map(|it| model.add(it));
+    server.push(&model, &bridge);
+    server.supply_state(&model, &bridge);
+
+    server.store_outliers(&model, [hole.clone()]);
+
+    assert!(server.shown(Display::Quiet).contains(&hole));
+}
+
+#[test]
+fn when_the_states_of_a_backlog_have_expired_it_is_shown_and_its_newest_event_is_asked_about() {
+    let (mut server, mut model, _folder) = room();
+    model.add(message(ROGUES[0], "expired"));
+    let backlog = Vec::from_iter((0..50).map(|_| model.add(message(BOB, "while you were away"))));
+    backlog.iter().for_each(|id| server.push(&model, id));
+
+    server.engine.report_denied(&backlog[0]).unwrap();
+    server.run();
+    server.wait_a_moment();
+    assert!(server.shown(Display::Live).ends_with(&backlog));
+
+    backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
+    server.run();
+    assert!(server.engine.status().boundary_events.contains_key(&backlog[49]));
+    server.supply_state(&model, &backlog[49]);
+    let next = model.add(topic(FOUNDER, "Welcome back"));
+    server.push(&model, &next);
+    assert_eq!(server.shown(Display::Live).last(), Some(&next));
+
+    // The events in between are not asked about one by one from that end too.
+    server.engine.set_aside(&backlog[1]).unwrap();
+    let asked: Vec<OwnedEventId> = server.engine.status().boundary_events.keys().cloned().collect();
+    assert!(asked.iter().all(|id| backlog[..3].contains(id)));
+}
+
+#[test]
+fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_only_for_a_while() {
+    let (mut server, mut model, _folder) = room();
+    let join = model.add(member("@zed:rogue", "@zed:rogue", "join"));
+    let served = model.add(message("@zed:rogue", "its auth event is withheld"));
+    let next = model.add(topic(FOUNDER, "Soldering"));
+    server.push(&model, &next);
+    server.offer(model[&served].event.clone(), Arrival::Fetched).unwrap();
+    assert!(server.engine.status().missing.keys().eq([&join]));
+
+    server.engine.review_waiting().unwrap();
+    assert!(server.engine.status().boundary_events.is_empty());
+    (0..10).for_each(|_| server.engine.review_waiting().unwrap());
+
+    assert!(server.engine.status().boundary_events.keys().eq([&next]));
+}
