@@ -8,7 +8,9 @@ use ruma::{
         set_pushrule::v3 as set, set_pushrule_actions::v3 as set_actions,
         set_pushrule_enabled::v3 as set_enabled,
     },
-    push::{AnyPushRule, InsertPushRuleError, RemovePushRuleError, RuleKind, Ruleset},
+    push::{
+        AnyPushRule, AnyPushRuleRef, InsertPushRuleError, RemovePushRuleError, RuleKind, Ruleset,
+    },
 };
 use wade_http::{MatrixError, Result};
 use wade_push::PushRules;
@@ -60,11 +62,21 @@ pub(crate) async fn set(
     session: Session,
     set::Request { rule, before, after, .. }: set::Request,
 ) -> Result<set::Response> {
+    let (kind, id) = (rule.kind(), rule.rule_id().to_owned());
+    if [&before, &after].into_iter().flatten().any(|other| *other == id) {
+        return Err(MatrixError::invalid_param("A rule cannot be placed beside itself"));
+    }
     let insert = |all: &mut Ruleset| {
+        let is_enabled = all.get(kind.clone(), &id).is_none_or(AnyPushRuleRef::enabled);
+        // ruma would count the old place of a rule that moves.
+        if before.is_some() || after.is_some() {
+            all.remove(kind.clone(), &id).ok();
+        }
         all.insert(rule, after.as_deref(), before.as_deref()).map_err(|error| match error {
             InsertPushRuleError::UnknownRuleId => MatrixError::not_found(error),
             _ => MatrixError::invalid_param(error),
-        })
+        })?;
+        all.set_enabled(kind, &id, is_enabled).map_err(MatrixError::internal)
     };
     rules.edit(&session.user_id, insert).await?;
     Ok(set::Response::new())

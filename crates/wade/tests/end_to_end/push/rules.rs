@@ -68,3 +68,23 @@ async fn an_ignored_user_is_neither_shown_nor_counted_and_cannot_invite() {
     ignore(json!({})).await;
     assert_eq!(unread(bob, room).await, [1, 1]);
 }
+
+#[tokio::test]
+async fn a_rule_that_is_moved_goes_right_beside_the_one_named_and_stays_disabled() {
+    let Scene { server: _running, bob, .. } = Scene::new().await;
+    let rule = |id: &str| format!("/pushrules/global/sender/@{id}");
+    let put = async |id: &str| bob.put(&rule(id), json!({ "actions": [] })).await;
+    for id in ["c:x", "b:x", "a:x"] {
+        put(id).await.ok();
+    }
+    bob.put(&rule("a:x/enabled"), json!({ "enabled": false })).await.ok();
+    put("a:x?after=@a:x").await.refused(400, "M_INVALID_PARAM");
+    put("a:x?after=@nobody:x").await.refused(404, "M_NOT_FOUND");
+    for (moved, order) in [("a:x?before=@c:x", "@b:x@a:x@c:x"), ("a:x?after=@c:x", "@b:x@c:x@a:x")]
+    {
+        put(moved).await.ok();
+        let all = bob.get("/pushrules/").await.ok();
+        assert_eq!(texts(&all["global"]["sender"], "/rule_id").concat(), order);
+    }
+    assert_eq!(bob.get(&rule("a:x/enabled")).await.ok(), json!({ "enabled": false }));
+}
