@@ -156,6 +156,8 @@ pub(crate) fn shrink(
     let mut file = BufReader::new(file);
     let is_baseline_jpeg = is_baseline_jpeg(&mut file).unwrap_or(false);
     file.rewind()?;
+    let frame_pixels = largest_webp_frame(&mut file)?;
+    file.rewind()?;
     let mut reader = ImageReader::new(file).with_guessed_format()?;
     reader.limits(limits.clone());
     // Any other format may be transparent.
@@ -165,7 +167,8 @@ pub(crate) fn shrink(
     let copies = if is_baseline_jpeg || reader.format() == Some(ImageFormat::Png) { 1 } else { 3 };
 
     let mut decoder = reader.into_decoder()?;
-    limits.reserve(copies * decoder.total_bytes())?;
+    // A WebP frame is decoded before it is compared with the canvas, which may be far smaller.
+    limits.reserve(copies * decoder.total_bytes().max(3 * frame_pixels))?;
     let orientation = decoder.orientation()?;
     let mut small = size.before(orientation).apply(&DynamicImage::from_decoder(decoder)?);
     small.apply_orientation(orientation);
@@ -173,6 +176,42 @@ pub(crate) fn shrink(
     let mut encoded = Cursor::new(Vec::new());
     small.write_to(&mut encoded, format)?;
     Ok((encoded.into_inner(), format))
+}
+
+/// The pixels of the largest lossy frame in a WebP file, or zero for any other file. Any chunk that
+/// looks like a frame counts, since the decoder does not always go by a chunk's name.
+fn largest_webp_frame(file: &mut BufReader<impl Read + Seek>) -> io::Result<u64> {
+    let mut position = 0;
+    // The name of the chunk at `start`, where it ends, and its pixels.
+    let mut chunk_at = |start: u64| -> io::Result<Option<([u8; 4], u64, u64)>> {
+        file.seek_relative(start as i64 - position as i64)?;
+        let mut head = Vec::new();
+        position = start + file.by_ref().take(18).read_to_end(&mut head)? as u64;
+        let Some((&name, rest)) = head.split_first_chunk() else { return Ok(None) };
+        let Some((&size, data)) = rest.split_first_chunk() else { return Ok(None) };
+        let side = |low, high| u64::from(u16::from_le_bytes([low, high]) & 0x3fff);
+        let pixels = match *data {
+            [_, _, _, 0x9d, 0x01, 0x2a, w0, w1, h0, h1] => side(w0, w1) * side(h0, h1),
+            _ => 0,
+        };
+        let size = u64::from(u32::from_le_bytes(size)).next_multiple_of(2);
+        Ok(Some((name, start + 8 + size, pixels)))
+    };
+    let (mut start, mut largest) = (12, 0);
+    if chunk_at(0)?.is_none_or(|(name, ..)| name != *b"RIFF") {
+        return Ok(0);
+    }
+    while let Some((name, end, pixels)) = chunk_at(start)? {
+        largest = largest.max(pixels);
+        // A frame of an animation has a header, perhaps a chunk of transparency, and the image.
+        if name == *b"ANMF"
+            && let Some((_, second, pixels)) = chunk_at(start + 24)?
+        {
+            largest = largest.max(pixels).max(chunk_at(second)?.map_or(0, |(.., pixels)| pixels));
+        }
+        start = end;
+    }
+    Ok(largest)
 }
 
 /// Whether the first frame header among a JPEG's segments is the one for baseline coding.

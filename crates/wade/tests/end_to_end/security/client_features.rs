@@ -14,7 +14,7 @@ use wade_limits::{encryption, media};
 
 use super::{attacker::names, invites::tiny_objects};
 use crate::{
-    harness::{Dialler, Puppet, User, Victim, x_matrix},
+    harness::{Dialler, Puppet, User, Victim, World, x_matrix},
     media::{picture, thumbnail, thumbnail_path, upload},
 };
 
@@ -133,6 +133,29 @@ async fn thumbnails_of_small_files_that_decode_to_huge_images_share_one_budget()
 
     for bomb in costly_to_decode() {
         let uri = upload(bob, "cat", "image/png", &bomb).await;
+        ada.get(&thumbnail_path(&uri, (32, 32), "crop")).await.refused(413, "M_TOO_LARGE");
+    }
+}
+
+#[tokio::test]
+async fn a_huge_frame_on_a_canvas_of_one_pixel_is_not_decoded() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let chunk =
+        |name: &[u8], data: &[u8]| [name, &(data.len() as u32).to_le_bytes(), data].concat();
+    let frame = [&[0x10, 2, 0, 0x9d, 0x01, 0x2a, 0xff, 0x3f, 0xff, 0x3f][..], &[0; 100]].concat();
+    let canvas = |flags: u8| chunk(b"VP8X", &[flags, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let animated = |inner: Vec<u8>| {
+        let first = chunk(b"ANMF", &[vec![0; 16], inner].concat());
+        [canvas(0x12), chunk(b"ANIM", &[0; 6]), first].concat()
+    };
+    for chunks in [
+        [canvas(0), chunk(b"VP8 ", &frame)].concat(),
+        animated(chunk(b"VP8 ", &frame)),
+        animated([chunk(b"ALPH", &[0; 2]), chunk(b"JUNK", &frame)].concat()),
+    ] {
+        let file = chunk(b"RIFF", &[b"WEBP", &chunks[..]].concat());
+        let uri = upload(&ada, "cat", "image/webp", &file).await;
         ada.get(&thumbnail_path(&uri, (32, 32), "crop")).await.refused(413, "M_TOO_LARGE");
     }
 }
