@@ -7,9 +7,13 @@
 //! Those versions can be lost with a disk. So at the first sign of such a loss every list is announced
 //! again, and from then on so are the lists of the members that each room turns out to have.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
-use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, UserId};
 use tokio::{sync::Notify, time::sleep};
 use wade_edus::{Durable, EduQueue};
 use wade_graph::{Graph, Membership, Prefix};
@@ -101,9 +105,7 @@ impl Announcer {
                 rooms = self.rooms.awaiting_device_lists() => for room in rooms {
                     let now = Seen::of(&room);
                     let before = seen.insert(room.id().to_owned(), now.clone());
-                    if let Some(before) = &before {
-                        self.follow_room(&room, before, &now).await?;
-                    }
+                    self.follow_room(&room, before.as_ref(), &now).await?;
                     if has_renewed && before.is_none_or(|before| now.may_have_more_of_ours(&before)) {
                         self.announce_members(&room).await?;
                     }
@@ -112,11 +114,23 @@ impl Announcer {
         }
     }
 
-    async fn follow_room(&self, room: &Room, before: &Seen, now: &Seen) -> Result<()> {
-        for user in self.stale_at_newcomers(&before.destinations, &now.destinations).await? {
+    async fn follow_room(&self, room: &Room, before: Option<&Seen>, now: &Seen) -> Result<()> {
+        // To a user who has just joined, all its servers are new. One may have taken the join and
+        // fetched their list while we had not yet stored it.
+        let newcomers = match before.filter(|before| now.local_members <= before.local_members) {
+            None => Vec::from_iter(now.destinations.servers().cloned()),
+            Some(Seen { destinations: before, .. }) => {
+                let changed = now.destinations.changed_since(before);
+                changed
+                    .filter(|it| now.destinations.contains(it) && !before.contains(it))
+                    .cloned()
+                    .collect()
+            }
+        };
+        for user in self.stale_at(newcomers).await? {
             self.announce(user, Occasion::StaleReader).await?;
         }
-        if before.is_partial && !now.is_partial {
+        if before.is_none_or(|before| before.is_partial) && !now.is_partial {
             let store = self.store.clone();
             for user in room.read(move |view| changed_since_joining(&store, view)).await? {
                 self.announce(user, Occasion::FullState).await?;
@@ -151,26 +165,27 @@ impl Announcer {
     }
 
     /// A server may have been in a room for some time, holding a copy, before we learned of it.
-    async fn stale_at_newcomers(
-        &self,
-        before: &Destinations,
-        now: &Destinations,
-    ) -> Result<Vec<OwnedUserId>> {
-        let newcomers =
-            now.changed_since(before).filter(|it| now.contains(it) && !before.contains(it));
-        let newcomers = Vec::from_iter(newcomers.cloned());
+    async fn stale_at(&self, newcomers: Vec<OwnedServerName>) -> Result<BTreeSet<OwnedUserId>> {
         if newcomers.is_empty() {
-            return Ok(Vec::new());
+            return Ok(BTreeSet::new());
         }
         let stale = move |store: &Store| {
             newcomers.iter().map(|it| store.users_stale_at(it)).collect::<Result<Vec<_>, _>>()
         };
-        Ok(self.store.read(stale).await?.concat())
+        Ok(self.store.read(stale).await?.into_iter().flatten().collect())
     }
 
     async fn announce(&self, user: OwnedUserId, occasion: Occasion) -> Result<()> {
         let (announcer, sender) = (self.clone(), user.clone());
-        let (batch, edus) = self.store.read(move |_| announcer.prepare(&user, occasion)).await?;
+        let (batch, edus) = match self.store.read(move |_| announcer.prepare(&user, occasion)).await
+        {
+            // An imported key may be unfit to send. That list stays unannounced, and no other does.
+            Err(error) if error.status().is_client_error() => {
+                tracing::warn!(user = %sender, %error, "a device list cannot be announced");
+                return Ok(());
+            }
+            prepared => prepared?,
+        };
         if !batch.is_empty() {
             self.edus.commit(batch, &sender, edus).await?;
         }

@@ -217,3 +217,30 @@ async fn a_server_announces_only_its_own_members() {
     }
     assert_eq!(syncs.until_listed("changed", peer.user().as_str()).await, [peer.user().as_str()]);
 }
+
+#[tokio::test]
+async fn a_change_of_devices_during_a_join_reaches_a_server_that_had_fetched_them() {
+    let world = World::new();
+    let (home, (hub, gate), reader) =
+        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
+    let (ada, bob) = (home.user("ada").await, hub.user("bob").await);
+    let room = encrypted_room(&bob).await;
+    reader.join(&room, hub.name()).await;
+    gate.hold("/send_join/");
+    let meanwhile = async {
+        gate.is_asked("/send_join/").await;
+        let fetch = get_devices::v1::Request::new(ada.id.parse().unwrap());
+        reader.ask(home.name(), fetch).await.ok();
+        upload_device_keys(&ada, "new").await;
+        // Lists are announced one after another, so hers is done when that of a later change is.
+        let cat = home.user("cat").await;
+        let (dan, own_room) = (home.user("dan").await, encrypted_room(&cat).await);
+        dan.join(&own_room, home.name()).await;
+        let mut syncs = Syncs::from_now(&cat).await;
+        upload_device_keys(&dan, "later").await;
+        syncs.until_listed("changed", &dan.id).await;
+        gate.release();
+    };
+    tokio::join!(ada.join(&room, hub.name()), meanwhile);
+    assert!(json!(reader.is_sent_edu("m.device_list_update").await).to_string().contains(&ada.id));
+}
