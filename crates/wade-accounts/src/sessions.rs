@@ -76,7 +76,13 @@ impl Sessions {
         let (devices, mut batch) = (self.devices(user).await?, Batch::default());
         if !devices.iter().any(|device| device.device_id == device_id) {
             check_device_id(&device_id)?;
-            devices.iter().skip(users::DEVICES - 1).for_each(|oldest| remove(&mut batch, oldest));
+            if devices.len() >= users::DEVICES {
+                let owner = user.to_owned();
+                let oldest =
+                    self.store.read(move |store| store.oldest_empty_device(&owner)).await?;
+                let why = "You have too many devices. Remove one first";
+                remove(&mut batch, user, &oldest.ok_or_else(|| MatrixError::forbidden(why))?);
+            }
             batch.change_device_list(user, Some(&device_id));
         }
         let tokens = Tokens::new(new.wants_refresh_token.then_some(self.token_lifetime));
@@ -188,7 +194,7 @@ impl Sessions {
     pub async fn end(&self, user: &UserId, chosen: impl Fn(&DeviceId) -> bool) -> Result<()> {
         let mut batch = Batch::default();
         for device in self.devices(user).await?.iter().filter(|device| chosen(&device.device_id)) {
-            remove(&mut batch, device);
+            remove(&mut batch, user, &device.device_id);
         }
         self.commit(user, batch).await
     }
@@ -218,9 +224,9 @@ pub fn check_device_id(id: &DeviceId) -> Result<()> {
     Ok(())
 }
 
-fn remove(batch: &mut Batch, Device { user_id, device_id, .. }: &Device) {
-    batch.remove_device(user_id, device_id);
-    batch.change_device_list(user_id, Some(device_id));
+fn remove(batch: &mut Batch, user: &UserId, device: &DeviceId) {
+    batch.remove_device(user, device);
+    batch.change_device_list(user, Some(device));
 }
 
 fn shortened(name: String) -> String {

@@ -1,6 +1,10 @@
 //! One-time and fallback keys, with which one device opens a session to another.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::{
@@ -14,9 +18,10 @@ use wade_store::{Batch, Store, change_index::Kind, encryption::OneTimeKey};
 
 use crate::{
     checks,
+    json::{each_field, is_shallow_object},
     locks::UserLocks,
     memo::Memo,
-    peers::{ByUser, Failures, Peers},
+    peers::{Answer, ByUser, Failures, Peers},
 };
 
 pub type Claims = ByUser<Wanted>;
@@ -28,13 +33,6 @@ type KeysById = BTreeMap<OwnedOneTimeKeyId, Raw<encryption::OneTimeKey>>;
 pub struct ClaimAnswer {
     one_time_keys: claim::OneTimeKeys,
     failures: Failures,
-}
-
-/// Another server's answer to a claim.
-#[derive(serde::Deserialize)]
-struct PeersClaims {
-    #[serde(default, deserialize_with = "crate::peers::or_empty")]
-    one_time_keys: claim::OneTimeKeys,
 }
 
 /// What a device needs to know in order to upload more keys in time.
@@ -113,8 +111,8 @@ impl OneTimeKeys {
             self.peers.ask(claimer, remote, wait, claim::Request::new)
         );
         let mut one_time_keys = local?;
-        for (server, PeersClaims { one_time_keys: keys }) in answers {
-            one_time_keys.extend(keys.into_iter().filter(|(user, _)| user.server_name() == server));
+        for answer in answers {
+            one_time_keys.extend(self.store.read(move |_| in_answer(&answer)).await?);
         }
         Ok(ClaimAnswer { one_time_keys, failures })
     }
@@ -167,7 +165,7 @@ impl OneTimeKeys {
             };
             let oldest = self.store.oldest_one_time_key(user, &device, algorithm)?;
             let key = if let Some(key) = oldest.filter(may_have_one) {
-                batch.remove_one_time_key(user, &device, &key);
+                batch.claim_one_time_key(user, &device, &key, limits::CLAIMED_KEYS);
                 key
             } else if let Some(key) = self.store.fallback_key(user, &device, algorithm)? {
                 if self.stock(user, &device)?.unused_fallback.contains(&key.algorithm) {
@@ -183,6 +181,32 @@ impl OneTimeKeys {
         }
         Ok((claimed, batch))
     }
+}
+
+/// One key for each device that was asked about. One that is malformed is passed over alone.
+fn in_answer(answer: &Answer<Wanted>) -> Result<claim::OneTimeKeys> {
+    let mut found = claim::OneTimeKeys::new();
+    each_field(answer.json.get(), |section, users| {
+        each_field(users.get(), |user, devices| {
+            let user = <&UserId>::try_from(user).ok().filter(|_| section == "one_time_keys");
+            let Some((user, wanted)) = user.and_then(|it| answer.asked.get_key_value(it)) else {
+                return Ok(());
+            };
+            each_field(devices.get(), |device, keys| {
+                each_field(keys.get(), |id, key| {
+                    if wanted.contains_key(<&DeviceId>::from(device))
+                        && (key.get().starts_with('"') || is_shallow_object(key))
+                        && let Ok(id) = OwnedOneTimeKeyId::try_from(id)
+                    {
+                        let keys = [(id, Raw::from_json(key.to_owned()))].into();
+                        found.entry(user.clone()).or_default().insert(device.into(), keys);
+                    }
+                    Ok(())
+                })
+            })
+        })
+    })?;
+    Ok(found)
 }
 
 /// Keys as they are stored: in a form that is equal whenever their JSON means the same.
@@ -205,7 +229,9 @@ fn additions(
     fallback: Vec<OneTimeKey>,
 ) -> Result<Batch> {
     let held = store.one_time_keys(user, device)?;
-    one_time.retain(|key| !held.contains(key));
+    // An upload whose answer was lost comes again, perhaps after some of its keys were claimed.
+    let claimed = BTreeSet::from_iter(store.claimed_keys(user, device)?);
+    one_time.retain(|key| !held.contains(key) && !claimed.contains(&key.digest()));
     if held.len() + one_time.len() > limits::ONE_TIME_KEYS {
         return Err(MatrixError::invalid_param("The device has too many one-time keys"));
     }

@@ -1,29 +1,40 @@
 //! Other servers: which of them we know, and asking many of them on behalf of one client.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use futures_util::future::join_all;
+use http::StatusCode;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
-use serde::{Deserialize, Deserializer, de::DeserializeOwned};
-use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use serde_json::{Value, json, value::RawValue};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
-use wade_net::{FederationRequest, Limits, Transport};
+use wade_net::{Error, FederationRequest, Limits, Transport};
 use wade_rooms::Rooms;
+
+use crate::checks;
 
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that did not answer, in the form that clients are told.
 pub(crate) type Failures = BTreeMap<OwnedServerName, Value>;
 
-/// Reads a map in a peer's answer. Servers that are written in Go send `null` for an empty one.
-pub(crate) fn or_empty<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+/// What a server said of some of its users. Its word counts only for those who were `asked` about.
+pub(crate) struct Answer<T> {
+    pub asked: ByUser<T>,
+    pub json: Box<RawValue>,
+}
+
+/// The bytes that one server's answers may still have.
+struct Allowance<'a> {
+    own: usize,
+    /// What all the servers share. They use it one at a time.
+    spare: &'a Mutex<usize>,
 }
 
 #[derive(Clone)]
@@ -52,7 +63,7 @@ impl Peers {
 
     /// Charges `user` for those servers of `others` that share no room with us, and gives the ones
     /// that are over the limit.
-    pub(crate) fn charge_for_strangers<T>(
+    fn charge_for_strangers<T>(
         &self,
         user: &UserId,
         others: &ByUser<T>,
@@ -85,50 +96,100 @@ impl Peers {
         users.into_iter().partition(|(user, _)| self.is_local(user))
     }
 
-    /// Sends each server the request that `request` makes of its own users. The caller must take
-    /// a server's word only for those.
-    pub(crate) async fn ask<T, R: FederationRequest, A: DeserializeOwned>(
+    /// Sends each server the requests that `request` makes of its own users. A server may both have
+    /// answers and be among the failures, if it answered for only some of them.
+    pub(crate) async fn ask<T: Clone, R: FederationRequest>(
         &self,
         asker: &UserId,
         users: ByUser<T>,
         wait: Option<Duration>,
         request: fn(ByUser<T>) -> R,
-    ) -> (Vec<(OwnedServerName, A)>, Failures) {
+    ) -> (Vec<Answer<T>>, Failures) {
         let wait = wait.unwrap_or(limits::DEFAULT_WAIT).min(limits::LONGEST_WAIT);
         let failure = |status: u16| json!({ "status": status, "message": "No usable answer" });
         let refused = self.charge_for_strangers(asker, &users).into_keys();
         let mut failures = Failures::from_iter(refused.map(|server| (server, failure(429))));
-        let mut by_server = BTreeMap::<_, ByUser<T>>::new();
+        let (all_users, mut by_server) = (users.len(), BTreeMap::<_, Vec<_>>::new());
         for (user, question) in
             users.into_iter().filter(|(user, _)| !failures.contains_key(user.server_name()))
         {
-            by_server.entry(user.server_name().to_owned()).or_default().insert(user, question);
+            by_server.entry(user.server_name().to_owned()).or_default().push((user, question));
         }
-        let mut asking = Vec::new();
+        let (spare, mut asking) = (&Mutex::new(sizes::DEVICE_KEYS), Vec::new());
         for (turn, (server, users)) in (0..).zip(by_server) {
-            let (request, size) = (request(users), Limits::up_to(sizes::DEVICE_KEYS));
+            let own = limits::ANSWER_BYTES / all_users * users.len();
             asking.push(async move {
                 if turn > 0 {
                     sleep(limits::ASKING_INTERVAL * turn).await;
                 }
-                let answer = timeout(wait, self.transport.send_raw(&server, request, size)).await;
-                let answer = answer.unwrap_or(Err(wade_net::Error::TimedOut)).and_then(|answer| {
-                    serde_json::from_slice(answer.body()).map_err(wade_net::Error::bad_answer)
-                });
-                (server, answer)
+                let (allowance, mut answers) = (Allowance { own, spare }, Vec::new());
+                let asking = self.ask_in_parts(&server, &users, request, allowance, &mut answers);
+                let outcome = timeout(wait, asking).await.unwrap_or(Err(Error::TimedOut));
+                (server, answers, outcome)
             });
         }
-        let mut answers = Vec::new();
-        for (server, outcome) in join_all(asking).await {
-            match outcome {
-                Ok(answer) => answers.push((server, answer)),
-                Err(error) => {
-                    tracing::debug!(%server, %error, "a server did not give its users' keys");
-                    let status = error.refusal().map_or(503, |refusal| refusal.status.as_u16());
-                    failures.insert(server, failure(status));
-                }
+        let mut all_answers = Vec::new();
+        for (server, answers, outcome) in join_all(asking).await {
+            all_answers.extend(answers);
+            if let Err(error) = outcome {
+                tracing::debug!(%server, %error, "a server did not give its users' keys");
+                let status = error.refusal().map_or(503, |refusal| refusal.status.as_u16());
+                failures.insert(server, failure(status));
             }
         }
-        (answers, failures)
+        (all_answers, failures)
     }
+
+    /// A question or an answer that is too large is halved, so that one user hides nobody else's keys.
+    async fn ask_in_parts<T: Clone, R: FederationRequest>(
+        &self,
+        server: &ServerName,
+        users: &[(OwnedUserId, T)],
+        request: fn(ByUser<T>) -> R,
+        mut allowance: Allowance<'_>,
+        answers: &mut Vec<Answer<T>>,
+    ) -> Result<(), Error> {
+        let most = checks::users_per_peer_request(self.is_stranger(server));
+        let (mut parts, mut outcome) = (VecDeque::from_iter(users.chunks(most)), Ok(()));
+        while let Some(part) = parts.pop_front() {
+            let asked = || ByUser::from_iter(part.iter().cloned());
+            let mut answer = self.send(server, request(asked()), &mut allowance.own).await;
+            if matches!(answer, Err(Error::BadAnswer(_))) && allowance.own < sizes::DEVICE_KEYS {
+                let mut spare = allowance.spare.lock().await;
+                if *spare > allowance.own {
+                    answer = self.send(server, request(asked()), &mut spare).await;
+                }
+            }
+            match answer {
+                Ok(json) => answers.push(Answer { asked: asked(), json }),
+                Err(error) if !may_be_too_large(&error) => return Err(error),
+                Err(error) if part.len() == 1 => outcome = Err(error),
+                Err(_) => parts.extend(part.chunks(part.len().div_ceil(2))),
+            }
+        }
+        outcome
+    }
+
+    /// Takes the answer's size from `allowance`.
+    async fn send(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        allowance: &mut usize,
+    ) -> Result<Box<RawValue>, Error> {
+        let size = Limits::up_to(sizes::DEVICE_KEYS.min(*allowance));
+        let answer = self.transport.send_raw(server, request, size).await?;
+        let json: Box<RawValue> =
+            serde_json::from_slice(answer.body()).map_err(Error::bad_answer)?;
+        if !json.get().starts_with('{') {
+            return Err(Error::bad_answer("it is not an object"));
+        }
+        *allowance = allowance.saturating_sub(json.get().len());
+        Ok(json)
+    }
+}
+
+fn may_be_too_large(error: &Error) -> bool {
+    matches!(error, Error::BadAnswer(_))
+        || error.refusal().is_some_and(|refusal| refusal.status == StatusCode::PAYLOAD_TOO_LARGE)
 }

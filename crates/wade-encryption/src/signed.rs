@@ -1,51 +1,58 @@
 //! A device key or cross-signing key: a JSON object that users and their devices sign.
 
+use std::sync::Arc;
+
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue as Json, UserId,
     serde::{Base64, base64::Standard},
 };
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
 use wade_graph::VerifyKey;
 use wade_http::{MatrixError, Result};
 use wade_limits::encryption as limits;
 
 use crate::checks;
 
-/// It is kept whole, since signatures cover the fields that we do not know too.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub(crate) struct Signed(CanonicalJsonObject);
+/// It is kept whole, since signatures cover the fields that we do not know too, and as canonical
+/// text, since a tree can take 200 times as much. Cheap to clone.
+#[derive(Clone, Debug)]
+pub(crate) struct Signed(Arc<RawValue>);
 
 impl Signed {
     pub(crate) fn parse(json: &str) -> Result<Self> {
-        serde_json::from_value(checks::shallow(json)?).map(Self).map_err(MatrixError::bad_json)
+        Ok(Self::of(&parse_tree(json)?))
+    }
+
+    /// `None` if it is malformed, too large, or another user's.
+    pub(crate) fn parse_key_of(user: &UserId, json: &str) -> Option<Self> {
+        let json = Some(json).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES)?;
+        let tree = parse_tree(json).ok()?;
+        (tree.get("user_id")?.as_str()? == user.as_str()).then(|| Self::of(&tree))
     }
 
     pub(crate) fn parse_if_any(json: Option<&str>) -> Result<Option<Self>> {
         json.map(Self::parse).transpose()
     }
 
-    pub(crate) fn json(&self) -> String {
-        serde_json::to_string(self).expect("it was parsed from JSON")
+    pub(crate) fn json(&self) -> &str {
+        self.0.get()
     }
 
     /// The JSON that is stored, unless it is too large.
     pub(crate) fn stored(&self) -> Result<String> {
         let mut key = self.clone();
         key.set_display_name(None);
-        let json = key.json();
-        checks::size("A key with its signatures", &json, limits::IDENTITY_KEY_BYTES)?;
-        Ok(json)
-    }
-
-    pub(crate) fn text(&self, field: &str) -> Option<&str> {
-        self.0.get(field)?.as_str()
+        checks::size("A key with its signatures", key.json(), limits::IDENTITY_KEY_BYTES)?;
+        Ok(key.json().to_owned())
     }
 
     /// The Ed25519 key among its `keys`: its ID, and the key in Base64.
-    pub(crate) fn signing_key(&self) -> Option<(&str, &str)> {
-        let keys = self.0.get("keys")?.as_object()?;
+    pub(crate) fn signing_key(&self) -> Option<(String, String)> {
+        let tree = self.tree();
+        let keys = tree.get("keys")?.as_object()?;
         let (id, key) = keys.iter().find(|(id, _)| id.starts_with("ed25519:"))?;
-        Some((id, key.as_str()?))
+        Some((id.clone(), key.as_str()?.to_owned()))
     }
 
     /// Whether the two differ in nothing that a signature covers.
@@ -53,56 +60,93 @@ impl Signed {
         self.signed_part() == other.signed_part()
     }
 
-    /// The signature on this object that `user` has made with `key`, if it is there and right:
+    /// The signatures on this object that `user` has made with any of `keys`, and that are right:
     /// the ID of the key, and the signature (Appendices, "Checking for a Signature").
-    pub(crate) fn signature_by<'s>(
-        &'s self,
+    pub(crate) fn signatures_by<'k>(
+        &self,
         user: &UserId,
-        key: &'s Self,
-    ) -> Option<(&'s str, &'s str)> {
-        let decode = |text| Base64::<Standard>::parse(text).ok().map(Base64::into_inner);
-        let (key_id, public) = key.signing_key()?;
-        let signature = self.signatures_of(user)?.get(key_id)?.as_str()?;
-        let public = VerifyKey::from_bytes(&decode(public)?)?;
-        let is_right = public.verifies(self.signed_part().as_bytes(), &decode(signature)?);
-        is_right.then_some((key_id, signature))
+        keys: impl IntoIterator<Item = &'k Self>,
+    ) -> Vec<(String, String)> {
+        let decode = |text: &str| Base64::<Standard>::parse(text).ok().map(Base64::into_inner);
+        let (signatures, signed_part) = (self.signatures_of(user), self.signed_part());
+        let signature_by = |key: &Self| {
+            let (key_id, public) = key.signing_key()?;
+            let signature = signatures.get(&key_id)?.as_str()?;
+            let public = VerifyKey::from_bytes(&decode(&public)?)?;
+            let is_right = public.verifies(signed_part.json().as_bytes(), &decode(signature)?);
+            is_right.then(|| (key_id, signature.to_owned()))
+        };
+        keys.into_iter().filter_map(signature_by).collect()
     }
 
     pub(crate) fn add_signature(&mut self, user: &UserId, key_id: &str, signature: &str) {
-        let signatures = object_in(object_in(&mut self.0, "signatures"), user.as_str());
-        signatures.insert(key_id.to_owned(), signature.into());
+        self.edit(|tree| {
+            let signatures = object_in(object_in(tree, "signatures"), user.as_str());
+            signatures.insert(key_id.to_owned(), signature.into());
+        });
     }
 
     /// If `earlier` is the same key, takes over the signatures that `user` has put on it. Clients
     /// upload a key again without those that their other devices have added.
     pub(crate) fn inherit_signatures(&mut self, user: &UserId, earlier: Option<&Self>) {
-        let earlier = earlier.filter(|earlier| self.is_same_key(earlier));
-        for (key_id, signature) in
-            earlier.and_then(|it| it.signatures_of(user)).into_iter().flatten()
-        {
-            let signatures = object_in(object_in(&mut self.0, "signatures"), user.as_str());
-            signatures.entry(key_id.clone()).or_insert_with(|| signature.clone());
-        }
+        let Some(earlier) = earlier.filter(|earlier| self.is_same_key(earlier)) else { return };
+        self.edit(|tree| {
+            for (key_id, signature) in earlier.signatures_of(user) {
+                let signatures = object_in(object_in(tree, "signatures"), user.as_str());
+                signatures.entry(key_id).or_insert(signature);
+            }
+        });
     }
 
     /// Replaces `unsigned`, which is the server's to fill.
     pub(crate) fn set_display_name(&mut self, name: Option<String>) {
-        self.0.remove("unsigned");
-        if let Some(name) = name {
-            object_in(&mut self.0, "unsigned")
-                .insert("device_display_name".to_owned(), name.into());
-        }
+        self.edit(|tree| {
+            tree.remove("unsigned");
+            if let Some(name) = name {
+                object_in(tree, "unsigned").insert("device_display_name".to_owned(), name.into());
+            }
+        });
     }
 
-    fn signatures_of(&self, user: &UserId) -> Option<&CanonicalJsonObject> {
-        self.0.get("signatures")?.as_object()?.get(user.as_str())?.as_object()
+    fn signatures_of(&self, user: &UserId) -> CanonicalJsonObject {
+        std::mem::take(object_in(object_in(&mut self.tree(), "signatures"), user.as_str()))
     }
 
-    fn signed_part(&self) -> String {
+    fn signed_part(&self) -> Self {
         let mut part = self.clone();
-        part.0.retain(|field, _| field != "signatures" && field != "unsigned");
-        part.json()
+        part.edit(|tree| tree.retain(|field, _| field != "signatures" && field != "unsigned"));
+        part
     }
+
+    fn of(tree: &CanonicalJsonObject) -> Self {
+        Self(to_raw_value(tree).expect("a tree is JSON").into())
+    }
+
+    fn tree(&self) -> CanonicalJsonObject {
+        serde_json::from_str(self.json()).expect("it was written from a tree")
+    }
+
+    fn edit(&mut self, change: impl FnOnce(&mut CanonicalJsonObject)) {
+        let mut tree = self.tree();
+        change(&mut tree);
+        *self = Self::of(&tree);
+    }
+}
+
+impl PartialEq for Signed {
+    fn eq(&self, other: &Self) -> bool {
+        self.json() == other.json()
+    }
+}
+
+impl Serialize for Signed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(serializer)
+    }
+}
+
+fn parse_tree(json: &str) -> Result<CanonicalJsonObject> {
+    serde_json::from_value(checks::shallow(json)?).map_err(MatrixError::bad_json)
 }
 
 /// The object in `field`, which replaces anything else that is there.

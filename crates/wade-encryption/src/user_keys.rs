@@ -3,28 +3,18 @@
 use std::collections::BTreeMap;
 
 use ruma::{OwnedDeviceId, UserId};
-use serde::Deserialize;
-use serde_json::value::RawValue;
 use wade_http::Result;
 use wade_limits::encryption as limits;
 use wade_store::{Store, encryption::CrossSigningKeys};
 
 use crate::{
-    peers::{ByUser, or_empty},
+    json::each_field,
+    peers::{Answer, ByUser},
     signed::Signed,
 };
 
-/// Another server's answer to a query for keys.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub(crate) struct PeersKeys {
-    #[serde(deserialize_with = "or_empty")]
-    device_keys: ByUser<Option<BTreeMap<OwnedDeviceId, Box<RawValue>>>>,
-    #[serde(deserialize_with = "or_empty")]
-    master_keys: ByUser<Box<RawValue>>,
-    #[serde(deserialize_with = "or_empty")]
-    self_signing_keys: ByUser<Box<RawValue>>,
-}
+/// Roughly what a key takes in memory beside its text.
+const KEY_OVERHEAD: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct UserKeys {
@@ -54,10 +44,10 @@ impl UserKeys {
         })
     }
 
-    /// The length of the keys as JSON.
+    /// Roughly the memory that the keys take.
     pub(crate) fn bytes(&self) -> usize {
         let keys = self.devices.values().chain(&self.master).chain(&self.self_signing);
-        keys.map(|key| key.json().len()).sum()
+        keys.map(|key| key.json().len() + KEY_OVERHEAD).sum()
     }
 
     pub(crate) fn stored_cross_signing_keys(&self) -> Result<CrossSigningKeys> {
@@ -69,20 +59,32 @@ impl UserKeys {
         })
     }
 
-    /// What a server's answer says of `user`, without keys that are malformed or another user's.
-    pub(crate) fn in_answer(answer: &PeersKeys, user: &UserId) -> Self {
-        fn usable(key: &RawValue, user: &UserId) -> Option<Signed> {
-            let json = Some(key.get()).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES);
-            Signed::parse(json?).ok().filter(|key| key.text("user_id") == Some(user.as_str()))
-        }
-        let devices = answer.device_keys.get(user).into_iter().flatten().flatten();
-        Self {
-            devices: devices
-                .filter_map(|(id, key)| Some((id.clone(), usable(key, user)?)))
-                .collect(),
-            master: answer.master_keys.get(user).and_then(|key| usable(key, user)),
-            self_signing: answer.self_signing_keys.get(user).and_then(|key| usable(key, user)),
-            user_signing: None,
-        }
+    /// What a server's answer says of those whom it was asked about, without the keys that are
+    /// malformed or another user's.
+    pub(crate) fn in_answer<T>(answer: Answer<T>) -> Result<ByUser<Self>> {
+        let mut found = ByUser::from_iter(answer.asked.into_keys().map(|it| (it, Self::default())));
+        each_field(answer.json.get(), |section, users| {
+            each_field(users.get(), |user, json| {
+                let Ok(user) = <&UserId>::try_from(user) else { return Ok(()) };
+                let Some(keys) = found.get_mut(user) else { return Ok(()) };
+                match section {
+                    "master_keys" => keys.master = Signed::parse_key_of(user, json.get()),
+                    "self_signing_keys" => {
+                        keys.self_signing = Signed::parse_key_of(user, json.get())
+                    }
+                    "device_keys" => each_field(json.get(), |id, key| {
+                        if id.len() <= limits::DEVICE_ID_BYTES
+                            && let Some(key) = Signed::parse_key_of(user, key.get())
+                        {
+                            keys.devices.insert(id.into(), key);
+                        }
+                        Ok(())
+                    })?,
+                    _ => {}
+                }
+                Ok(())
+            })
+        })?;
+        Ok(found)
     }
 }

@@ -14,6 +14,8 @@ pub const JSON_DEPTH: usize = 100;
 pub const ONE_TIME_KEY_BYTES: usize = 4 * KIB;
 /// Unclaimed one-time keys of one device. Clients keep about 50.
 pub const ONE_TIME_KEYS: usize = 500;
+/// Claimed keys of one device that are remembered: as many as its last upload can have had.
+pub const CLAIMED_KEYS: u32 = ONE_TIME_KEYS as u32;
 /// Algorithms for which one device has a fallback key. Only one is in use.
 pub const FALLBACK_KEYS: usize = 8;
 /// Other users whose master keys one user has signed.
@@ -86,6 +88,9 @@ pub const USERS_PER_REQUEST: usize = 10_000;
 pub const USERS_PER_PEER_REQUEST: usize = 1000;
 /// The same for a server that shares no room with us, and can only be sending an invitation.
 pub const USERS_PER_STRANGER_REQUEST: usize = 100;
+/// The answers of all servers to one query or claim, which they share by their numbers of users. Those
+/// that need more have the size of one answer between them.
+pub const ANSWER_BYTES: usize = 16 * MIB;
 /// Users whose one-time keys one claim takes at once, so that they share a commit.
 pub const CLAIMS_AT_ONCE: usize = 8;
 /// Signed keys in one upload. Clients send one or two, and each may take a request and a commit.

@@ -26,8 +26,9 @@ pub const REMOTE_LOOKUPS: Budget =
 /// Attempts to confirm an action with the password, by somebody who may have stolen a session.
 pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::from_mins(1));
 
-/// Devices. A login beyond this ends the session that has been unused for longest. Scripts that log
-/// in for each run would otherwise make everybody encrypt for thousands of dead devices.
+/// Devices. A login beyond this ends the session that has been unused for longest, of those with no
+/// keys and no messages, or else is refused. Scripts that log in for each run would otherwise make
+/// everybody encrypt for thousands of dead devices.
 pub const DEVICES: usize = 500;
 
 /// Replaced tokens of one device that are remembered, so that they get only a soft logout.

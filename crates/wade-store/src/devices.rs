@@ -79,6 +79,17 @@ impl Store {
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
     }
 
+    /// The user's device that was seen longest ago, of those that have no keys and no messages.
+    pub fn oldest_empty_device(&self, user: &UserId) -> Result<Option<OwnedDeviceId>> {
+        let sql = "SELECT device_id FROM devices d WHERE user_id = ?1
+                   AND NOT EXISTS (SELECT 1 FROM device_keys k
+                       WHERE k.user_id = ?1 AND k.device_id = d.device_id)
+                   AND NOT EXISTS (SELECT 1 FROM to_device m
+                       WHERE m.user_id = ?1 AND m.device_id = d.device_id)
+                   ORDER BY last_seen LIMIT 1";
+        self.value(sql, params![user])
+    }
+
     pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
                    previous_refresh_hash, is_suspended FROM devices JOIN accounts USING (user_id)
@@ -177,6 +188,7 @@ impl Batch {
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM fallback_keys WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2",
         ] {

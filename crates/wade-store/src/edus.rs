@@ -26,24 +26,42 @@ impl Store {
         self.values("SELECT DISTINCT destination FROM outgoing_edus", params![])
     }
 
-    /// Oldest first, without those that the destination has refused. Whoever sent one of those
-    /// comes after all other senders, since there may be thousands more like it.
+    /// Each sender's oldest first, without those that the destination has refused. Whoever sent one
+    /// of those comes after all other senders, since there may be thousands more like it.
     pub fn queued_edus(
         &self,
         destination: &ServerName,
         limit: u32,
     ) -> Result<Vec<(EduKey, String)>> {
-        let sql = "SELECT position, number, json FROM outgoing_edus
-                   WHERE destination = ?1 AND refusals = 0 AND sender NOT IN
-                       (SELECT sender FROM outgoing_edus WHERE destination = ?1 AND refusals > 0)
-                   ORDER BY position, number LIMIT ?2";
-        let mut edus = self.edus(sql, destination, limit)?;
+        let mut edus = self.edus_in_turns(destination, limit)?;
         let sql = "SELECT position, number, json FROM outgoing_edus
                    WHERE destination = ?1 AND refusals = 0 AND sender IN
                        (SELECT sender FROM outgoing_edus WHERE destination = ?1 AND refusals > 0)
                    ORDER BY position, number LIMIT ?2";
         edus.extend(self.edus(sql, destination, limit - edus.len() as u32)?);
         Ok(edus)
+    }
+
+    /// Senders take turns, so that none waits for another's backlog.
+    fn edus_in_turns(&self, destination: &ServerName, limit: u32) -> Result<Vec<(EduKey, String)>> {
+        let sql = "SELECT sender, COUNT(*) FROM outgoing_edus WHERE destination = ?1
+                   GROUP BY sender HAVING MAX(refusals) = 0 ORDER BY MIN(position), sender LIMIT ?2";
+        let mut senders: Vec<(String, u32)> = self.rows(sql, params![destination, limit])?;
+        // Those with few go first, and leave the rest of their shares to the others.
+        senders.sort_by_key(|(_, count)| *count);
+        let mut edus = Vec::new();
+        for (done, (sender, _)) in senders.iter().enumerate() {
+            let share = (limit - edus.len() as u32).div_ceil((senders.len() - done) as u32);
+            let sql = "SELECT position, number, json FROM outgoing_edus
+                       WHERE destination = ?1 AND sender = ?2 AND refusals = 0
+                       ORDER BY position, number LIMIT ?3";
+            let own: Vec<(StreamPosition, u32, String)> =
+                self.rows(sql, params![destination, &**sender, share])?;
+            edus.extend(own.into_iter().enumerate());
+        }
+        edus.sort_by_key(|&(turn, (position, number, _))| (turn, position, number));
+        let edu = |(_, (position, number, json))| (EduKey { position, number }, json);
+        Ok(edus.into_iter().map(edu).collect())
     }
 
     /// Those that the destination has refused, the least often refused first.

@@ -101,3 +101,15 @@ async fn nothing_is_evicted_however_much_one_user_queues() {
     assert_eq!(queued[..3], ["Bob's", "oldest", "devices"]);
     assert!(queued[3].starts_with('x'));
 }
+
+#[tokio::test]
+async fn a_sender_does_not_wait_for_anothers_backlog() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    add(&queue, (0..500).map(|number| durable(None, &number.to_string())).collect()).await;
+    let bobs = vec![durable(None, "key"), durable(None, "another")];
+    queue.commit(Batch::default(), user_id!("@bob:a.test"), bobs).await.unwrap();
+    let queued = texts(&queue.next(peer()).await.unwrap());
+    assert_eq!(queued[..6], ["0", "key", "1", "another", "2", "3"]);
+    assert_eq!(queued.len(), MAX_EDUS);
+}

@@ -52,11 +52,13 @@ impl Backups {
         let (algorithm, backups) = (Algorithm::parse(algorithm)?, self.all(user).await?);
         let (version, mut batch) =
             (backups.last().map_or(1, |last| last.version + 1), Batch::default());
-        // Refusing would leave a user whose client deletes no backups unable to make another.
-        for oldest in
-            backups.iter().filter(|it| it.algorithm.is_some()).rev().skip(limits::BACKUPS - 1)
-        {
-            batch.remove_key_backup(user, oldest.version);
+        let live = Vec::from_iter(backups.iter().filter(|it| it.algorithm.is_some()));
+        if live.len() >= limits::BACKUPS {
+            // The latest may be taking keys at this moment.
+            let empty = live[..live.len() - 1].iter().find(|it| it.key_count == 0);
+            let why = "You have too many key backups. Delete one first";
+            batch
+                .remove_key_backup(user, empty.ok_or_else(|| MatrixError::forbidden(why))?.version);
         }
         batch.add_key_backup(user, version, json!(algorithm).to_string());
         match self.store.commit(batch).await {

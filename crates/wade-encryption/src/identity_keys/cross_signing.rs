@@ -53,7 +53,7 @@ impl IdentityKeys {
         if self_signing
             .iter()
             .chain(&user_signing)
-            .any(|key| key.signature_by(user, master).is_none())
+            .any(|key| key.signatures_by(user, [master]).is_empty())
         {
             let why = "The master key has not signed the other keys";
             return Err(MatrixError::bad_request("M_INVALID_SIGNATURE", why));

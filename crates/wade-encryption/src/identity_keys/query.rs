@@ -78,18 +78,17 @@ impl IdentityKeys {
         users: Vec<OwnedUserId>,
         wait: Option<Duration>,
     ) -> Result<(ByUser<UserKeys>, Failures)> {
-        let (mut found, missing) = self.device_lists.cached(asker, users).await?;
+        let (mut found, mut missing) = self.device_lists.cached(asker, users).await?;
         let all_devices = missing.keys().map(|user| (user.clone(), Vec::new())).collect();
         let (answers, failures) =
             self.peers.ask(asker, all_devices, wait, query::Request::new).await;
-        let answers = BTreeMap::from_iter(answers);
-        for (user, vacancy) in missing {
-            let Some(answer) = answers.get(user.server_name()) else { continue };
-            let keys = UserKeys::in_answer(answer, &user);
-            if let Some(vacancy) = vacancy {
-                vacancy.fill(keys.clone());
+        for answer in answers {
+            for (user, keys) in self.store.read(move |_| UserKeys::in_answer(answer)).await? {
+                if let Some(vacancy) = missing.remove(&user).flatten() {
+                    vacancy.fill(keys.clone());
+                }
+                found.insert(user, keys);
             }
-            found.insert(user, keys);
         }
         Ok((found, failures))
     }

@@ -100,12 +100,10 @@ impl IdentityKeys {
         let Some((_, master_key)) = master.as_ref().and_then(Signed::signing_key) else {
             return Ok(Err(Failure::UnknownKey));
         };
-        let Some((key_id, signature)) =
-            signing_key.as_ref().and_then(|key| copy.signature_by(signer, key))
-        else {
+        let Some((key_id, signature)) = copy.signatures_by(signer, &signing_key).pop() else {
             return Ok(Err(Failure::InvalidSignature));
         };
-        [user.as_str(), master_key, key_id]
+        [user.as_str(), &master_key, &key_id]
             .into_iter()
             .try_for_each(|name| checks::name("key", name))?;
         let owner = signer.to_owned();
@@ -114,7 +112,6 @@ impl IdentityKeys {
         {
             return Err(MatrixError::forbidden("You have signed too many users"));
         }
-        let [master_key, key_id, signature] = [master_key, key_id, signature].map(str::to_owned);
         let mut batch = Batch::default();
         batch.set_user_signature(signer, user, UserSignature { master_key, key_id, signature });
         batch.report_device_list_to_user(signer, user);
@@ -139,14 +136,13 @@ fn sign_own_key(
         }
     };
     let held = held.ok_or(Failure::UnknownKey)?;
-    let signatures =
-        Vec::from_iter(signers.into_iter().filter_map(|key| copy.signature_by(user, key)));
+    let signatures = copy.signatures_by(user, signers);
     if signatures.is_empty() || !held.is_same_key(copy) {
         return Err(Failure::InvalidSignature);
     }
     signatures
         .into_iter()
-        .for_each(|(key_id, signature)| held.add_signature(user, key_id, signature));
+        .for_each(|(key_id, signature)| held.add_signature(user, &key_id, &signature));
     Ok(())
 }
 

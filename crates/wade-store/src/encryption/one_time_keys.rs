@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruma::{DeviceId, UserId};
+use sha2::{Digest, Sha256};
 
 use crate::{Batch, Result, Store, change_index::Kind, value::params};
 
@@ -14,6 +15,12 @@ pub struct OneTimeKey {
     pub json: String,
 }
 
+impl OneTimeKey {
+    pub fn digest(&self) -> Vec<u8> {
+        Sha256::digest(format!("{}:{} {}", self.algorithm, self.name, self.json))[..16].to_vec()
+    }
+}
+
 fn key((algorithm, name, json): (String, String, String)) -> OneTimeKey {
     OneTimeKey { algorithm, name, json }
 }
@@ -23,6 +30,12 @@ impl Store {
         let sql = "SELECT algorithm, name, json FROM one_time_keys
                    WHERE user_id = ?1 AND device_id = ?2";
         Ok(self.rows(sql, params![user, device])?.into_iter().map(key).collect())
+    }
+
+    /// The [digests](OneTimeKey::digest) of the device's last keys that were claimed.
+    pub fn claimed_keys(&self, user: &UserId, device: &DeviceId) -> Result<Vec<Vec<u8>>> {
+        let sql = "SELECT digest FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2";
+        self.values(sql, params![user, device])
     }
 
     pub fn oldest_one_time_key(
@@ -84,8 +97,27 @@ impl Batch {
         );
     }
 
-    pub fn remove_one_time_key(&mut self, user: &UserId, device: &DeviceId, key: &OneTimeKey) {
+    /// Removes the key, and remembers it among the device's last `kept` that were claimed.
+    pub fn claim_one_time_key(
+        &mut self,
+        user: &UserId,
+        device: &DeviceId,
+        key: &OneTimeKey,
+        kept: u32,
+    ) {
         self.touch((user, device), Kind::OneTimeKeys);
+        self.push(
+            "INSERT INTO claimed_keys SELECT user_id, device_id,
+                1 + COALESCE((SELECT MAX(number) FROM claimed_keys
+                    WHERE user_id = ?1 AND device_id = ?2), 0), ?3
+             FROM devices WHERE user_id = ?1 AND device_id = ?2",
+            params![user, device, key.digest()],
+        );
+        self.push(
+            "DELETE FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2 AND number <=
+                (SELECT MAX(number) FROM claimed_keys WHERE user_id = ?1 AND device_id = ?2) - ?3",
+            params![user, device, kept],
+        );
         self.push(
             "DELETE FROM one_time_keys
              WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",

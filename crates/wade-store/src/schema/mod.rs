@@ -44,6 +44,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("to_device_bodies.sql"),
     include_str!("retired_tokens.sql"),
     include_str!("purged_departures.sql"),
+    include_str!("claimed_keys.sql"),
+    include_str!("edu_senders.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -59,3 +59,24 @@ async fn only_the_latest_backup_takes_keys_and_no_version_is_used_twice() {
     assert_eq!(ada.get("/room_keys/version").await.text("version"), old);
     assert!(![old, new].contains(&create(&ada).await));
 }
+
+#[tokio::test]
+async fn one_backup_too_many_replaces_an_empty_one_or_is_refused() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let (mut full, mut empty) = (Vec::new(), 0);
+    while full.len() < 16 {
+        let path = format!("/room_keys/keys/!room:a.test/session?version={}", create(&ada).await);
+        if full.len() == 1 && empty < 20 {
+            empty += 1;
+            continue;
+        }
+        ada.put(&path, key(true, 0, 0)).await.ok();
+        full.push(path);
+    }
+    let another = json!({ "algorithm": "m.megolm_backup.v1", "auth_data": {} });
+    ada.post("/room_keys/version", another).await.refused(403, "M_FORBIDDEN");
+    for path in full {
+        ada.get(&path).await.ok();
+    }
+}

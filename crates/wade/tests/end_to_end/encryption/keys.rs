@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, fs};
 
+use axum::{Json, Router, routing::post};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
 use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
-use crate::harness::World;
+use crate::harness::{Puppet, World};
 
 #[tokio::test]
 async fn a_device_publishes_its_own_keys_until_it_logs_out() {
@@ -159,4 +160,95 @@ async fn a_peer_may_write_null_for_the_keys_that_it_does_not_have() {
     upload_device_keys(&bob, "first").await;
     gate.falsify("/user/keys/query", |answer| answer["master_keys"] = json!(null));
     assert_eq!(key_of(&ada, &bob).await.as_deref(), Some("first"));
+}
+
+/// A server whose users have one device each. Only its `script` has `devices`, each with `filling`.
+/// If that has none, the answer also has a malformed user ID.
+async fn with_a_script(world: &World, devices: usize, filling: Value) -> Puppet {
+    let answer = async move |Json(query): Json<Value>| {
+        let keys = |user: &String| {
+            let (count, filling) = if user.starts_with("@script") {
+                (devices, filling.to_string())
+            } else {
+                (1, "0".into())
+            };
+            let device = |n| format!(r#""D{n}":{{"user_id":"{user}","x":{filling}}}"#);
+            format!(r#""{user}":{{{}}}"#, Vec::from_iter((0..count).map(device)).join(","))
+        };
+        let users = Vec::from_iter(query["device_keys"].as_object().unwrap().keys().map(keys));
+        let malformed = if devices == 0 { r#""no user":{},"# } else { "" };
+        format!(r#"{{"device_keys":{{{malformed}{}}}}}"#, users.join(","))
+    };
+    let route = "/_matrix/federation/v1/user/keys/query";
+    Puppet::serving(world, Router::new().route(route, post(answer))).await
+}
+
+#[tokio::test]
+async fn keys_that_are_full_of_tiny_objects_take_little_memory() {
+    let world = World::new();
+    let junk = json!(vec![json!({ "": { "": { "": { "": 0 } } } }); 300]);
+    let (server, peer) = tokio::join!(world.wade(), with_a_script(&world, 400, junk));
+    let (ada, script) = (server.user("ada").await, format!("@script:{}", peer.name()));
+    let before = server.peak_memory_mib();
+    let answer = ada.post("/keys/query", json!({ "device_keys": { &script: [] } })).await.ok();
+    assert_eq!(answer["device_keys"][&script].as_object().unwrap().len(), 400);
+    assert!(server.peak_memory_mib() < before + 100);
+}
+
+#[tokio::test]
+async fn the_answers_to_one_query_are_bounded_together_and_small_ones_always_fit() {
+    let world = World::new();
+    let server = world.wade().await;
+    let ada = server.user("ada").await;
+    let greedy =
+        join_all((0..8).map(|_| with_a_script(&world, 500, json!("x".repeat(14_000))))).await;
+    let honest = with_a_script(&world, 1, json!(0)).await;
+    let script = |peer: &Puppet| format!("@script:{}", peer.name());
+    let all = Value::from_iter(greedy.iter().chain([&honest]).map(|it| (script(it), json!([]))));
+    let answer = ada.post("/keys/query", json!({ "device_keys": all })).await.ok();
+    assert!(answer["device_keys"][script(&honest)]["D0"].is_object());
+    assert!(answer["failures"].as_object().unwrap().len() >= 5, "56 MB were held at once");
+}
+
+#[tokio::test]
+async fn a_user_with_too_many_devices_or_a_malformed_name_hides_nobody_elses_keys() {
+    let world = World::new();
+    let server = world.wade().await;
+    let ada = server.user("ada").await;
+    for devices in [600, 0] {
+        let peer = with_a_script(&world, devices, json!("x".repeat(15_000))).await;
+        let [bob, script, zoe] =
+            ["bob", "script", "zoe"].map(|it| format!("@{it}:{}", peer.name()));
+        let query =
+            json!({ "device_keys": { &bob: [], &script: [], &zoe: [] }, "timeout": 30_000 });
+        let answer = ada.post("/keys/query", query).await.ok();
+        assert!([bob, zoe].iter().all(|user| answer["device_keys"][user]["D0"].is_object()));
+        assert_eq!(answer["failures"][peer.name()].is_object(), devices > 0);
+    }
+}
+
+#[tokio::test]
+async fn a_claim_may_name_more_users_of_one_server_than_it_takes_at_once() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (ada, zoe) = (home.user("ada").await, away.user("zoe").await);
+    zoe.post("/keys/upload", json!({ "one_time_keys": keys_named(["a"]) })).await.ok();
+    let users = (0..1100).map(|n| format!("@user{n}:{}", away.name())).chain([zoe.id.clone()]);
+    let wanted =
+        Value::from_iter(users.map(|it| (it, json!({ &zoe.device_id: "signed_curve25519" }))));
+    let answer = ada.post("/keys/claim", json!({ "one_time_keys": wanted })).await.ok();
+    assert!(answer["one_time_keys"][&zoe.id][&zoe.device_id].is_object(), "{answer}");
+}
+
+#[tokio::test]
+async fn a_repeated_upload_does_not_bring_back_a_key_that_was_claimed() {
+    let mut server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let upload = json!({ "one_time_keys": keys_named(["a", "b"]) });
+    ada.post("/keys/upload", upload.clone()).await.ok();
+    assert_eq!(claim(&bob, &ada).await.as_deref(), Some("signed_curve25519:a"));
+    server.crash_and_restart().await;
+    ada.post("/keys/upload", upload).await.ok();
+    assert_eq!(claim(&bob, &ada).await.as_deref(), Some("signed_curve25519:b"));
+    assert_eq!(claim(&bob, &ada).await, None);
 }

@@ -2,8 +2,9 @@
 
 use ruma::TransactionId;
 use serde_json::{Value, json};
+use wade_limits::users;
 
-use super::{Syncs, encrypted_room, push_edu};
+use super::{Syncs, encrypted_room, push_edu, upload_device_keys};
 use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, texts};
 
 async fn send_as(
@@ -281,4 +282,23 @@ async fn a_repeat_is_recognized_though_its_server_has_joined_a_room_meanwhile() 
     peer.join(&encrypted_room(&bob).await, server.name()).await;
     push_all(&peer, &server, &edus).await.ok();
     assert_eq!(drained(&bob).await, ["key"]);
+}
+
+#[tokio::test]
+async fn one_login_too_many_ends_only_a_device_that_has_no_keys_and_no_messages() {
+    let server = World::new().wade().await;
+    let with_keys = server.user("ada").await;
+    let (with_mail, empty) =
+        (with_keys.on_another_device().await, with_keys.on_another_device().await);
+    upload_device_keys(&with_keys, "hers").await;
+    send(&with_keys, &with_mail, "key").await;
+    for _ in 3..=users::DEVICES {
+        with_keys.on_another_device().await;
+    }
+    empty.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    assert_eq!(waiting(&with_mail).await, ["key"]);
+
+    send_as(&with_keys, "all", &with_keys, "*", json!({})).await.ok();
+    let login = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD });
+    server.client().post("/login", login).await.refused(403, "M_FORBIDDEN");
 }
