@@ -171,17 +171,18 @@ impl Accounts {
         Ok(self.find(user_id).await?.and_then(|account| account.password_hash) == Some(proof.0))
     }
 
-    pub async fn set_password(&self, user_id: &UserId, password: String) -> Result<()> {
+    /// The change is for [`Sessions::end_with`](crate::Sessions::end_with) to commit.
+    pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();
         batch.set_password_hash(user_id, self.passwords.hash(password).await?);
-        Ok(self.store.commit(batch).await.map(drop)?)
+        Ok(batch)
     }
 
-    /// Ends all future logins. The caller ends the sessions that exist, afterwards.
-    pub async fn deactivate(&self, user_id: &UserId) -> Result<()> {
+    /// Ends all future logins, once [`Sessions::end_with`](crate::Sessions::end_with) has committed it.
+    pub fn deactivation(&self, user_id: &UserId) -> Batch {
         let mut batch = Batch::default();
         batch.deactivate_account(user_id);
-        Ok(self.store.commit(batch).await.map(drop)?)
+        batch
     }
 
     /// The account has no password until it is given one.

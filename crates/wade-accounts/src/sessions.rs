@@ -192,7 +192,28 @@ impl Sessions {
 
     /// Logs out and deletes those of a user's devices that are `chosen`.
     pub async fn end(&self, user: &UserId, chosen: impl Fn(&DeviceId) -> bool) -> Result<()> {
-        let mut batch = Batch::default();
+        self.end_once(Batch::default(), user, &chosen).await
+    }
+
+    /// [`Self::end`] in one commit with a change to the account, so that no crash leaves sessions
+    /// which the change should have ended.
+    pub async fn end_with(
+        &self,
+        change: Batch,
+        user: &UserId,
+        chosen: impl Fn(&DeviceId) -> bool,
+    ) -> Result<()> {
+        self.end_once(change, user, &chosen).await?;
+        // Somebody may have logged in just before the change.
+        self.end(user, chosen).await
+    }
+
+    async fn end_once(
+        &self,
+        mut batch: Batch,
+        user: &UserId,
+        chosen: &impl Fn(&DeviceId) -> bool,
+    ) -> Result<()> {
         for device in self.devices(user).await?.iter().filter(|device| chosen(&device.device_id)) {
             remove(&mut batch, user, &device.device_id);
         }

@@ -144,8 +144,8 @@ async fn set_password(
     password: String,
     logout_devices: Option<bool>,
 ) -> Result<()> {
-    accounts.set_password(user, password).await?;
-    sessions.end(user, |_| logout_devices.unwrap_or(true)).await
+    let change = accounts.password_change(user, password).await?;
+    sessions.end_with(change, user, |_| logout_devices.unwrap_or(true)).await
 }
 
 /// The rooms come last, so that the user cannot join them again meanwhile. It can be repeated.
@@ -155,8 +155,7 @@ async fn close(
     memberships: &Memberships,
     user: &UserId,
 ) -> Result<()> {
-    accounts.deactivate(user).await?;
-    sessions.end(user, |_| true).await?;
+    sessions.end_with(accounts.deactivation(user), user, |_| true).await?;
     memberships.leave_all(user).await
 }
 

@@ -24,10 +24,8 @@ pub(crate) async fn change_password(
     settings.passwords.require()?;
     let Session { user_id, device_id, .. } = &session;
     let change = async {
-        accounts.set_password(user_id, new_password).await?;
-        if logout_devices {
-            sessions.end(user_id, |device| device != device_id).await?;
-        }
+        let change = accounts.password_change(user_id, new_password).await?;
+        sessions.end_with(change, user_id, |device| logout_devices && device != device_id).await?;
         Ok(change_password::Response::new())
     };
     stage.guard(&session, Action::ChangePassword, auth, change).await
@@ -47,8 +45,7 @@ pub(crate) async fn deactivate(
     // The rooms come first, so that the user can try again if the server stops halfway.
     let close = async {
         memberships.leave_all(user_id).await?;
-        accounts.deactivate(user_id).await?;
-        sessions.end(user_id, |_| true).await?;
+        sessions.end_with(accounts.deactivation(user_id), user_id, |_| true).await?;
         // The account never had a third-party ID, so none is left bound.
         Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
     };

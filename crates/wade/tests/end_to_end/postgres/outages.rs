@@ -132,3 +132,30 @@ async fn a_transaction_that_is_sent_many_times_at_once_makes_one_event() {
     assert_eq!(ids.len(), 1);
     assert_eq!(ada.history(&room).await, ["Once"]);
 }
+
+/// A commit that fails stands in for a crash before it.
+#[tokio::test]
+async fn an_account_is_not_changed_without_the_end_of_its_sessions() {
+    let server = World::on_postgres().wade().await;
+    let ada = server.user("ada").await;
+    let (_thief, (cluster, url)) = (ada.on_another_device().await, server.postgres().unwrap());
+    let sabotage = "
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END';
+        CREATE TRIGGER fail BEFORE DELETE ON devices FOR EACH ROW EXECUTE FUNCTION fail()";
+    cluster.sql(url, sabotage).unwrap();
+
+    let operator = server.client().with_token(&server.operator_token());
+    let identifier = json!({ "type": "m.id.user", "user": ada.id });
+    let auth =
+        json!({ "type": "m.login.password", "identifier": identifier, "password": PASSWORD });
+    for (client, path) in [
+        (&*ada, "/account/password".to_owned()),
+        (&*ada, "/account/deactivate".to_owned()),
+        (&operator, format!("/_synapse/admin/v1/reset_password/{}", ada.id)),
+        (&operator, format!("/_synapse/admin/v1/deactivate/{}", ada.id)),
+    ] {
+        let body = json!({ "auth": auth, "new_password": "another long password" });
+        assert_eq!(client.post(&path, body).await.status, 500, "{path}");
+        ada.on_another_device().await;
+    }
+}
