@@ -11,6 +11,9 @@ use wade_store::{Batch, Error, Result, StreamPosition};
 
 use super::ToDevice;
 
+/// How many messages, and how many bytes of them, one sync has when the rest cannot be moved.
+const MOST_ON_A_FULL_DISK: (u32, u64) = (100_000, 32 << 20);
+
 impl ToDevice {
     /// The messages for a sync from `since` to `until`. Those up to `since` have been received, and
     /// are removed. This blocks.
@@ -35,12 +38,24 @@ impl ToDevice {
 
         let (mut messages, next) =
             store.to_device(user, device, since, limits::TO_DEVICE_PER_SYNC)?;
-        messages.retain(|message| message.position <= until);
         if let Some((first_too_many, _)) = next.filter(|(_, position)| *position <= until) {
             let mut batch = Batch::default();
             batch.postpone_to_device(user, device, first_too_many);
-            store.commit_blocking(batch)?;
+            match store.commit_blocking(batch) {
+                Ok(_) => {}
+                // Reading must go on, and the token will acknowledge them all.
+                Err(Error::Full) => {
+                    let (count, bytes) = MOST_ON_A_FULL_DISK;
+                    let (all, next) = store.to_device_within(user, device, since, count, bytes)?;
+                    if next.is_some_and(|(_, position)| position <= until) {
+                        return Err(Error::Full);
+                    }
+                    messages = all;
+                }
+                Err(error) => return Err(error),
+            }
         }
+        messages.retain(|message| message.position <= until);
         let events = messages.into_iter().map(|message| RawValue::from_string(message.json));
         events.collect::<Result<_, _>>().map_err(Error::damaged)
     }

@@ -52,6 +52,18 @@ impl Store {
         since: StreamPosition,
         limit: u32,
     ) -> Result<Page> {
+        self.to_device_within(user, device, since, limit, PAGE_BYTES)
+    }
+
+    /// [`Self::to_device`] with a page of about that many `bytes`.
+    pub fn to_device_within(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        since: StreamPosition,
+        limit: u32,
+        bytes: u64,
+    ) -> Result<Page> {
         // One statement reads it all, since another sync may be removing messages meanwhile.
         let sql = "SELECT number, position,
                        CASE WHEN earlier_bytes < ?5 THEN COALESCE(
@@ -68,7 +80,7 @@ impl Store {
                            ORDER BY number LIMIT ?4) AS oldest) AS page
                    ORDER BY number";
         let rows: Vec<(u64, StreamPosition, Option<String>)> =
-            self.rows(sql, params![user, device, since, limit + 1, PAGE_BYTES])?;
+            self.rows(sql, params![user, device, since, limit + 1, bytes])?;
         let (mut page, mut position) = (Vec::new(), since);
         for (number, own_position, json) in rows {
             position = position.max(own_position);

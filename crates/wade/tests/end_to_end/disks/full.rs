@@ -78,3 +78,23 @@ async fn a_disk_that_is_old_and_full_catches_up_before_it_signs() {
 
     assert_eq!(bob.history(&room).await, ["One", "Two"]);
 }
+
+#[tokio::test]
+async fn a_device_with_many_messages_waiting_can_sync_on_a_full_disk() {
+    let world = World::on_sqlite();
+    let home = Server::new(&world);
+    let process = start_under_the_lab(&world.folder("lab"), &home).await;
+    let ada = home.user("ada").await;
+    let sent = Vec::from_iter((0..150).map(|number| number.to_string()));
+    for number in &sent {
+        let body = json!({ "messages": { &ada.id: { "*": { "n": number } } } });
+        ada.put(&format!("/sendToDevice/org.example.note/{number}"), body).await.ok();
+    }
+
+    process.fill_disk();
+    let sync = ada.sync(None).await;
+    assert_eq!(texts(&sync["to_device"]["events"], "/content/n"), sent);
+    process.free_disk();
+    let next = ada.get(&format!("/sync?since={}", sync["next_batch"].as_str().unwrap())).await.ok();
+    assert!(texts(&next["to_device"]["events"], "/content/n").is_empty());
+}
