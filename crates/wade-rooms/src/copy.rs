@@ -16,6 +16,7 @@ use crate::{
     Result,
     cache::{Caches, ReadCache},
     engine::{Copier, Engine, Placement},
+    redactions::inherited_field,
     tuning::Tuning,
 };
 
@@ -99,6 +100,14 @@ impl RoomCopy {
     pub fn append(&mut self, event: &Event, placement: Placement) -> Result<()> {
         self.commit_if_due()?;
         self.copier.append(event, placement)
+    }
+
+    /// Has a stored redaction count whatever our own rules say, since it did on the other server.
+    pub fn enforce_redaction(&mut self, redaction: &Event) -> Result<()> {
+        self.commit_if_due()?;
+        let room = self.copier.engine().cache().number;
+        self.batch().set_room_field(room, &inherited_field(redaction.index), &true);
+        Ok(())
     }
 
     pub fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {

@@ -13,6 +13,12 @@ pub(crate) fn too_late_field(redaction: EventIndex) -> String {
     format!("too late {}", redaction.0)
 }
 
+/// The name of the saved field that says that a redaction was in force on the server from which the room
+/// was copied. That server's rules differ, and what it had hidden must stay hidden.
+pub(crate) fn inherited_field(redaction: EventIndex) -> String {
+    format!("inherited redaction {}", redaction.0)
+}
+
 impl ReadCache {
     pub(crate) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version);
@@ -26,6 +32,9 @@ impl ReadCache {
             return Ok(None);
         }
         for index in self.store.redactions(self.number, target.hash())? {
+            if self.store.room_field(self.number, &inherited_field(index))? == Some(true) {
+                return self.event(index).map(Some);
+            }
             // One that has expired is no longer shown, but counts for as long as it has its row.
             let row = self
                 .store

@@ -5,6 +5,7 @@
 //! Synapse's heads and compared with Synapse's own, and what was [`undelivered`] is queued.
 
 mod events;
+mod redactions;
 mod states;
 mod timeline;
 mod undelivered;
@@ -80,6 +81,7 @@ fn copy_room(
 ) -> Result<()> {
     let mut undelivered = Undelivered::read(steps, id)?;
     let passed = timeline::copy(&mut events, &mut undelivered, progress)?;
+    redactions::keep_in_force(&mut events)?;
 
     let heads = "SELECT event_id FROM event_forward_extremities WHERE room_id = $1";
     let heads: Vec<(OwnedEventId,)> = steps.source.all(heads, &[id.into()])?;

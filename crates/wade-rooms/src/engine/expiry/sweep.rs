@@ -11,7 +11,11 @@ use wade_graph::{Event, EventIndex};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use super::erasure::Edits;
-use crate::{Result, engine::Engine, redactions::too_late_field};
+use crate::{
+    Result,
+    engine::Engine,
+    redactions::{inherited_field, too_late_field},
+};
 
 /// How far a sweep of the log has come.
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +114,7 @@ impl Engine {
                 continue;
             }
             let event = cache.store.event(cache.number, &cache.id, index)?;
-            if self.is_pending_or_shelved(&event) {
+            if self.is_pending_or_shelved(&event) || !self.finish_redaction(&event, &mut edits)? {
                 continue;
             } else if meta.first_cited.is_some() || self.is_named(index, &named) {
                 edits.erase(&event)?;
@@ -144,6 +148,7 @@ impl Engine {
         if message.is_redaction() {
             batch.remove_redaction(room, message.index);
             batch.remove_room_field(room, &too_late_field(message.index));
+            batch.remove_room_field(room, &inherited_field(message.index));
         }
         edits.remove(&message);
         self.forget_refusal(message.id())
