@@ -109,6 +109,8 @@ impl Lease {
                    WHERE term = ?1 AND renewals >= ?2 AND is_held
                      AND (SELECT last_commit FROM wade_writer) >= ?3 RETURNING renewals";
         while timeout(RENEW_EVERY, self.lost()).await.is_err() {
+            // A failure would interrupt other statements, although the database may be back already.
+            link.forget_if_closed();
             let sent = Stamp::now();
             let rows = link.run(sql, params![self.term, renewals, self.last_commit()]).await;
             match rows.and_then(|mut rows| rows.pop().map(Row::read).transpose()) {

@@ -24,6 +24,11 @@ impl Link {
         Self { address: address.clone(), connection: None }
     }
 
+    /// Has the next statement open a new connection, if the database has closed this one.
+    pub(super) fn forget_if_closed(&mut self) {
+        self.connection.take_if(|connection| connection.client.is_closed());
+    }
+
     /// Runs a script of several statements.
     pub(super) async fn define(&mut self, script: &str) -> Result<()> {
         self.with(async |connection| Ok(connection.client.batch_execute(script).await?)).await
@@ -33,7 +38,7 @@ impl Link {
         self.with(async |connection| connection.run_one(sql, &params).await).await
     }
 
-    /// After an error, and only then, the next statement has a new connection.
+    /// After an error the next statement has a new connection.
     async fn with<T>(&mut self, work: impl AsyncFnOnce(&mut Connection) -> Result<T>) -> Result<T> {
         let attempt = async {
             let mut connection = match self.connection.take() {
