@@ -170,6 +170,12 @@ pub struct CatchingUp {
     /// How many of our own events have come back so far.
     pub(crate) own_events_found: u32,
     /// The deepest of those, with its depth. Our next event must descend from it.
-    #[serde(default)]
     pub latest_found: Option<(u64, EventHash)>,
+}
+
+impl CatchingUp {
+    /// From the layout without `latest_found`.
+    pub(crate) fn upgrade(earlier: Option<u32>) -> Option<Self> {
+        earlier.map(|own_events_found| Self { own_events_found, latest_found: None })
+    }
 }

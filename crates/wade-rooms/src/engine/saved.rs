@@ -25,6 +25,16 @@ impl<T: Default + Serialize + DeserializeOwned> Saved<T> {
         let value = cache.store.room_field(cache.number, name)?.unwrap_or_default();
         Ok(Self { name: name.to_owned(), value, changed: false })
     }
+
+    /// For a field that an earlier build stored in a shorter layout, which `upgrade` converts.
+    pub(super) fn load_or_upgrade<Earlier: DeserializeOwned>(
+        cache: &ReadCache,
+        name: &str,
+        upgrade: impl FnOnce(Earlier) -> T,
+    ) -> Result<Self> {
+        let value = cache.store.room_field_or_earlier(cache.number, name, upgrade)?;
+        Ok(Self { name: name.to_owned(), value: value.unwrap_or_default(), changed: false })
+    }
 }
 
 impl<T: Serialize> Part for Saved<T> {

@@ -74,6 +74,19 @@ impl Store {
             .transpose()
     }
 
+    /// [`Self::room_field`] for one that may still be in an earlier layout, which the present one
+    /// must be unable to read.
+    pub fn room_field_or_earlier<T: DeserializeOwned, Earlier: DeserializeOwned>(
+        &self,
+        room: RoomNumber,
+        name: &str,
+        upgrade: impl FnOnce(Earlier) -> T,
+    ) -> Result<Option<T>> {
+        self.named(NamedTable::Fields, room, name.as_bytes())?
+            .map(|field| unpack(&field).or_else(|_| unpack(&field).map(upgrade)))
+            .transpose()
+    }
+
     /// Removes the graph of a room that no user or peer has been told about. Nothing else may be
     /// committing meanwhile.
     pub fn erase_unannounced_room(&self, room: RoomNumber) -> Result<()> {

@@ -70,8 +70,17 @@ struct Waiting {
     since: LogIndex,
     readable_until: LogIndex,
     /// Whether it has acted as a member since, and so needs telling even if it left by itself.
-    #[serde(default)]
     is_unaware: bool,
+}
+
+impl Waiting {
+    /// From the layout without `is_unaware`.
+    fn upgrade(
+        earlier: BTreeMap<OwnedServerName, (LogIndex, LogIndex)>,
+    ) -> BTreeMap<OwnedServerName, Self> {
+        let upgrade = |(since, readable_until)| Self { since, readable_until, is_unaware: false };
+        earlier.into_iter().map(|(server, rows)| (server, upgrade(rows))).collect()
+    }
 }
 
 pub(crate) struct Removals {
@@ -87,7 +96,7 @@ pub(crate) struct Removals {
 impl Removals {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         Ok(Self {
-            waiting: Saved::load(cache, "removals waiting")?,
+            waiting: Saved::load_or_upgrade(cache, "removals waiting", Waiting::upgrade)?,
             due: Saved::load(cache, "removals due")?,
             dropped_out: BTreeSet::new(),
             signs: BTreeMap::new(),

@@ -191,3 +191,13 @@ async fn every_older_sqlite_database_opens_and_answers_as_before() {
 async fn every_older_postgresql_database_opens_and_answers_as_before() {
     upgrade_on("postgresql", World::on_postgres).await;
 }
+
+/// It waits to tell a server of a removal, in a record that has since gained a field.
+#[tokio::test]
+async fn a_database_with_a_record_in_an_earlier_layout_opens() {
+    let saved = include_bytes!("../../samples/a99f779-with-a-crossed-ban.sqlite.zst");
+    let mut server = named_server(&World::on_sqlite(), "wade.away.test");
+    restore_database(&server, zstd::decode_all(&saved[..]).unwrap());
+    server.set("server_name", "wade.away.test:29448").start().await;
+    server.crash_and_restart().await;
+}
