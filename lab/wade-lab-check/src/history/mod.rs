@@ -81,5 +81,6 @@ records!(
     Lag,
     Impersonation,
     Recovery,
-    SpotCheck
+    SpotCheck,
+    Untold
 );

@@ -227,6 +227,14 @@ pub struct SpotCheck {
     pub shown: Vec<Id>,
 }
 
+/// Events that `/messages` had after the token of the last `limited` sync of a server's client,
+/// several seconds before that client stopped. Those that a timeline has had may be left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Untold {
+    pub server: String,
+    pub events: Vec<Id>,
+}
+
 /// What a real server holds once all is quiet, asked afresh: nothing here comes from earlier syncs.
 ///
 /// Page back through `/messages` to the start of the run, and ask federation `/event` for each event

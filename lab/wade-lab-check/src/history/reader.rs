@@ -42,6 +42,7 @@ pub(crate) struct History {
     pub impersonations: Vec<Impersonation>,
     pub recoveries: Vec<Recovery>,
     pub spot_checks: Vec<SpotCheck>,
+    pub untold: Vec<Untold>,
     sets: HashMap<Id, StoredSet>,
 }
 
@@ -76,6 +77,7 @@ impl History {
                     Record::Lag(lag) => history.lags.push(lag),
                     Record::Impersonation(it) => history.impersonations.push(it),
                     Record::Recovery(recovery) => history.recoveries.push(recovery),
+                    Record::Untold(untold) => history.untold.push(untold),
                     Record::SpotCheck(check) => history.spot_checks.push(check),
                     Record::Synced(_) | Record::Push(_) | Record::Delivery(_) => {
                         return Err(Error::Malformed(

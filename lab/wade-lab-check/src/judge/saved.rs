@@ -4,7 +4,8 @@
 //! Its limits: saved means held, even if hidden. Only an event whose every copy was on a destroyed
 //! disk is excused. An event ID does not mean authorized, but a user who may speak never loses a
 //! message to the server's choice of auth events (ruling 5), and a message from a user whom nobody
-//! removed must be shown too, as far as history visibility allows.
+//! removed must be shown too, as far as history visibility allows. A running client must have it in a
+//! timeline, or behind a `limited` sync.
 
 use std::collections::{HashMap, HashSet};
 
@@ -42,7 +43,7 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         .collect();
     findings.judged(Saved, owed.len(), "events");
     judge_recoveries(case, findings);
-    judge_showing(case, &owed, findings);
+    judge_showing(case, sightings, &owed, findings);
 
     let mut demand = |server: &str, owed: Vec<Ix>, holds: &dyn Fn(Ix) -> bool| {
         findings.judged(Saved, owed.len(), "copies owed to servers");
@@ -108,7 +109,12 @@ fn judge_recoveries(case: &Case, findings: &mut Findings) {
     }
 }
 
-fn judge_showing(case: &Case, owed: &[(Ix, &Made)], findings: &mut Findings) {
+fn judge_showing(
+    case: &Case,
+    sightings: &Sightings,
+    owed: &[(Ix, &Made)],
+    findings: &mut Findings,
+) {
     let (oracle, graph) = (case.oracle, &case.oracle.graph);
     let changes = graph.live().filter(|&ix| !oracle.is_rejected(ix)).map(|ix| &graph[ix].event);
     let departed: HashSet<&str> =
@@ -139,6 +145,17 @@ fn judge_showing(case: &Case, owed: &[(Ix, &Made)], findings: &mut Findings) {
         };
         let mut due = Vec::from_iter(honest.iter().filter(|it| is_due(it)).map(|it| it.0));
         findings.judged(Saved, due.len(), "honest messages that must be shown");
+        let untold = case.history.untold.iter().filter(|it| it.server == server);
+        let untold = untold.flat_map(|it| &it.events).filter_map(|&id| graph.find(id));
+        let untold: HashSet<Ix> =
+            untold.filter(|&ix| sightings.first(server, ix).is_none()).collect();
+        let untold = Vec::from_iter(due.iter().copied().filter(|ix| untold.contains(ix)));
+        if !untold.is_empty() {
+            let events = some_of(&untold, |&ix| graph.describe(ix));
+            let complaint =
+                format!("{server} gave neither a timeline nor a gap for the honest {events}");
+            findings.violation(Saved, complaint);
+        }
         due.retain(|&ix| holdings.hides(ix));
         if !due.is_empty() {
             let events = some_of(&due, |&ix| graph.describe(ix));

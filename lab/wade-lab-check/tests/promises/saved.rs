@@ -154,3 +154,12 @@ fn an_honest_message_that_is_held_and_hidden_is_caught() {
     listed(&mut story.audits[NEWCOMER].served).push(id);
     story.assert_breaks(Saved, "holds and does not show");
 }
+
+#[test]
+fn a_message_that_is_only_in_history_and_behind_no_gap_is_caught() {
+    let mut story = Story::honest();
+    story.more.push(Untold { server: "newcomer".into(), events: vec![story.id("second")] }.into());
+    story.assert_kept();
+    story.sync(NEWCOMER, "second").1.timeline.clear();
+    story.assert_breaks(Saved, "neither a timeline nor a gap");
+}

@@ -213,6 +213,10 @@ impl User {
         self.get(&format!("messages?dir=b&limit=1000{from}")).await
     }
 
+    pub(crate) async fn messages_after(&self, token: &str) -> Result<Page, Failure> {
+        self.get(&format!("messages?dir=f&limit=1000&from={}", escape(token))).await
+    }
+
     pub(crate) async fn ask(&self, question: &Question) -> Result<Listing, Failure> {
         #[derive(Deserialize)]
         struct Members {

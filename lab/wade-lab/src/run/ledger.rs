@@ -48,6 +48,8 @@ struct Book {
     had: HashMap<HostId, RoaringBitmap>,
     /// Those of `had` that a sync showed.
     synced: HashMap<HostId, RoaringBitmap>,
+    /// The token of the last sync that was `limited`, or that showed the room anew.
+    last_gaps: HashMap<HostId, String>,
     /// What was sent by a server that then lost its disk.
     at_risk: Vec<(HostId, Id)>,
 }
@@ -101,6 +103,20 @@ impl Ledger {
         let ids: Vec<_> = event_ids.into_iter().map(|event_id| book.learn(event_id)).collect();
         let numbers = book.credit(server, ids);
         book.synced.entry(server).or_default().extend(numbers);
+    }
+
+    /// The sync that gave `next_batch` sent its client to `/messages` for all that came before.
+    pub(crate) fn note_gap(&self, server: HostId, next_batch: &str) {
+        self.book.lock().last_gaps.insert(server, next_batch.to_owned());
+    }
+
+    pub(crate) fn last_gap(&self, server: HostId) -> Option<String> {
+        self.book.lock().last_gaps.get(&server).cloned()
+    }
+
+    pub(crate) fn has_more_than_it_synced(&self, server: HostId) -> bool {
+        let book = self.book.lock();
+        book.had.get(&server) != book.synced.get(&server)
     }
 
     /// A real server served these to a peer.

@@ -17,6 +17,7 @@ mod setup;
 mod side_room;
 mod sockets;
 mod stages;
+mod untold;
 mod upsets;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -71,6 +72,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let senders = stages::load(lab, machines).await?;
     let overhead = overhead.end(lab);
     let unseen = stages::settle(lab, machines, senders).await?;
+    untold::record(lab).await;
 
     drop(side_room);
     crowd.dismiss().await;

@@ -109,6 +109,12 @@ impl Observer {
             if let Some(room) = &answer.room {
                 if self.members == Members::Lazy {
                     self.ledger.shown(self.host, room.timeline().iter().map(|it| &*it.event_id));
+                    if room.is_limited()
+                        || since.is_none()
+                        || *self.sight.borrow() == Sight::Nothing
+                    {
+                        self.ledger.note_gap(self.host, &answer.next_batch);
+                    }
                 }
                 self.sight.send_replace(match room.partial {
                     _ if room.left => Sight::Nothing,

@@ -41,6 +41,8 @@ pub(super) struct Picture {
     pub joined_members: Option<u64>,
     pub shown: BTreeSet<Id>,
     pub withdrawn: BTreeSet<Id>,
+    /// The token of the last sync that was `limited`, or that showed the room anew.
+    pub last_gap: String,
     since: String,
     /// The number of each sender's latest message.
     latest: BTreeMap<String, u64>,
@@ -98,6 +100,9 @@ impl Picture {
             return Ok(());
         };
         tracing::debug!("{} syncs {}", me.client.id, sync["rooms"]);
+        if entry["timeline"]["limited"] == true || !self.is_joined {
+            self.last_gap.clone_from(&self.since);
+        }
         // A room that a client comes back to starts afresh, as a new one does.
         if joined.is_some() && !self.is_joined {
             self.state.clear();

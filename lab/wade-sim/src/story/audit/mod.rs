@@ -57,7 +57,9 @@ pub(super) async fn all(world: &World) -> Result<()> {
         saved::check_held(world, record, room, person, &timeline.ids()).await?;
         // What another homeserver shows of the events that it holds is its own affair (limit 4).
         if world.home_of(person).manner != Manner::Passive {
-            Reader { world, record, person, honest }.check_unasked(&timeline)?;
+            let reader = Reader { world, record, person, honest };
+            reader.check_unasked(&timeline)?;
+            reader.check_told().await?;
         }
     }
     for &person in &active {

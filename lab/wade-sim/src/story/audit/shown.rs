@@ -25,15 +25,21 @@ pub(super) struct Timeline(Vec<Value>);
 impl Timeline {
     /// What the server has already. Going back would make it fetch what it lacks.
     pub(super) async fn as_held(world: &World, client: &Client) -> Result<Self> {
-        Self::page_through(world, client, 'f').await.map(Self)
+        Self::page_through(world, client, 'f', None).await.map(Self)
     }
 
     pub(super) async fn scrolled_back(world: &World, client: &Client) -> Result<Self> {
-        Ok(Self(Self::page_through(world, client, 'b').await?.into_iter().rev().collect()))
+        Ok(Self(Self::page_through(world, client, 'b', None).await?.into_iter().rev().collect()))
     }
 
-    async fn page_through(world: &World, client: &Client, direction: char) -> Result<Vec<Value>> {
-        let (mut events, mut from) = (Vec::new(), String::new());
+    async fn page_through(
+        world: &World,
+        client: &Client,
+        direction: char,
+        token: Option<&str>,
+    ) -> Result<Vec<Value>> {
+        let mut events = Vec::new();
+        let mut from = token.map(|token| format!("&from={}", escape(token))).unwrap_or_default();
         for _ in 0..MOST_PAGES {
             let path = world.path(&format!("messages?dir={direction}&limit=100{from}"));
             let page = client.get(&path).await;
@@ -71,6 +77,20 @@ impl Reader<'_> {
         self.check_allowed(timeline)?;
         self.check_withdrawals()?;
         self.check_complete(timeline, owed_to(self.world, self.record, self.person)?, "")
+    }
+
+    /// A client scrolls back only from a `limited` sync, so each honest message after the last of
+    /// those was in a timeline (ruling 15).
+    pub(super) async fn check_told(&self) -> Result<()> {
+        let (client, token) = (&self.person.client, self.person.picture.borrow().last_gap.clone());
+        let later = Timeline::page_through(self.world, client, 'f', Some(&token)).await?;
+        for id in Timeline(later).ids().intersection(self.honest) {
+            let (me, pdu) = (&client.id, &self.record[*id].pdu);
+            let is_told = self.person.picture.borrow().shown.contains(id);
+            ensure!(is_told, "saved: {me} was given neither a timeline nor a gap for {pdu}");
+            self.world.count("honest messages found in timelines");
+        }
+        Ok(())
     }
 
     /// The rest come on scrolling back (limit 2), and the room then begins at its beginning.
