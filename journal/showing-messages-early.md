@@ -54,4 +54,5 @@ The first rule was "a message waits a second, for whatever reason". It had to be
 ## Whether it still stands
 
 Yes. It has two prices. A state change that its sender's own later message has passed is left out of the sync timeline,
-and comes in the state. And a user of ours who was kicked on the waiting branch goes on reading until that is known.
+and comes in the state. And a user of ours who was kicked on the waiting branch goes on reading until that is known. Where history is
+not shared, [more is asked of a reader](bugs/early-messages-ignored-history-visibility.md).

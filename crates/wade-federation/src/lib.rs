@@ -50,7 +50,7 @@ use self::api::{
 };
 pub use self::{
     features::Features,
-    membership::Remote,
+    membership::{Backfill, Remote},
     reports::Reports,
     restricted::{AUTHORISER, vouch_for},
 };

@@ -10,6 +10,7 @@ mod leave;
 mod lost;
 mod membership_at_peer;
 mod omitted;
+mod stuck_gaps;
 mod unasked_backfill;
 
 use std::{sync::Arc, time::Duration};
@@ -31,7 +32,8 @@ use wade_resync::{
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::backfill::RecentFailures;
+pub use self::backfill::Backfill;
+use self::{backfill::RecentFailures, stuck_gaps::StuckGaps};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -42,6 +44,7 @@ pub struct Remote {
     peer_clients: PeerClients,
     joins: Joins,
     backfills: RoomLocks,
+    stuck: StuckGaps,
     /// The servers that gave no answer.
     silent: RecentFailures<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
@@ -67,6 +70,7 @@ impl Remote {
             peer_clients,
             joins,
             backfills,
+            stuck: StuckGaps::new(),
             silent,
             unfillable,
             rejoin_after,

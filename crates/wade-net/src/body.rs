@@ -193,7 +193,7 @@ struct Capped<W> {
 impl<W: Write> Write for Capped<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let room = self.room.checked_sub(bytes.len() as u64);
-        self.room = room.ok_or_else(|| io::Error::other("the body is too large"))?;
+        self.room = room.ok_or_else(|| io::Error::other(crate::error::TOO_LARGE))?;
         self.sink.write_all(bytes).map(|()| bytes.len())
     }
 

@@ -7,6 +7,8 @@ use http::{HeaderMap, StatusCode, header::RETRY_AFTER};
 use ruma::ServerName;
 use serde::Deserialize;
 
+pub(crate) const TOO_LARGE: &str = "the body is too large";
+
 /// Why a request brought no usable answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -34,6 +36,11 @@ impl Error {
             Self::Refused(refusal) => Some(refusal),
             _ => None,
         }
+    }
+
+    /// Whether the answer was larger than the caller allowed.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Self::BadAnswer(why) if why == TOO_LARGE)
     }
 
     /// As much as may be said to whoever chose `server`. Why a connection failed goes to the log

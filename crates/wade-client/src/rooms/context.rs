@@ -8,7 +8,7 @@ use ruma::{
     },
 };
 use serde::Serialize;
-use wade_federation::Remote;
+use wade_federation::{Backfill, Remote};
 use wade_graph::{EventHash, EventIndex, Prefix, RoomState};
 use wade_http::{JsonStream, Result};
 use wade_index::{Indexer, Reader};
@@ -154,7 +154,8 @@ async fn backfill_to(remote: &Remote, room: &Room, event_id: &EventId) -> Result
             Ok(participations.find_map(|it| gap(it).transpose()).transpose()?)
         });
         match gap.await? {
-            Some(participation) if remote.backfill(room, participation).await? => {}
+            Some(participation)
+                if remote.backfill(room, participation).await? == Backfill::Grown => {}
             _ => break,
         }
     }

@@ -1,7 +1,7 @@
 //! Jumping to a date.
 
 use ruma::api::client::room::get_event_by_timestamp::v1::{Request, Response};
-use wade_federation::Remote;
+use wade_federation::{Backfill, Remote};
 use wade_graph::HistoryVisibility;
 use wade_http::{MatrixError, Result};
 use wade_index::{Indexer, dates};
@@ -24,7 +24,8 @@ pub(crate) async fn nearest_event(
     let gap = || room.read(move |view| dates::gap_around(view, time));
     for _ in 0..BACKFILLS {
         match gap().await? {
-            Some(participation) if remote.backfill(&room, participation).await? => {}
+            Some(participation)
+                if remote.backfill(&room, participation).await? == Backfill::Grown => {}
             _ => break,
         }
     }

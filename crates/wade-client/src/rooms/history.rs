@@ -1,17 +1,21 @@
 //! Paging through a room's history, and fetching what is not here when a user scrolls back to it.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use ruma::api::{
-    Direction,
-    client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
+use ruma::{
+    OwnedEventId,
+    api::{
+        Direction,
+        client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
+    },
 };
 use serde::Serialize;
-use wade_federation::Remote;
+use tokio::time::{self, Instant};
+use wade_federation::{Backfill, Remote};
 use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
-use wade_rooms::{HistoryIndex, HistoryPage, LogIndex, Room, Rooms, Scroll};
+use wade_rooms::{HistoryIndex, HistoryPage, LogEntry, LogIndex, Room, Rooms, Scroll};
 use wade_store::{Moment, Store, StreamPosition};
 
 use super::{StateWait, no_such_event, not_in_room};
@@ -23,6 +27,11 @@ use crate::{
 const MAX_LIMIT: usize = 1000;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
+/// How long a page waits for the events that the timeline has passed, and how often it looks.
+const WAIT_AT_OPEN_GAP: Duration = Duration::from_secs(5);
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
+/// A client asks again at once after an empty page, so one that ends at a gap takes this long.
+const PAUSE_AT_GAP: Duration = Duration::from_secs(2);
 
 pub(crate) async fn event(
     (rooms, indexer): (Rooms, Indexer),
@@ -81,10 +90,12 @@ pub(crate) async fn messages(
     };
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
-    let mut as_of = pager.order().await?;
-    let page = match direction {
-        Direction::Forward => pager.page(range, as_of, pager.limit()).await?,
-        Direction::Backward => pager.page_back(&remote, range, &mut as_of).await?,
+    let (page, as_of) = match direction {
+        Direction::Forward => {
+            let as_of = pager.order().await?;
+            (pager.page(range, as_of, pager.limit()).await?, as_of)
+        }
+        Direction::Backward => pager.page_back_to_open_gap(&remote, range).await?,
     };
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
@@ -147,16 +158,17 @@ impl Pager {
             Some(token) => token.place(&viewer.view).map(|it| (HistoryIndex::before(it), it))?,
         };
         let resumes = if let Some(Token::Page(bookmark, _)) = from { Some(bookmark) } else { None };
-        let rows = first_row..reach;
+        // A row that comes while this page waits may be moved into it.
+        let rows = first_row..if viewer.is_joined() { LogIndex::MAX } else { reach };
         let pager = Self { room, viewer, request, rows, synced_until, synced_from, resumes };
         Ok((pager, start..end.min(HistoryIndex::before(reach))))
     }
 
     /// The latest moment whose order this page can have.
     async fn order(&self) -> Result<StreamPosition> {
-        let resumes = self.resumes;
+        let (resumes, direction) = (self.resumes, self.request.dir);
         let read = self.room.read(move |view| match resumes {
-            Some(Bookmark { at, as_of, .. }) => view.order_from(at, as_of),
+            Some(Bookmark { at, as_of, .. }) => view.order_from(at, direction, as_of),
             None => Ok(view.store().latest_moment()?.position),
         });
         Ok(read.await?)
@@ -182,6 +194,32 @@ impl Pager {
         Ok(read.await?)
     }
 
+    /// A page does not pass events that are being fetched. It waits for them, and then ends there.
+    async fn page_back_to_open_gap(
+        self: &Arc<Self>,
+        remote: &Remote,
+        range: Range<HistoryIndex>,
+    ) -> Result<(HistoryPage, StreamPosition)> {
+        let open_gap = async || {
+            let range = range.clone();
+            self.room.read(move |view| view.open_gap(&range)).await
+        };
+        let (deadline, mut gap) = (Instant::now() + WAIT_AT_OPEN_GAP, open_gap().await?);
+        loop {
+            let (mut as_of, start) = (self.order().await?, gap.unwrap_or(range.start));
+            let page = self.page_back(remote, start..range.end, &mut as_of).await?;
+            let Some(at) = gap else { return Ok((page, as_of)) };
+            while page.rest.is_none() && gap == Some(at) && Instant::now() < deadline {
+                time::sleep(LOOK_AGAIN).await;
+                gap = open_gap().await?;
+            }
+            if gap == Some(at) {
+                let rest = range.start..page.rest.map_or(at, |rest| rest.end);
+                return Ok((HistoryPage { entries: page.entries, rest: Some(rest) }, as_of));
+            }
+        }
+    }
+
     /// Goes back a participation at a time, since the history before each may have to be fetched.
     async fn page_back(
         self: &Arc<Self>,
@@ -201,23 +239,31 @@ impl Pager {
             let page = self.page(floor..rest.end, *as_of, self.limit() - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
-            if page.rest.is_some() || entries.len() == self.limit() {
-                break;
-            } else if gap.is_none() || rest.is_empty() {
+            let is_full = page.rest.is_some() || entries.len() == self.limit();
+            let needs_more = gap.is_some_and(|gap| match is_full {
+                true => passes_frontier(&entries, &gap.frontier, participation),
+                false => !rest.is_empty(),
+            });
+            if !needs_more && !is_full {
                 continue;
-            } else if backfills == MAX_BACKFILLS {
+            } else if !needs_more || backfills == MAX_BACKFILLS {
                 break;
             }
             backfills += 1;
-            if remote.backfill(&self.room, participation).await? {
+            let asked = Instant::now();
+            match remote.backfill(&self.room, participation).await? {
                 // What has come may show that some of the entries belong further back.
-                (rest, entries, *as_of) = (range.clone(), Vec::new(), self.order().await?);
-            } else if entries.is_empty() {
-                // The room's creation may lie beyond it.
-                passed_gaps_from = participation;
-            } else {
+                Backfill::Grown => {
+                    (rest, entries, *as_of) = (range.clone(), Vec::new(), self.order().await?);
+                }
                 // The next request tries again, and only then passes over the gap.
-                break;
+                _ if is_full || !entries.is_empty() => break,
+                // The room's creation may lie beyond it.
+                Backfill::Lost => passed_gaps_from = participation,
+                Backfill::NotYet => {
+                    time::sleep_until(asked + PAUSE_AT_GAP).await;
+                    break;
+                }
             }
         }
         Ok(HistoryPage { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
@@ -259,6 +305,19 @@ impl Pager {
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, as_of) },
         }
     }
+}
+
+/// Whether the `entries`, newest first, go on into history beyond one whose parent is in `frontier`.
+/// What backfill has yet to bring may then descend from some of them.
+fn passes_frontier(
+    entries: &[(HistoryIndex, LogEntry)],
+    frontier: &[OwnedEventId],
+    participation: u32,
+) -> bool {
+    let Some(((last, _), others)) = entries.split_last() else { return false };
+    let mut parents = others.iter().flat_map(|(_, entry)| entry.event.prev_events());
+    *last < HistoryIndex::of(LogIndex::start_of(participation))
+        && parents.any(|parent| frontier.contains(parent))
 }
 
 /// The participation of what comes just before `end`.

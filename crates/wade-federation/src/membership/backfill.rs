@@ -1,8 +1,8 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{hash::Hash, sync::Arc, time::Duration};
+use std::{hash::Hash, mem, sync::Arc, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -10,15 +10,17 @@ use tokio::time::{self, Instant};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
-    peer_client::{MAX_STARTING_POINTS, PeerClient, Precedent},
+    peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, Precedent},
 };
-use wade_rooms::{History, Room, Stop};
+use wade_rooms::{Gap, History, Room, Stop};
 use wade_tasks::{joined, spawn};
 
-use super::Remote;
+use super::{Remote, stuck_gaps::Place};
 
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
+/// How long a server has for a page, though the next is asked long before.
+const SLOW_PAGE: Duration = Duration::from_mins(1);
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 
 const SERVERS_TO_TRY: usize = 5;
@@ -71,49 +73,83 @@ fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
     frontier
 }
 
+/// What has come of asking for more history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backfill {
+    Grown,
+    /// It is on its way, or a server that may have it is out of reach.
+    NotYet,
+    /// There is [no more to wait for](super::stuck_gaps). The gap stays open for another try.
+    Lost,
+}
+
 /// What became of a gap's frontier.
-#[derive(PartialEq, Eq)]
 enum Frontier {
     Moved,
-    /// Those who answered had none of it.
-    Lost,
-    OutOfReach,
+    Stuck { has_any_answered: bool, have_all_answered: bool },
+}
+
+/// Whether a server has said that it will not help, so that asking again soon is of no use.
+fn is_denial(failure: &Failure) -> bool {
+    failure.refusal().is_some_and(|refusal| {
+        let is_partial = refusal.errcode.as_ref().is_some_and(|it| it.contains("PARTIAL_STATE"));
+        matches!(refusal.status.as_u16(), 400 | 403..=405 | 501) && !is_partial
+    })
 }
 
 impl Remote {
-    /// Tries to extend the history before `participation`, and says whether it has grown. When no server
-    /// helps it has not, which is no error: the gap stays open for another try.
-    pub async fn backfill(&self, room: &Room, participation: u32) -> Result<bool, RemoteError> {
+    /// Tries to extend the history before `participation`. It is no error if no server helps.
+    pub async fn backfill(&self, room: &Room, participation: u32) -> Result<Backfill, RemoteError> {
         let oldest =
             || room.read(move |view| view.gap(participation).map(|gap| gap.map(|gap| gap.oldest)));
-        let Some(before) = oldest().await? else { return Ok(false) };
-        let (remote, room) = (self.clone(), room.clone());
+        let Some(before) = oldest().await? else { return Ok(Backfill::Grown) };
+        let (remote, ours) = (self.clone(), room.clone());
         let work = spawn(async move {
-            let _turn = remote.backfills.take(room.id()).await;
-            match room.read(move |view| view.gap(participation)).await? {
-                Some(gap) if gap.oldest == before => {
-                    let outcome = remote.fill(&room, participation, gap.frontier).await?;
-                    if outcome == Frontier::Lost
-                        && room.pass_lost_history(participation).await?
-                        && let Some(gap) = room.read(move |view| view.gap(participation)).await?
-                    {
-                        remote.fill(&room, participation, gap.frontier).await?;
-                    }
-                    Ok::<_, Failure>(())
+            // Or the tries of a client that keeps asking would pile up behind a slow one.
+            let turn = time::timeout(DEADLINE, remote.backfills.take(ours.id())).await;
+            match ours.read(move |view| view.gap(participation)).await? {
+                Some(gap) if turn.is_ok() && gap.oldest == before => {
+                    remote.fill_or_pass(&ours, participation, gap).await
                 }
                 // Whoever had the turn before did it for us.
                 _ => Ok(()),
             }
         });
         time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(()))?;
-        Ok(oldest().await? != Some(before))
+        Ok(match oldest().await? == Some(before) {
+            false => Backfill::Grown,
+            true if self.stuck.is_lost(&(room.id().to_owned(), before)) => Backfill::Lost,
+            true => Backfill::NotYet,
+        })
     }
 
+    /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
+    async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
+        let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
+        let Frontier::Stuck { has_any_answered, have_all_answered } =
+            self.fill(room, participation, gap.frontier, &place).await?
+        else {
+            return Ok(());
+        };
+        let is_lost = have_all_answered || self.stuck.has_had_its_time(&place);
+        if is_lost
+            && has_any_answered
+            && room.pass_lost_history(participation).await?
+            && let Some(gap) = room.read(move |view| view.gap(participation)).await?
+        {
+            self.fill(room, participation, gap.frontier, &place).await?;
+        }
+        self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
+        Ok(())
+    }
+
+    /// Asks one server after another. A slow one may still answer while the next is asked.
     async fn fill(
         &self,
         room: &Room,
         participation: u32,
         frontier: Vec<OwnedEventId>,
+        place: &Place,
     ) -> Result<Frontier> {
         let frontier = starting_points(frontier);
         let mut sources = Sources::new(&room.status());
@@ -122,24 +158,49 @@ impl Remote {
             servers.extend(sources.next(&servers));
         }
         servers.sort_by_cached_key(|server| self.silent.includes(server));
-        let mut outcome = Frontier::OutOfReach;
-        for (tried, server) in servers.iter().enumerate() {
-            let source = self.peer_clients.source(room, server.clone());
-            match self.fill_from(&source, participation, frontier.clone()).await {
-                Ok(None) => outcome = Frontier::Lost,
-                Ok(Some(events)) => {
-                    self.fetch_content(&source, events, &servers[tried + 1..]).await?;
-                    return Ok(Frontier::Moved);
+        let ask = |server: &OwnedServerName| {
+            let (source, from) = (self.peer_clients.source(room, server.clone()), frontier.clone());
+            async move { (self.fetch_history(&source, from, SLOW_PAGE).await, source) }
+        };
+        let (mut unasked, mut asking) = (servers.iter(), FuturesUnordered::new());
+        let (mut answers, mut has_tried_store) = (0, false);
+        loop {
+            let latest = unasked.next().inspect(|server| asking.push(ask(server)));
+            // Once the gap has had its time, what others have told us need not wait for the silent.
+            let is_impatient = answers > 0 && self.stuck.has_had_its_time(place);
+            match time::timeout(PROMPT_PAGE, asking.next()).await {
+                Ok(None) => break,
+                Err(_) if latest.is_none() && is_impatient => break,
+                Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
+                Ok(Some((page, source))) => {
+                    match async { self.fill_from(&source, participation, page?).await }.await {
+                        Ok(None) => answers += 1,
+                        Ok(Some(events)) => {
+                            drop(asking);
+                            self.fetch_content(&source, events, unasked.as_slice()).await?;
+                            return Ok(Frontier::Moved);
+                        }
+                        Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => {
+                            return Err(failure);
+                        }
+                        Err(failure) => {
+                            tracing::debug!(room = %room.id(), "no backfill: {failure}");
+                            answers += usize::from(is_denial(&failure));
+                        }
+                    }
                 }
-                Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
-                Err(failure) => tracing::debug!(room = %room.id(), "no backfill: {failure}"),
             }
             // A server's answer comes first, since it also says which events it has rejected.
-            if tried == 0 && room.backfill_from_store(participation).await? {
+            if !mem::replace(&mut has_tried_store, true)
+                && room.backfill_from_store(participation).await?
+            {
                 return Ok(Frontier::Moved);
             }
         }
-        Ok(outcome)
+        Ok(Frontier::Stuck {
+            has_any_answered: answers > 0,
+            have_all_answered: answers == servers.len(),
+        })
     }
 
     /// Gives the events of the server's answer, if any of them has been added.
@@ -147,10 +208,9 @@ impl Remote {
         &self,
         source: &PeerClient,
         participation: u32,
-        frontier: Vec<OwnedEventId>,
+        mut history: History,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
-        let mut history = self.fetch_history(source, frontier).await?;
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         loop {
             let outcome = room.backfill(participation, history.clone()).await?;
@@ -166,7 +226,7 @@ impl Remote {
                 && read_from.replace(event.clone()).as_ref() != Some(&event)
             {
                 pages_ahead += 1;
-                self.fetch_history(source, vec![event]).await?;
+                self.fetch_history(source, vec![event], SLOW_PAGE).await?;
                 continue;
             }
             asked = Some((event.clone(), stop));
@@ -187,7 +247,7 @@ impl Remote {
                 (Stop::Visibility, state) => {
                     if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
                         pages_ahead += 1;
-                        self.fetch_history(source, vec![event.clone()]).await?;
+                        self.fetch_history(source, vec![event.clone()], SLOW_PAGE).await?;
                     }
                     history.states.insert(event, state);
                 }
@@ -195,8 +255,13 @@ impl Remote {
         }
     }
 
-    async fn fetch_history(&self, source: &PeerClient, from: Vec<OwnedEventId>) -> Result<History> {
-        source.fetch_history(from).await.inspect_err(|failure| self.silent.note(failure))
+    async fn fetch_history(
+        &self,
+        source: &PeerClient,
+        from: Vec<OwnedEventId>,
+        timeout: Duration,
+    ) -> Result<History> {
+        source.fetch_history(from, timeout).await.inspect_err(|failure| self.silent.note(failure))
     }
 
     /// A server may lack the content of `events` that our users may read, because its own may not.
@@ -223,7 +288,7 @@ impl Remote {
             };
             let from = lacking.iter().map(|event| event.id().to_owned());
             let other = self.peer_clients.source(room, server.clone());
-            if let Err(failure) = self.fetch_history(&other, from.collect()).await {
+            if let Err(failure) = self.fetch_history(&other, from.collect(), PROMPT_PAGE).await {
                 tracing::debug!(room = %room.id(), "no content for the history: {failure}");
             }
             asked.push(server);

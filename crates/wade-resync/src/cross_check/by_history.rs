@@ -62,6 +62,6 @@ async fn fetch_history(source: &PeerClient) -> Result<Remaining> {
             return Ok(if is_whole && is_proven { Remaining::Nothing } else { Remaining::Some });
         }
         asked.extend(lacking.clone());
-        source.fetch_history(lacking).await?;
+        source.fetch_history(lacking, crate::peer_client::PROMPT_PAGE).await?;
     }
 }

@@ -2,11 +2,12 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use ruma::{OwnedEventId, UInt};
+use ruma::OwnedEventId;
 use wade_keys::{
     Route,
     verify::{parse, usable},
 };
+use wade_limits::sizes;
 use wade_net::Limits;
 use wade_protocol::backfill;
 use wade_rooms::{History, View};
@@ -14,22 +15,28 @@ use wade_rooms::{History, View};
 use super::PeerClient;
 use crate::failure::Result;
 
-const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
+/// A server that is well gives a page within this time.
+pub const PROMPT_PAGE: Duration = Duration::from_secs(5);
 /// As many as Synapse serves.
-const EVENTS: u32 = 100;
+const EVENTS: usize = 100;
 /// They go in the URL, where they take 5 kB. Proxies allow 8.
 pub const MAX_STARTING_POINTS: usize = 100;
 
 impl PeerClient {
     /// Has the room store a page of the events `from` and their ancestors.
-    pub async fn fetch_history(&self, mut from: Vec<OwnedEventId>) -> Result<History> {
+    pub async fn fetch_history(
+        &self,
+        mut from: Vec<OwnedEventId>,
+        timeout: Duration,
+    ) -> Result<History> {
         let (source, room, verifier) =
             (self.by(Route::Backfill), &self.room, &self.clients.verifier);
         from.truncate(MAX_STARTING_POINTS);
-        let request = backfill::Request::new(room.id().into(), from, UInt::from(EVENTS));
+        let limits = Limits { timeout, max_bytes: sizes::PAGE_ANSWER as u64 };
+        let request = |limit| backfill::Request::new(room.id().into(), from.clone(), limit);
         let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
-            self.send_within(request, LIMITS).await?;
-        events.truncate(2 * EVENTS as usize);
+            self.ask_for_page(EVENTS, request, limits).await?;
+        events.truncate(2 * EVENTS);
         disowned.truncate(events.len());
 
         let (version, id) = (room.version(), room.id().to_owned());

@@ -148,10 +148,30 @@ impl PeerClient {
         let earliest = heads.iter().map(|head| head.event_id()).collect();
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
-        request.limit = UInt::new_saturating(limit as u64);
         request.min_depth =
             UInt::new_saturating(self.room.status().join_boundary.depth.saturating_sub(BELOW_JOIN));
-        Ok(self.send(request).await?.events)
+        let request = |limit| {
+            let mut request = request.clone();
+            request.limit = limit;
+            request
+        };
+        Ok(self.ask_for_page(limit, request, LIMITS).await?.events)
+    }
+
+    /// Asks for so many `events`, or for as many as fit the `limits`. Synapse escapes all text that is
+    /// not ASCII, so its answers can be several times as large as the events in them.
+    pub(super) async fn ask_for_page<R: FederationRequest>(
+        &self,
+        mut events: usize,
+        request: impl Fn(UInt) -> R,
+        limits: Limits,
+    ) -> Result<R::IncomingResponse> {
+        loop {
+            match self.send_within(request(UInt::new_saturating(events as u64)), limits).await {
+                Err(Failure::Peer(_, error)) if error.is_too_large() && events > 1 => events /= 2,
+                answer => return answer,
+            }
+        }
     }
 
     pub(super) async fn send<R: FederationRequest>(

@@ -37,8 +37,8 @@ use self::{
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
-        heads::RoomHeads, pending::Pending, policy::Policy, quotas::Quotas, resolve::Merges,
-        sender_order::SenderOrder, shelf::Shelf, soft_failure::SoftFailures,
+        heads::RoomHeads, open_gaps::OpenGaps, pending::Pending, policy::Policy, quotas::Quotas,
+        resolve::Merges, sender_order::SenderOrder, shelf::Shelf, soft_failure::SoftFailures,
         stalled_timeline::StalledMessages, stand_ins::Keyless, tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
@@ -61,7 +61,11 @@ pub(crate) use self::{
     copying::Copier,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
-    receive::resolve::MergeJob,
+    receive::{
+        early_readers::{Readers, readers_field},
+        open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
+        resolve::MergeJob,
+    },
     send::{
         entry_times::entry_time_field,
         local::create_event,
@@ -89,6 +93,7 @@ pub(crate) struct Engine {
     merges: Merges,
     early: EarlyMessages,
     stalled: StalledMessages,
+    open_gaps: OpenGaps,
     soft_failures: SoftFailures,
     policy: Policy,
     sender_order: SenderOrder,
@@ -139,6 +144,7 @@ impl Engine {
             merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
+            open_gaps: OpenGaps::load(&cache)?,
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
@@ -186,13 +192,13 @@ impl Engine {
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, shelf,
+            history_order, gap_notices, open_gaps, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, shelf,
+            history_order, gap_notices, open_gaps, shelf,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -225,8 +231,8 @@ impl Engine {
 
     /// When there will be more to do without any new input, as of a turn that ended `now`.
     pub(crate) fn next_due(&self, now: Instant) -> Option<Instant> {
-        let notice = self.gap_notices.next_due();
-        [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now), notice]
+        let (notice, gap) = (self.gap_notices.next_due(), self.open_gaps.next_due());
+        [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now), notice, gap]
             .into_iter()
             .flatten()
             .min()
@@ -243,6 +249,7 @@ impl Engine {
         self.follow_removals()?;
         self.refresh_acl()?;
         self.refresh_policy()?;
+        self.close_filled_gaps();
         self.give_gap_notice_if_due();
         self.save_parts();
         let mark = self.mark();

@@ -65,12 +65,32 @@ fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others()
 
     server.offer(model[&second].event.clone(), Arrival::Fetched).unwrap();
 
-    begun.as_of = server.view().order_from(after_one, begun.as_of).unwrap();
+    begun.as_of = server.view().order_from(after_one, Direction::Backward, begun.as_of).unwrap();
     let (before, after) = ([&third, &fourth, &first], [&first, &second, &third, &fourth]);
     let last =
         |scroll, count| read(&server, scroll, Direction::Backward).into_iter().take(count).rev();
     assert_eq!(Vec::from_iter(last(begun, 3)), before.map(Clone::clone));
     assert_eq!(Vec::from_iter(last(everything(&server), 4)), after.map(Clone::clone));
+}
+
+#[test]
+fn a_row_that_moves_on_beyond_a_users_token_does_not_hold_them_to_an_old_order() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    for _ in 0..5 {
+        server.send(&mut model, message(ADA, "Hello")).unwrap();
+    }
+    let (view, row) = (server.view(), |nth| LogIndex(LogIndex::start_of(1).0 + nth));
+    let move_to = |anchor| {
+        let mut batch = wade_store::Batch::default();
+        batch.move_row(view.number(), HistoryIndex { anchor, depth: 1, row: row(5) });
+        view.store().commit_blocking(batch).unwrap()
+    };
+
+    let (first, second) = (move_to(row(2)), move_to(row(1)));
+
+    let order_at = |at| view.order_from(HistoryIndex::before(at), Direction::Backward, first);
+    assert_eq!([order_at(row(4)).unwrap(), order_at(row(2)).unwrap()], [second, first]);
 }
 
 #[test]
@@ -220,7 +240,8 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
             let gap = server.view().gap(participation).unwrap();
             let floor = gap.map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let start = HistoryIndex::before(floor);
-            scroll.as_of = server.view().order_from(end, scroll.as_of).unwrap();
+            scroll.as_of =
+                server.view().order_from(end, Direction::Backward, scroll.as_of).unwrap();
             seen.extend(read_within(server, &scroll, start..end, Direction::Backward));
             end = start;
             if !backfill(server, model, participation, rng) {

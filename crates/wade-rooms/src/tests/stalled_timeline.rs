@@ -47,6 +47,40 @@ fn messages_pass_missing_ones_which_come_later_unless_their_own_sender_has_passe
 }
 
 #[test]
+fn a_message_does_not_pass_its_parent_which_has_only_just_begun_to_wait_for_a_state() {
+    let (mut server, mut model) = in_a_conversation();
+    let (fork, start) = (model.heads(), Instant::now());
+    let [keyless, slow] = ["a", "b"].map(|it| model.add_after(message(MALLORY, it), &fork, &[]));
+    let first = model.add_after(message(FOUNDER, "first"), std::slice::from_ref(&keyless), &[]);
+    let second = model.add_after(message(FOUNDER, "second"), &[first.clone(), slow.clone()], &[]);
+    let other = model.add_after(message(MALLORY, "other"), &[slow], &[]);
+    [&second, &other].into_iter().for_each(|id| server.push(&model, id));
+    server.engine.show_overdue_messages(start).unwrap();
+    server.push(&model, &first);
+    server.engine.report_keyless(&keyless, KeySearch::UnderWay);
+    server.run();
+
+    for millis in [1000, 1600, 5000] {
+        server.engine.show_overdue_messages(start + Duration::from_millis(millis)).unwrap();
+        server.run();
+    }
+
+    assert!(server.shown(Display::Live).ends_with(&[first, second, other]));
+}
+
+#[test]
+fn nor_its_senders_earlier_one_which_we_hold_beyond_a_gap() {
+    let (mut server, mut model) = in_a_conversation();
+    let [_, first, _, second, other] =
+        said(&mut model, [MALLORY, FOUNDER, MALLORY, FOUNDER, MALLORY]);
+    [&second, &other, &first].into_iter().for_each(|id| server.push(&model, id));
+
+    server.wait_for(TOO_LONG);
+
+    assert!(server.shown(Display::Live).ends_with(&[first, second, other]));
+}
+
+#[test]
 fn in_a_conversation_with_one_server_nothing_passes_its_backlog() {
     let (mut server, mut model) = in_a_conversation();
     let backlog = said(&mut model, [FOUNDER; 3]);

@@ -165,3 +165,78 @@ fn until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again
     assert!(seen.contains(&reply) && !seen.contains(&secret));
     assert!(server.engine.status().boundary_events.contains_key(&secret));
 }
+
+const DEE: &str = "@dee:newcomer";
+
+/// Ada's server has full state, in a room whose history is for those who were joined.
+fn among_members() -> (Server, Model) {
+    let mut model = room();
+    let content = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), content));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add(member("@bo:far", "@bo:far", "join"));
+    server.push(&model, &join);
+    (server, model)
+}
+
+/// Bo's second message is shown early, and his first is missing. Gives the second.
+fn pass_a_gap(server: &mut Server, model: &mut Model, parents: &[OwnedEventId]) -> OwnedEventId {
+    let slow = model.add_after(message("@bo:far", "slow"), parents, &[]);
+    let secret = model.add_after(message("@bo:far", "secret"), &[slow], &[]);
+    let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
+    [&secret, &reply].into_iter().for_each(|id| server.push(model, id));
+    server.wait_for(Duration::from_secs(5));
+    assert!(server.shown(Display::Live).ends_with(&[secret.clone(), reply]));
+    secret
+}
+
+fn may_read(server: &Server, user: &str, id: &OwnedEventId) -> bool {
+    let view = server.view();
+    let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
+    view.user_may_see(user.try_into().unwrap(), LogIndex::MAX, &entry).unwrap()
+}
+
+#[test]
+fn a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow() {
+    for follows_join in [false, true] {
+        let (mut server, mut model) = among_members();
+        let before = model.heads();
+        server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+        let parents = if follows_join { model.heads() } else { before };
+
+        let secret = pass_a_gap(&mut server, &mut model, &parents);
+        server.restart();
+
+        assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+        let since = server.engine.status().position;
+        server.resync(&model);
+        assert_eq!(may_read(&server, DEE, &secret), follows_join);
+        let meta = server.view().meta(server.view().find(&secret).unwrap().unwrap().index);
+        assert_eq!(server.view().noticed_from(since).unwrap(), meta.unwrap().shown_early);
+    }
+}
+
+#[test]
+fn nor_to_a_user_who_was_away_when_it_was_sent() {
+    let (mut server, mut model) = among_members();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    server.send(&mut model, member(ADA, ADA, "join")).unwrap();
+
+    let secret = pass_a_gap(&mut server, &mut model, &[leave]);
+
+    assert!(!may_read(&server, ADA, &secret));
+}
+
+#[test]
+fn nor_to_a_user_whose_ban_is_waiting_too() {
+    let (mut server, mut model) = among_members();
+    model.add(message(FOUNDER, "slow"));
+    let ban = model.add(member(FOUNDER, ADA, "ban"));
+    server.push(&model, &ban);
+
+    let secret = pass_a_gap(&mut server, &mut model, &[ban]);
+
+    assert!(!may_read(&server, ADA, &secret));
+}

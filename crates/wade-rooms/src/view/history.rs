@@ -9,7 +9,10 @@ use wade_store::{
 };
 
 use super::{LogEntry, View};
-use crate::Result;
+use crate::{
+    Result,
+    engine::{AfterGaps, OPEN_GAPS_FIELD},
+};
 
 /// Which rows a user is paging through, and in the order of what moment.
 #[derive(Clone, Debug)]
@@ -68,9 +71,11 @@ impl View {
                 }
                 None => store.log_row(room, index.row)?.filter(|row| scroll.shows(row)),
             };
-            let row = row
-                .filter(|row| row.display != Display::Live || row.log_index >= scroll.synced_until);
-            shown.extend(row.map(|row| (index, row)));
+            let Some(row) = row else { continue };
+            let is_synced = row.display == Display::Live && row.log_index < scroll.synced_until;
+            if !is_synced || self.early_readers(row.event)?.is_some() {
+                shown.push((index, row));
+            }
         }
         self.preload(shown.iter().map(|(_, row)| row.event))?;
         let entries = shown.into_iter().map(|(index, row)| Ok((index, self.entry(row)?)));
@@ -79,9 +84,28 @@ impl View {
 
     /// The order in which a user goes on who has come to `at` in the order `as_of`. It is the latest,
     /// unless a row has moved past them since, which they would then see twice or not at all.
-    pub fn order_from(&self, at: HistoryIndex, as_of: StreamPosition) -> Result<StreamPosition> {
+    pub fn order_from(
+        &self,
+        at: HistoryIndex,
+        direction: Direction,
+        as_of: StreamPosition,
+    ) -> Result<StreamPosition> {
         let now = self.store().latest_moment()?.position;
-        Ok(if self.store().has_moved_past(self.number(), at, as_of)? { as_of } else { now })
+        // Whoever goes backwards has not seen the rows that were added behind them.
+        let end = self.mark(as_of)?.filter(|_| direction == Direction::Backward);
+        let end = end.map_or(LogIndex::MAX, |mark| mark.log_end);
+        Ok(if self.store().has_moved_past(self.number(), at, end, as_of)? { as_of } else { now })
+    }
+
+    /// The last place in `range` before which events are missing that are still being fetched.
+    pub fn open_gap(&self, range: &Range<HistoryIndex>) -> Result<Option<HistoryIndex>> {
+        let rows = self.store().room_field::<AfterGaps>(self.number(), OPEN_GAPS_FIELD)?;
+        let mut last = None;
+        for row in rows.unwrap_or_default().into_keys() {
+            let at = self.history_index(row, StreamPosition(u64::MAX))?;
+            last = last.max(Some(at).filter(|&at| range.start < at && at <= range.end));
+        }
+        Ok(last)
     }
 
     /// Where `row` was as of a commit.

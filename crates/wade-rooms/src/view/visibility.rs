@@ -6,13 +6,18 @@ use ruma::{
     OwnedEventId, OwnedUserId, ServerName, UserId,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
+use wade_graph::{
+    Entry, Event, EventIndex, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot,
+};
 use wade_store::rooms::{LogIndex, MembershipRecord};
 
 use crate::{
     LogEntry, Result, View,
-    engine::{is_dummy, may_be_secret_below},
+    engine::{Readers, is_dummy, may_be_secret_below, readers_field},
 };
+
+/// How many changes of a user's profile are followed back to find their join.
+const MAX_PROFILE_CHANGES: usize = 16;
 
 /// The state that tells someone outside a room what it is.
 const PREVIEW: [StateEventType; 7] = [
@@ -24,6 +29,12 @@ const PREVIEW: [StateEventType; 7] = [
     StateEventType::RoomCanonicalAlias,
     StateEventType::RoomEncryption,
 ];
+
+/// What decides who may see an event.
+enum WhenSent {
+    State(RoomState),
+    Unknown(Readers),
+}
 
 impl View {
     /// What someone who is invited, or has knocked, may see of `state`.
@@ -66,7 +77,10 @@ impl View {
         if !self.is_for_clients(event)? {
             return Ok(false);
         }
-        let state = self.state_when_sent(entry)?;
+        let state = match self.state_when_sent(entry)? {
+            WhenSent::State(state) => state,
+            WhenSent::Unknown(readers) => return self.is_among(&readers, user, entry),
+        };
         let visibility = self.visibility_of(entry, state)?;
         if visibility >= HistoryVisibility::Shared && entry.log_index < joined_until {
             return Ok(true);
@@ -81,7 +95,35 @@ impl View {
 
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
     pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
-        Ok(self.visibility_of(entry, self.state_when_sent(entry)?)? >= HistoryVisibility::Shared)
+        let WhenSent::State(state) = self.state_when_sent(entry)? else { return Ok(false) };
+        Ok(self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
+    }
+
+    /// Whether `user` is known to have been joined when a message was sent that is shown early.
+    fn is_among(&self, readers: &Readers, user: &UserId, entry: &LogEntry) -> Result<bool> {
+        for &removal in &readers.removals {
+            if self.event(removal)?.target() == Some(user) {
+                return Ok(false);
+            }
+        }
+        let slot = Slot::member(user);
+        let Some(member) = entry.state.known().event(self, slot)? else { return Ok(false) };
+        let line = self.member_line(member, MAX_PROFILE_CHANGES)?;
+        let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
+        let stay = Vec::from_iter(stay.map(|join| join.index));
+        for &ancestor in &readers.follows {
+            if let Some(state) = self.meta(ancestor)?.state_after()
+                && state.get(self, slot)?.is_some_and(|then| stay.contains(&then.event))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// `Some` for a message that was shown early, and not to everybody.
+    pub(super) fn early_readers(&self, message: EventIndex) -> Result<Option<Readers>> {
+        Ok(self.cache.store.room_field(self.cache.number, &readers_field(message))?)
     }
 
     /// A participation that ended under partial state only guessed at the states before its events.
@@ -103,11 +145,15 @@ impl View {
         self.visibility_at(&entry.event, before)
     }
 
-    fn state_when_sent(&self, entry: &LogEntry) -> Result<RoomState> {
-        Ok(match self.meta(entry.event.index)?.state_before() {
-            Some(state @ RoomState::Full(_)) => state,
-            Some(provisional) if !entry.is_backfilled() => provisional,
-            _ => entry.state,
+    fn state_when_sent(&self, entry: &LogEntry) -> Result<WhenSent> {
+        let meta = self.meta(entry.event.index)?;
+        Ok(match meta.state_before() {
+            Some(state @ RoomState::Full(_)) => WhenSent::State(state),
+            Some(provisional) if !entry.is_backfilled() => WhenSent::State(provisional),
+            None if meta.shown_early == Some(entry.log_index) => self
+                .early_readers(entry.event.index)?
+                .map_or(WhenSent::State(entry.state), WhenSent::Unknown),
+            _ => WhenSent::State(entry.state),
         })
     }
 

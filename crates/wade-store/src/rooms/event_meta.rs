@@ -108,6 +108,11 @@ impl EventMeta {
                 .is_some_and(|under_full_state| under_full_state.verdict == Verdict::Rejected)
     }
 
+    /// The best that is known of the state after the event. `None` for an outlier.
+    pub fn state_after(&self) -> Option<State> {
+        self.under_full_state.or(self.provisional.map(|it| it.auth_result)).map(|it| it.after)
+    }
+
     /// The best that is known of the state before the event. `None` for an outlier.
     pub fn state_before(&self) -> Option<RoomState> {
         let full = self

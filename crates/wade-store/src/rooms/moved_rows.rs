@@ -88,16 +88,22 @@ impl Store {
         Ok(indexes(self.rows(sql, params.concat())?))
     }
 
-    /// Whether a row may have been moved from `at` or later to before it, after `since`.
+    /// Whether a row before `end` may have been moved from `at` or later to before it, after `since`.
     pub fn has_moved_past(
         &self,
         room: RoomNumber,
         at: HistoryIndex,
+        end: LogIndex,
         since: StreamPosition,
     ) -> Result<bool> {
-        let sql = "SELECT log_index FROM moved_rows WHERE room = ?1 AND log_index >= ?2
-                   AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position > ?5 LIMIT 1";
-        let params = params![room, at.anchor, at.depth, at.row, since];
+        // One that had been moved to before `at` already has not passed it by moving on.
+        let sql = "SELECT log_index FROM moved_rows AS moved
+                   WHERE room = ?1 AND log_index >= ?2 AND log_index < ?6
+                   AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position > ?5
+                   AND NOT EXISTS (SELECT 1 FROM moved_rows WHERE room = ?1 AND log_index = moved.log_index
+                       AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position <= ?5)
+                   LIMIT 1";
+        let params = params![room, at.anchor, at.depth, at.row, since, end];
         Ok(self.value::<LogIndex>(sql, params)?.is_some())
     }
 }

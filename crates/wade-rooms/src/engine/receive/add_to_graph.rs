@@ -29,6 +29,7 @@ impl Engine {
         if auth_result.verdict == Verdict::Rejected && self.early_row(event.index)?.is_some() {
             self.withdraw(event.index)?;
         }
+        self.stop_limiting_readers(event.index, auth_result.before)?;
         let is_shown =
             auth_result.verdict == Verdict::Accepted && !self.soft_fails(event, auth_result)?;
         if is_shown && earlier == Some(Verdict::Rejected) {

@@ -26,7 +26,7 @@ use ruma::{
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot};
 use wade_store::rooms::Display;
 
-use super::authorize::AuthMode;
+use super::{authorize::AuthMode, early_order::Unshown, early_readers::EarlyReaders};
 use crate::{
     Result,
     engine::{Engine, may_be_secret_below},
@@ -43,6 +43,8 @@ pub(crate) struct EarlyMessages {
     new: Vec<OwnedEventId>,
     /// The rest, each with the time until which it may wait.
     waiting: VecDeque<(Instant, OwnedEventId)>,
+    pub(super) unshown: Unshown,
+    pub(super) readers: EarlyReaders,
 }
 
 impl EarlyMessages {
@@ -83,8 +85,9 @@ impl Engine {
         self.gap_notices.set_time(now);
         self.pass_missing_events(now)?;
         while let Some(id) = self.early.pop_overdue(now) {
-            self.show_early_if_allowed(&id)?;
+            self.show_early_in_order(&id)?;
         }
+        self.open_gaps.set_time(now);
         Ok(())
     }
 
@@ -111,6 +114,7 @@ impl Engine {
             self.checkpoint_if_due(log_index, None);
         }
         self.record_skip(message);
+        self.limit_readers(message)?;
         self.append_row(message.index, Display::Live);
         self.order_new_row(message, None)?;
         self.record_shown(message, log_index)?;

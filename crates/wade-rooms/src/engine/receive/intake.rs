@@ -245,7 +245,13 @@ impl Engine {
                     self.keep_as_history(&event)?;
                 }
             }
-            Some(event) => self.add_or_request_parents(&event, &origin, arrival)?,
+            Some(event) => {
+                self.add_or_request_parents(&event, &origin, arrival)?;
+                if self.pending.get(id).is_some() {
+                    self.record_unshown(&event);
+                    self.record_waiting_restriction(&event)?;
+                }
+            }
             // Asking for the parents meanwhile saves a round trip.
             None if needed_as == NeededAs::Parent
                 && !self.is_boundary_event(&copy)

@@ -6,7 +6,7 @@
 //! early](super::early_messages) whatever it waits for, after those of its ancestors that we hold.
 //!
 //! That has a price. If its sender's earlier messages are among the missing, they go only into
-//! `/messages`. So nothing is passed while all that waits came from one server, as in a
+//! `/messages`, with a gap in the sync. So nothing is passed while all that waits came from one server, as in a
 //! conversation between two: the price would then be paid to show what it hides. Nor is anything
 //! passed while the room is [behind](crate::Lag), since the timeline is then moving as fast as it can.
 
@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{EventId, OwnedEventId};
+use ruma::OwnedEventId;
 use wade_graph::{Event, Pdu};
 
 use crate::{Lag, Result, engine::Engine};
@@ -125,29 +125,9 @@ impl Engine {
     pub(super) fn pass_missing_events(&mut self, now: Instant) -> Result<()> {
         while let Some(message) = self.stalled.pop_overdue(now) {
             if self.pending.waits_with_other_servers(&message) {
-                for id in self.give_up_waiting(&message) {
-                    self.show_early_if_allowed(&id)?;
-                }
+                self.show_early_in_order(&message)?;
             }
         }
         Ok(())
-    }
-
-    /// Counts `message` and its pending ancestors as waiting only for a state, so that later messages
-    /// pass them too. Returns those for which that is news, parents first.
-    fn give_up_waiting(&mut self, message: &EventId) -> Vec<OwnedEventId> {
-        let (mut passed, mut path) = (Vec::new(), Vec::new());
-        if self.pending.mark_waiting_for_state(message) {
-            path.push(message.to_owned());
-        }
-        while let Some(last) = path.last() {
-            let event = self.pending.get(last).map(|waiting| waiting.event.clone());
-            let mut parents = event.iter().flat_map(|event| event.prev_events());
-            match parents.find(|parent| self.pending.mark_waiting_for_state(parent)) {
-                Some(parent) => path.push(parent.clone()),
-                None => passed.extend(path.pop()),
-            }
-        }
-        passed
     }
 }

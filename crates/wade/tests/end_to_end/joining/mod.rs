@@ -6,6 +6,7 @@ mod doors;
 mod false_keys;
 mod fast_join;
 mod history;
+mod history_gaps;
 mod keys;
 mod lies;
 mod redacted_copies;

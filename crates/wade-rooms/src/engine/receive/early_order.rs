@@ -1,0 +1,82 @@
+//! The order in which messages are [shown early](super::early_messages).
+//!
+//! Each message has a time of its own until which it may wait. Whichever is due first, it is shown
+//! after its ancestors that we hold, and after its sender's earlier messages.
+
+use std::collections::BTreeMap;
+
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId};
+use wade_graph::{EventHash, Pdu};
+use wade_store::rooms::SenderKey;
+
+use crate::{Result, engine::Engine};
+
+/// The pending events that have not been considered for showing, and some that are no longer pending.
+#[derive(Default)]
+pub(crate) struct Unshown(BTreeMap<Key, MilliSecondsSinceUnixEpoch>);
+
+/// Its sender, whether it is a message, its depth and its hash.
+type Key = (SenderKey, bool, u64, EventHash);
+
+fn key(event: &Pdu) -> Key {
+    (SenderKey::of(event.sender()), event.state_key().is_none(), event.depth(), event.hash())
+}
+
+impl Unshown {
+    /// Takes the shallowest message of the same sender, if both its depth and its time say that it is
+    /// the earlier. Anybody can pull depths down.
+    fn take_earlier_than(&mut self, event: &Pdu) -> Option<OwnedEventId> {
+        let (sender, lowest) = (SenderKey::of(event.sender()), EventHash([0; 32]));
+        let shallower = (sender, true, 0, lowest)..(sender, true, event.depth(), lowest);
+        let (&key, &time) = self.0.range(shallower).next()?;
+        (time <= event.origin_server_ts()).then(|| {
+            self.0.remove(&key);
+            key.3.event_id()
+        })
+    }
+}
+
+impl Engine {
+    /// `event` is stored, and has to wait before it is added to the graph.
+    pub(super) fn record_unshown(&mut self, event: &Pdu) {
+        let (unshown, pending) = (&mut self.early.unshown.0, &self.pending);
+        if unshown.len() > 2 * pending.len() {
+            unshown.retain(|(.., hash), _| pending.get(&hash.event_id()).is_some());
+        }
+        unshown.insert(key(event), event.origin_server_ts());
+    }
+
+    /// Shows `message` early if it may be, and first all that must come before it. They all count as
+    /// waiting only for a state from now on, so that later messages pass them too.
+    pub(super) fn show_early_in_order(&mut self, message: &EventId) -> Result<()> {
+        self.take_up(message);
+        // Each with whether an event is missing between it and the last of its ancestors to be shown.
+        let mut path = vec![(message.to_owned(), false)];
+        while let Some((id, follows_a_gap)) = path.pop() {
+            let Some(event) = self.pending.get(&id).map(|it| it.event.clone()) else { continue };
+            let parent = event.prev_events().iter().find(|parent| self.take_up(parent)).cloned();
+            let earlier = parent.or_else(|| {
+                self.early.unshown.take_earlier_than(&event).inspect(|id| _ = self.take_up(id))
+            });
+            if let Some(earlier) = earlier {
+                path.extend([(id, follows_a_gap), (earlier, false)]);
+                continue;
+            }
+            self.show_early_if_allowed(&id)?;
+            if (follows_a_gap || self.lacks_a_parent(&event)?)
+                && !self.open_gap_before(&id)?
+                && let Some((_, follows_a_gap)) = path.last_mut()
+            {
+                *follows_a_gap = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether `id` is pending and was yet to be considered.
+    fn take_up(&mut self, id: &EventId) -> bool {
+        let Some(waiting) = self.pending.get(id) else { return false };
+        let was_unshown = self.early.unshown.0.remove(&key(&waiting.event)).is_some();
+        self.pending.mark_waiting_for_state(id) || was_unshown
+    }
+}

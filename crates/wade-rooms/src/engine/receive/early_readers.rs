@@ -1,0 +1,165 @@
+//! Who may read a message that is [shown early](super::early_messages).
+//!
+//! History visibility goes by the state before a message, which is just what we lack. The current state
+//! will do where history is shared. Elsewhere it would give a new member what was said before they
+//! came. So there we record which events the message is known to follow, and only a user who has
+//! been joined ever since one of those may read it. The others are told when its state is known.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use ruma::events::{StateEventType, TimelineEventType};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership, Slot, State};
+
+use crate::{
+    Result,
+    engine::{Engine, may_be_secret_below},
+};
+
+/// The latest few ancestors may be on different branches.
+const MOST_FOLLOWED: usize = 4;
+/// How many ancestors and auth events are looked at.
+const MOST_VISITED: usize = 64;
+const MOST_REMOVALS: usize = 16;
+
+/// What is known of the readers of a message that may not be for every member.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Readers {
+    /// Ancestors that are in the graph.
+    pub(crate) follows: Vec<EventIndex>,
+    /// Pending events that remove one of our users, and may be ancestors too.
+    pub(crate) removals: Vec<EventIndex>,
+}
+
+pub(crate) fn readers_field(message: EventIndex) -> String {
+    format!("early readers {}", message.0)
+}
+
+#[derive(Default)]
+pub(crate) struct EarlyReaders {
+    /// Pending events that remove one of our users, or restrict the history.
+    restrictions: BTreeSet<EventIndex>,
+    /// [`Readers::follows`] of the latest messages, from which their children take theirs.
+    recent: BTreeMap<EventIndex, Vec<EventIndex>>,
+}
+
+impl Engine {
+    /// `event` is stored, and has to wait before it is added to the graph.
+    pub(super) fn record_waiting_restriction(&mut self, event: &Event) -> Result<()> {
+        let is_ours =
+            event.target().is_some_and(|it| it.server_name() == self.identity.server_name);
+        let restricts = match event.kind() {
+            TimelineEventType::RoomHistoryVisibility => {
+                event.state_key() == Some("") && may_be_secret_below(event) == u64::MAX
+            }
+            _ => is_ours && matches!(event.membership(), Some(Membership::Leave | Membership::Ban)),
+        };
+        if restricts && !self.buffer.meta(event.index)?.fails_auth_events {
+            self.early.readers.restrictions.insert(event.index);
+        }
+        Ok(())
+    }
+
+    /// `message` is being shown early.
+    pub(super) fn limit_readers(&mut self, message: &Event) -> Result<()> {
+        let (mut removals, mut is_being_restricted) = (Vec::new(), false);
+        for index in self.early.readers.restrictions.clone() {
+            let event = self.buffer.event(index)?;
+            if self.pending.get(event.id()).is_none() {
+                self.early.readers.restrictions.remove(&index);
+            } else if event.depth() < message.depth() {
+                removals.extend(event.target().map(|_| index));
+                is_being_restricted |= event.target().is_none();
+            }
+        }
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let setting = self.current.state().event(&self.buffer, slot)?;
+        let secret_below = setting.as_deref().map_or(0, may_be_secret_below);
+        if !is_being_restricted && message.depth() >= secret_below {
+            return Ok(());
+        }
+        let follows = self.ancestors_in_graph(message)?;
+        let is_open = |it: &Event| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
+        if let Some(opening) = setting.filter(|it| is_open(it) && !is_being_restricted) {
+            for state in self.states_after(&follows)? {
+                if state.get(&self.buffer, slot)?.is_some_and(|it| it.event == opening.index) {
+                    return Ok(());
+                }
+            }
+        }
+        let readers = match removals.len() <= MOST_REMOVALS {
+            true => Readers { follows, removals },
+            false => Readers::default(),
+        };
+        let room = self.cache().number;
+        self.buffer.batch.set_room_field(room, &readers_field(message.index), &readers);
+        Ok(())
+    }
+
+    /// The latest of those that we can reach. A message descends from its auth events too.
+    fn ancestors_in_graph(&mut self, message: &Event) -> Result<Vec<EventIndex>> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![message.index]);
+        for next in 0..MOST_VISITED {
+            let Some(&index) = unvisited.get(next) else { break };
+            let meta = self.buffer.meta(index)?;
+            if index != message.index && self.mode().auth_result(&meta).is_some() {
+                found.insert((Reverse(meta.log_index), index));
+                continue;
+            }
+            let mut earlier = self.early.readers.recent.get(&index).cloned().unwrap_or_default();
+            if earlier.is_empty() {
+                let event = self.buffer.event(index)?;
+                earlier.extend(&event.auth);
+                for parent in event.prev_events() {
+                    earlier.extend(self.buffer.find(parent)?);
+                }
+            }
+            for index in earlier {
+                unvisited.extend((!unvisited.contains(&index)).then_some(index));
+            }
+        }
+        let latest = Vec::from_iter(found.into_iter().take(MOST_FOLLOWED).map(|(_, index)| index));
+        let recent = &mut self.early.readers.recent;
+        if recent.len() > self.pending.len() {
+            recent.pop_first();
+        }
+        recent.insert(message.index, latest.clone());
+        Ok(latest)
+    }
+
+    fn states_after(&mut self, events: &[EventIndex]) -> Result<Vec<State>> {
+        let after = |&index: &_| self.buffer.meta(index).map(|meta| meta.state_after());
+        events.iter().map(after).filter_map(Result::transpose).collect()
+    }
+
+    /// The state `before` a message is now known, and decides who may read it. If we may have kept
+    /// it from somebody, clients are told. The record then stays, for those who fill that gap.
+    pub(crate) fn stop_limiting_readers(
+        &mut self,
+        message: EventIndex,
+        before: State,
+    ) -> Result<()> {
+        let Some(row) = self.early_row(message)? else { return Ok(()) };
+        let (room, field) = (self.cache().number, readers_field(message));
+        let Some(Readers { follows, removals }) = self.cache().store.room_field(room, &field)?
+        else {
+            return Ok(());
+        };
+        let (states, ours) = (self.states_after(&follows)?, self.local_prefix());
+        let has_same_users =
+            |it: State| it.diff(&self.buffer, before, ours).map(|it| it.is_empty());
+        let mut was_right = false;
+        for state in states {
+            was_right |= has_same_users(state)?;
+        }
+        if was_right && removals.is_empty() && has_same_users(row.state.known())? {
+            self.buffer.batch.remove_room_field(room, &field);
+        } else {
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! A scroll neither ends nor skips while what it lacks may still come.
+
+use serde_json::json;
+
+use super::{Pen, converge, pdu, public_room, push, scroll_back};
+use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, in_time, texts};
+
+/// Bob has joined after Ada said "Long ago", and has none of the history.
+async fn newcomer_behind(
+    world: &World,
+    meddle: impl Fn(&Gate),
+) -> ([Server; 2], Gate, User, String) {
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    ada.say(&room, "Long ago").await;
+    for number in 0..5 {
+        ada.set_topic(&room, &number.to_string()).await;
+    }
+    meddle(&gate);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    ([hub, newcomer], gate, bob, room)
+}
+
+/// Scrolls until a page is empty. Gives the messages, newest first, and that page's `end`.
+async fn scroll_until_stopped(
+    user: &User,
+    room: &str,
+    mut from: String,
+) -> (Vec<String>, Option<String>) {
+    let mut bodies = Vec::new();
+    loop {
+        let path = format!("/rooms/{room}/messages?dir=b&limit=3&from={}", escape(&from));
+        let page = user.get(&path).await.ok();
+        bodies.extend(texts(&page["chunk"], "/content/body"));
+        match page["end"].as_str() {
+            Some(end) if page["chunk"] != json!([]) => from = end.to_owned(),
+            end => return (bodies, end.map(str::to_owned)),
+        }
+    }
+}
+
+async fn scroll_to_the_start(user: &User, room: &str, mut from: Option<String>) -> Vec<String> {
+    let mut all = Vec::new();
+    while let Some(token) = from {
+        let (bodies, end) = scroll_until_stopped(user, room, token).await;
+        (all, from) = ([all, bodies].concat(), end);
+    }
+    all
+}
+
+#[tokio::test]
+async fn history_comes_from_a_slow_resident() {
+    let world = World::new();
+    let (_servers, gate, bob, room) = newcomer_behind(&world, |it| it.hold("/backfill/")).await;
+
+    let (bodies, end) = scroll_until_stopped(&bob, &room, String::new()).await;
+
+    assert!(bodies.is_empty() && end.is_some(), "it looks like the start of the room");
+    gate.release();
+    assert_eq!(scroll_to_the_start(&bob, &room, end).await, ["Long ago"]);
+}
+
+#[tokio::test]
+async fn a_resident_that_is_restarting_does_not_end_history() {
+    let world = World::new();
+    let ([_hub, newcomer], gate, bob, room) = newcomer_behind(&world, |_| {}).await;
+    gate.shut_out(newcomer.name());
+
+    let (bodies, end) = scroll_until_stopped(&bob, &room, String::new()).await;
+
+    gate.shut_out_nobody();
+    let rest = in_time("history comes", scroll_to_the_start(&bob, &room, end)).await;
+    assert_eq!([bodies, rest].concat(), ["Long ago"]);
+}
+
+#[tokio::test]
+async fn a_page_that_is_too_large_is_asked_for_in_parts() {
+    let world = World::new();
+    let bloat = |gate: &Gate| gate.tamper("limit=100", |body| body.resize(9 << 20, b' '));
+    let (_servers, _gate, bob, room) = newcomer_behind(&world, bloat).await;
+
+    assert_eq!(scroll_back(&bob, &room).await, ["Long ago"]);
+}
+
+#[tokio::test]
+async fn a_scroll_stops_at_messages_that_the_timeline_has_passed_but_not_for_ever() {
+    for is_lost in [false, true] {
+        let world = World::new();
+        let (hub, one, other) =
+            tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+        let (ada, room) = public_room(&hub).await;
+        let sam = Pen::of(&one, &hub, &ada, &room).await;
+        let grace = Pen::of(&other, &hub, &ada, &room).await;
+        let first = sam.message("One", &ada.say(&room, "Go").await);
+        let second = sam.at_depth(1001).message("Two", first.id().as_str());
+        let third = grace.at_depth(1002).message("Three", second.id().as_str());
+        push(&one, &hub, &[pdu(&second)]).await.ok();
+        push(&other, &hub, &[pdu(&third)]).await.ok();
+        ada.sees(&room, third.id().as_str()).await;
+
+        let page = ada.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+
+        assert_eq!(texts(&page["chunk"], "/content/body"), ["Three", "Two"]);
+        if !is_lost {
+            push(&one, &hub, &[pdu(&first)]).await.ok();
+        }
+        let rest = scroll_to_the_start(&ada, &room, page["end"].as_str().map(str::to_owned));
+        assert_eq!(
+            in_time("the scroll goes on", rest).await,
+            ["One", "Go"][usize::from(is_lost)..]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_full_page_does_not_pass_a_parent_that_backfill_has_yet_to_fetch() {
+    let world = World::new();
+    let (hub, newcomer, puppet) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let is_fork = |event: &serde_json::Value| event["content"]["body"] == "Fork";
+    let pushed = puppet.is_pushed(is_fork).await;
+    let depth = pushed.iter().find(|it| is_fork(it)).unwrap()["depth"].as_u64().unwrap();
+    let first = pen.clone().at_depth(depth + 1).message("First", &fork);
+    let second = pen.at_depth(depth + 2).message("Second", first.id().as_str());
+    for number in 0..3 {
+        ada.say(&room, &number.to_string()).await;
+    }
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    scroll_back(&bob, &room).await;
+    push(&puppet, &hub, &[pdu(&first), pdu(&second)]).await.ok();
+    ada.say(&room, "Merged").await;
+    let topic = ada.set_topic(&room, "In the graph").await;
+    bob.sees(&room, &topic).await;
+    let context = bob.get(&format!("/rooms/{room}/context/{}?limit=0", escape(&topic))).await;
+
+    let from = escape(&context.text("start"));
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=10&from={from}")).await.ok();
+
+    let mut bodies = texts(&page["chunk"], "/content/body");
+    bodies.retain(|body| body.parse::<u8>().is_err());
+    assert_eq!(bodies, ["Merged", "Second", "First", "Fork"]);
+}
