@@ -22,7 +22,7 @@ use wade_rooms::{Destinations, Room, Rooms, View};
 use wade_store::{Batch, Store, encryption::Reader};
 
 use super::{
-    recipients::{Reach, recipients},
+    recipients::{Reach, has_room_for_a_stranger, recipients},
     tracking::{is_tracked, joined_rooms},
     updates::{device_update, signing_update},
 };
@@ -38,6 +38,8 @@ enum Occasion {
     FullState,
     /// A server that holds an old copy may be in one of the user's rooms.
     StaleReader,
+    /// The user has joined a room whose servers may have fetched the list as strangers, unrecorded.
+    UnknownReaders,
 }
 
 #[derive(Clone)]
@@ -129,6 +131,12 @@ impl Announcer {
         };
         for user in self.stale_at(newcomers).await? {
             self.announce(user, Occasion::StaleReader).await?;
+        }
+        if before.is_none_or(|before| before.local_members == 0) {
+            let store = self.store.clone();
+            for user in room.read(move |view| with_unknown_readers(&store, view)).await? {
+                self.announce(user, Occasion::UnknownReaders).await?;
+            }
         }
         if before.is_none_or(|before| before.is_partial) && !now.is_partial {
             let store = self.store.clone();
@@ -255,6 +263,17 @@ fn our_members(view: &View) -> Result<Vec<OwnedUserId>> {
         let member = member?;
         if member.membership == Some(Membership::Join) {
             users.extend(view.event(member.event)?.target().map(UserId::to_owned));
+        }
+    }
+    Ok(users)
+}
+
+/// Our users in a room whose lists more strangers may have fetched than we have recorded.
+fn with_unknown_readers(store: &Store, view: &View) -> Result<Vec<OwnedUserId>> {
+    let mut users = Vec::new();
+    for user in our_members(view)? {
+        if !has_room_for_a_stranger(&store.device_list_readers(&user)?) {
+            users.push(user);
         }
     }
     Ok(users)

@@ -22,7 +22,6 @@ use ruma::{OwnedUserId, ServerName, UserId};
 use tokio::sync::Notify;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_http::Result;
-use wade_limits::encryption as limits;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store, encryption::Reader};
 use wade_tasks::spawn_service;
@@ -86,7 +85,7 @@ impl DeviceLists {
                     continue;
                 }
                 if is_stranger
-                    && count_strangers(store, &user)? >= limits::STRANGERS_PER_DEVICE_LIST
+                    && !recipients::has_room_for_a_stranger(&store.device_list_readers(&user)?)
                 {
                     continue;
                 }
@@ -132,8 +131,4 @@ impl DeviceLists {
         };
         self.store.read(look_up).await
     }
-}
-
-fn count_strangers(store: &Store, user: &UserId) -> Result<usize> {
-    Ok(store.device_list_readers(user)?.values().filter(|reader| reader.is_stranger).count())
 }

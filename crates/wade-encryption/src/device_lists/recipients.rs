@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::{Graph, Prefix};
+use wade_limits::encryption as limits;
 use wade_rooms::{Result, Room, View};
 use wade_store::encryption::Reader;
 
@@ -43,6 +44,11 @@ pub(super) fn recipients(
         }
     }
     Ok(found)
+}
+
+/// Whether one more stranger that asks for the list would be recorded among its `readers`.
+pub(super) fn has_room_for_a_stranger(readers: &HashMap<OwnedServerName, Reader>) -> bool {
+    readers.values().filter(|reader| reader.is_stranger).count() < limits::STRANGERS_PER_DEVICE_LIST
 }
 
 /// Whether, under partial state, all that we know of a server's members is that others have removed

@@ -220,16 +220,28 @@ async fn a_server_announces_only_its_own_members() {
 
 #[tokio::test]
 async fn a_change_of_devices_during_a_join_reaches_a_server_that_had_fetched_them() {
+    change_devices_during_a_join(0).await;
+}
+
+#[tokio::test]
+async fn a_change_of_devices_during_a_join_reaches_it_however_many_strangers_had_asked_before() {
+    change_devices_during_a_join(wade_limits::encryption::STRANGERS_PER_DEVICE_LIST).await;
+}
+
+async fn change_devices_during_a_join(strangers: usize) {
     let world = World::new();
     let (home, (hub, gate), reader) =
         tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
     let (ada, bob) = (home.user("ada").await, hub.user("bob").await);
     let room = encrypted_room(&bob).await;
     reader.join(&room, hub.name()).await;
+    let fetch = get_devices::v1::Request::new(ada.id.parse().unwrap());
+    for _ in 0..strangers {
+        Puppet::new(&world).await.ask(home.name(), fetch.clone()).await.ok();
+    }
     gate.hold("/send_join/");
     let meanwhile = async {
         gate.is_asked("/send_join/").await;
-        let fetch = get_devices::v1::Request::new(ada.id.parse().unwrap());
         reader.ask(home.name(), fetch).await.ok();
         upload_device_keys(&ada, "new").await;
         // Lists are announced one after another, so hers is done when that of a later change is.
