@@ -11,7 +11,7 @@ use crate::{
     escaping::ESCAPED,
     event::{
         receipt::{content_hash, members_of},
-        redaction,
+        redaction, storable,
     },
 };
 
@@ -102,7 +102,8 @@ impl Draft {
         let hashes = CanonicalJsonObject::from([("sha256".to_owned(), hash.encode().into())]);
         object.insert("hashes".to_owned(), hashes.into());
         redaction::sign(version, &mut object, identity)?;
-        Ok(Unverified::from_object(version, object)?.into_verified())
+        let event = Unverified::from_object(version, object)?.into_verified();
+        storable::check_our_own(version, &event).map(|()| event)
     }
 }
 

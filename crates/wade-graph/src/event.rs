@@ -6,6 +6,7 @@ mod pdu;
 pub(crate) mod receipt;
 pub(crate) mod redaction;
 pub(crate) mod restated;
+pub(crate) mod storable;
 
 pub use self::{
     level_values::spell_levels_as_integers,

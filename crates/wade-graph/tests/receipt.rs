@@ -109,13 +109,32 @@ fn an_invite_cannot_shed_its_signature_by_posing_as_a_third_party_invite() {
     assert!(verify(forged, Some(identity(1).verify_key())).is_err());
 }
 
+/// A message of `size` bytes in all.
+fn message_of_size(size: usize) -> Value {
+    let mut event = message("");
+    event["signatures"]["padding"] = json!({ "": "" });
+    event["signatures"]["padding"][""] = json!("x".repeat(size - event.to_string().len()));
+    event
+}
+
 #[test]
 fn the_size_limit_is_the_specifications_to_the_byte() {
-    let room = MAX_PDU_BYTES - message("").to_string().len();
-    assert!(parse(&message(&"x".repeat(room))).is_ok());
-    let over =
-        signed(RoomVersion::V11, "m.room.message", None, json!({"body": "x".repeat(room + 1)}));
-    assert_eq!(over, Err(Malformed::TooLarge));
+    assert!(parse(&message_of_size(MAX_PDU_BYTES)).is_ok());
+    assert_eq!(parse(&message_of_size(MAX_PDU_BYTES + 1)).unwrap_err(), Malformed::TooLarge);
+}
+
+#[test]
+fn a_new_event_must_leave_room_for_what_synapse_adds_and_our_own_leave_more() {
+    let make_storable = |size| parse(&message_of_size(size)).unwrap().make_storable();
+    assert_eq!(make_storable(MAX_PDU_BYTES - 14), Ok(()));
+    assert_eq!(make_storable(MAX_PDU_BYTES - 13), Err(Malformed::TooLarge));
+
+    let room = MAX_PDU_BYTES - 512 - message("").to_string().len();
+    let sign = |length| {
+        signed(RoomVersion::V11, "m.room.message", None, json!({"body": "x".repeat(length)}))
+    };
+    assert!(sign(room).is_ok());
+    assert_eq!(sign(room + 1), Err(Malformed::TooLarge));
 }
 
 #[test]

@@ -45,6 +45,9 @@ pub enum Refused {
     Banned,
     #[error("it belongs to another room")]
     WrongRoom,
+    /// Synapse could not store this copy.
+    #[error(transparent)]
+    Unstorable(Malformed),
     /// This copy is no good. Another copy of the same event may be.
     #[error("the signature of {0} is missing or wrong")]
     BadSignature(OwnedServerName),
@@ -90,8 +93,19 @@ impl Verifier {
     }
 
     /// The one way in. It uses the keys at hand and never waits. The outcomes are in order.
+    pub fn check(&self, way: &WayIn, mut events: Vec<Unverified>) -> Vec<Outcome> {
+        // What the room had before our join is not ours to keep out of it.
+        let is_past = way.route.brings_state_at_join() || way.route == Route::Backfill;
+        let flaws = Vec::from_iter(events.iter_mut().map(|event| {
+            let flaw = if is_past { None } else { event.make_storable().err() };
+            flaw.map(|flaw| way.logged(event, Refused::Unstorable(flaw)))
+        }));
+        let outcomes = self.check_signatures(way, events).into_iter().zip(flaws);
+        outcomes.map(|(outcome, flaw)| flaw.map_or(outcome, Err)).collect()
+    }
+
     #[expect(clippy::disallowed_methods, reason = "this is the one way in")]
-    pub fn check(&self, way: &WayIn, events: Vec<Unverified>) -> Vec<Outcome> {
+    fn check_signatures(&self, way: &WayIn, events: Vec<Unverified>) -> Vec<Outcome> {
         if way.is_banned() {
             return events.iter().map(|event| Err(way.logged(event, Refused::Banned))).collect();
         }

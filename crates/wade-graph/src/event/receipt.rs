@@ -13,6 +13,7 @@ use sha2::{Digest, Sha256};
 use super::{
     redaction,
     restated::{AUTHORIZER, server_of},
+    storable,
 };
 use crate::{
     EventHash, Identity, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
@@ -33,7 +34,7 @@ const MAX_AUTH_EVENTS: usize = 10;
 /// Why some JSON is not an event. It is dropped, not rejected: it never had an ID to reject.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    #[error("the event is larger than {MAX_PDU_BYTES} bytes")]
+    #[error("the event is too large: other servers allow {MAX_PDU_BYTES} bytes with what they add")]
     TooLarge,
     #[error("the event is malformed: {0}")]
     Invalid(String),
@@ -70,6 +71,7 @@ pub struct Listed {
 /// A well-formed event whose signatures have not been checked.
 #[derive(Clone, Debug)]
 pub struct Unverified {
+    version: RoomVersion,
     pdu: Pdu,
     body: Body,
     signed_bytes: String,
@@ -103,6 +105,9 @@ impl Unverified {
         json: &RawValue,
         object: &Object,
     ) -> Result<Self, Malformed> {
+        if let Some(mended) = storable::without_false_signatures(object) {
+            return Self::parse(version, &RawValue::from_string(mended)?);
+        }
         let json = match object.get("unsigned") {
             // Nobody signed it, so nobody may rely on it.
             Some(_) => RawValue::from_string(object.without(&["unsigned"]))?,
@@ -129,7 +134,21 @@ impl Unverified {
         };
         let signers = required_signers(version, &pdu)?;
         let required = signers.iter().map(|server| Signatures::of(server, object)).collect();
-        Ok(Self { pdu, body, signed_bytes, required })
+        Ok(Self { version, pdu, body, signed_bytes, required })
+    }
+
+    /// For an event that we may come to build on. It fails if Synapse could not store this copy.
+    /// If that depends on the state, it is redacted, which suits every server and keeps the state.
+    pub fn make_storable(&mut self) -> Result<(), Malformed> {
+        storable::check(self.version, &self.pdu)?;
+        if storable::is_too_large_to_replace_state(&self.pdu) {
+            let redacted = self.pdu.redacted(self.version);
+            if storable::is_too_large_to_replace_state(&redacted) {
+                return Err(Malformed::TooLarge);
+            }
+            *self = Self::parse(self.version, redacted.json())?;
+        }
+        Ok(())
     }
 
     pub fn id(&self) -> &EventId {

@@ -31,7 +31,7 @@ impl PeerClient {
             Ok(copy) => Sighting::Proven(copy.into()),
             Err(Refused::BadSignature(signer)) => Sighting::BadSignature(copy.into(), signer),
             Err(Refused::KeyUnavailable { event, .. }) => Sighting::Unproven(event),
-            Err(Refused::Banned | Refused::WrongRoom) => Sighting::Silent,
+            Err(Refused::Banned | Refused::WrongRoom | Refused::Unstorable(_)) => Sighting::Silent,
         }
     }
 }

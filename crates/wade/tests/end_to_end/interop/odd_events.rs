@@ -4,7 +4,10 @@ use serde_json::json;
 use wade_graph::escaping::ESCAPED;
 
 use super::{Synapse, agree_on_state};
-use crate::harness::{User, World, escape};
+use crate::{
+    harness::{Puppet, User, World, escape},
+    security::unstorable_events::{Deed, Vandal},
+};
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
@@ -61,4 +64,23 @@ async fn an_event_that_synapse_has_itself_signed_wrongly_is_left_out_and_the_roo
     let mut expected = olive.state(&room).await;
     expected.remove(&("m.room.member".to_owned(), reg.id.clone()));
     assert_eq!(gus.state(&room).await, expected);
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn no_event_that_a_member_pushes_to_us_cuts_synapse_off() {
+    let world = World::new();
+    let (hub, (synapse, _gate), puppet) =
+        tokio::join!(world.wade(), Synapse::start(&world), Puppet::new(&world));
+    let (ada, sam) = (hub.user("ada").await, User::register(synapse.client(), "sam").await);
+    let room = &ada.create_public_room().await;
+    let vandal = Vandal::joining(&puppet, &hub, &ada, room).await;
+    sam.join(room, hub.name()).await;
+    agree_on_state(room, &ada, &sam).await;
+
+    for deed in Deed::ALL {
+        vandal.commit(deed, &ada.say(room, "Before").await).await;
+        sam.sees(room, &ada.say(room, &format!("After {deed:?}")).await).await;
+        agree_on_state(room, &ada, &sam).await;
+    }
 }

@@ -21,6 +21,7 @@ mod planted_keys;
 mod rates;
 mod slow_readers;
 mod unauthenticated;
+pub(crate) mod unstorable_events;
 mod ways_in;
 mod ways_out;
 mod witnesses;
