@@ -550,6 +550,12 @@ impl Room {
         self.update(move |engine| engine.refute_join(event)).await
     }
 
+    /// Makes `event`, a join of one of our users, [unconfirmed](Status::unconfirmed) again, unless
+    /// another is.
+    pub async fn doubt_join(&self, event: EventIndex) -> Result<()> {
+        self.update(move |engine| engine.doubt_join(event)).await
+    }
+
     /// `server` has asked about the room. If it is out, it is shown why once more.
     pub async fn record_request_from(&self, server: &ServerName) -> Result<()> {
         let is_settled =

@@ -65,10 +65,26 @@ impl Round {
         let outcome = self.compare(kind).await;
         let is_refused =
             |failure: &Failure| matches!(failure.status().map(u16::from), Some(403 | 404));
-        if outcome.as_ref().is_err_and(is_refused) {
-            self.introduce().await.ok();
+        if let Some(failure) = outcome.as_ref().err().filter(|failure| is_refused(failure)) {
+            // A peer that takes our transactions does not shun us. It may have put our users out.
+            let is_taken = self.introduce().await.is_ok();
+            if is_taken && failure.status().is_some_and(|status| status == 403) {
+                self.doubt_our_join().await?;
+            }
         }
         outcome
+    }
+
+    /// Nobody need tell us of a ban, so the room's servers are asked whether they still count us in.
+    async fn doubt_our_join(&self) -> Result<()> {
+        let status = self.room.status();
+        if status.unconfirmed.is_none() && !status.via.is_empty() && status.acl.allows(&status.us) {
+            let members = self.room.read(move |view| view.members_on(&status.us, 1)).await?;
+            if let Some(member) = members.first() {
+                self.room.doubt_join(member.index).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn compare(&self, kind: RoundKind) -> Result<Outcome> {
@@ -267,20 +283,9 @@ impl Round {
     /// Pushes what the peer lacks of `stretch`, parents first.
     async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
         let (mut outcome, mut has_taken_all) = (Outcome::Level, true);
+        let acknowledged = LogIndex::MIN..stretch.start;
         for _ in 0..MAX_PAGES {
-            let (server, known, within) = (self.peer.clone(), heads.to_vec(), stretch.clone());
-            let find = move |view: &View| {
-                if !view.is_open_to(&server)? {
-                    return Ok(Missed::default());
-                }
-                let lagging_peer = LaggingPeer {
-                    server: &server,
-                    known: &known,
-                    join_boundary: JoinBoundary::default(),
-                };
-                view.missed_by(&lagging_peer, within, MAX_PDUS as usize)
-            };
-            let Missed { events, end, has_more } = self.room.read(find).await?;
+            let Missed { events, end, has_more } = self.missed(heads, stretch.clone()).await?;
             if !events.is_empty() {
                 // The next visit begins with what it has failed on.
                 has_taken_all &= self.send_page(&events).await?;
@@ -293,7 +298,31 @@ impl Round {
             }
             stretch.start = end;
         }
+        if outcome != Outcome::Level
+            && acknowledged.end > LogIndex::default()
+            && let Some(first) = self.missed(heads, acknowledged).await?.events.first()
+        {
+            let (room, peer, event) = (self.room.id(), &self.peer, first.id());
+            tracing::warn!(%room, %peer, %event, "a peer keeps lacking what it has acknowledged");
+        }
         Ok(outcome)
+    }
+
+    /// The first page of what the peer lacks `within` the log.
+    async fn missed(&self, heads: &[OwnedEventId], within: Range<LogIndex>) -> Result<Missed> {
+        let (server, known) = (self.peer.clone(), heads.to_vec());
+        let find = move |view: &View| {
+            if !view.is_open_to(&server)? {
+                return Ok(Missed::default());
+            }
+            let lagging_peer = LaggingPeer {
+                server: &server,
+                known: &known,
+                join_boundary: JoinBoundary::default(),
+            };
+            view.missed_by(&lagging_peer, within, MAX_PDUS as usize)
+        };
+        Ok(self.room.read(find).await?)
     }
 
     async fn send(&self, events: &[Disclosed]) -> Result<()> {

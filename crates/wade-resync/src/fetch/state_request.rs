@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use ruma::OwnedEventId;
-use wade_graph::FullState;
+use wade_graph::{FullState, Membership};
 use wade_protocol::states;
 use wade_rooms::{Room, StateIds, SuppliedState};
 
@@ -39,7 +39,13 @@ pub(super) struct StateRequest {
 impl StateRequest {
     pub(super) async fn outcome(&self) -> Outcome {
         let _asking = self.reports.asking(self.room.id(), &self.request.server);
-        self.learn().await.unwrap_or_else(|failure| {
+        let mut learned = self.learn().await;
+        if learned.as_ref().is_err_and(|it| it.status() == Some(StatusCode::FORBIDDEN))
+            && self.obey_if_removal().await.is_ok_and(|is_removal| is_removal)
+        {
+            learned = Ok(Outcome::Supplied);
+        }
+        learned.unwrap_or_else(|failure| {
             let event = &self.request.event;
             tracing::warn!(%event, "the state before it is still unknown: {failure}");
             self.reports.failed(self.room.id(), &failure);
@@ -51,6 +57,20 @@ impl StateRequest {
                 _ => Outcome::Failed,
             }
         })
+    }
+
+    /// Nobody gives a state to a server whose last user is out. So the kick or ban of one of our
+    /// users is judged by our own state, just as it would be if its sender had cited our heads.
+    async fn obey_if_removal(&self) -> Result<bool> {
+        let (event, status) = (self.request.event.clone(), self.room.status());
+        let is_removal =
+            self.room.read(move |view| view.find(&event)).await?.is_some_and(|event| {
+                matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
+                    && event.target().is_some_and(|user| user.server_name() == status.us)
+            });
+        let Some(state) = status.state.full().filter(|_| is_removal) else { return Ok(false) };
+        self.room.supply_state(&self.request.event, state, status.us).await?;
+        Ok(true)
     }
 
     async fn learn(&self) -> Result<Outcome> {

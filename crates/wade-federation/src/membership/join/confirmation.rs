@@ -98,6 +98,7 @@ impl Remote {
             let outcome = if denied_for.is_some_and(|time| time >= timeout) {
                 self.join_afresh(room, event, deniers.clone()).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
+                tracing::debug!(room = %room.id(), "the room's servers count our join");
                 room.confirm_join(event).await.map_err(Into::into)
             } else if confirmers == 0 && deniers.is_empty() && began.elapsed() >= timeout {
                 room.turn_to_former_members().await.map_err(Into::into)

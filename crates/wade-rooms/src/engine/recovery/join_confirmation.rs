@@ -44,6 +44,12 @@ impl Engine {
         }
     }
 
+    pub(crate) fn doubt_join(&mut self, event: EventIndex) {
+        if self.confirmation.unconfirmed.is_none() {
+            self.confirmation.extend_to(event);
+        }
+    }
+
     pub(crate) fn refute_join(&mut self, event: EventIndex) {
         if self.confirmation.unconfirmed == Some(event) {
             self.confirmation.is_refuted = true;

@@ -214,3 +214,51 @@ async fn a_key_request_that_synapse_fails_on_keeps_no_other_message_from_it() {
     };
     sam.sync_until("the last message comes", has_last).await;
 }
+
+/// After a restart Synapse sends only the last event, and it tells a server that is out nothing more.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_ban_or_a_kick_whose_parent_synapse_never_gives_us_counts() {
+    for action in ["ban", "kick"] {
+        let world = World::new();
+        let ((mut home, _home_gate), (mut synapse, gate)) =
+            tokio::join!(world.gated_wade(), Synapse::start_on_disk(&world));
+        let (sam, bob) = (User::register(synapse.client(), "sam").await, home.user("bob").await);
+        let room = &sam.create_public_room().await;
+        bob.join(room, &gate.address().to_string()).await;
+        bob.sees(room, &sam.say(room, "Welcome").await).await;
+        converge(&bob, &sam, room).await;
+        home.stop().await;
+        sam.say(room, "Bob has to go").await;
+        sam.act(room, action, &bob).await.ok();
+        synapse.kill();
+        synapse.restart().await;
+
+        home.start().await;
+
+        let is_out = async || {
+            (bob.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(())
+        };
+        eventually("Bob is out", is_out).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_user_whom_synapse_has_banned_without_telling_us_leaves() {
+    let world = World::new();
+    let (mut home, home_gate) = world.behind_a_gate(Speaks::Wade);
+    home.set("federation.rejoin_after_s", 1);
+    let (home, (synapse, gate)) = tokio::join!(home.started(), Synapse::start(&world));
+    let (sam, bob) = (User::register(synapse.client(), "sam").await, home.user("bob").await);
+    let room = &sam.create_public_room().await;
+    bob.join(room, &gate.address().to_string()).await;
+    home.logs("the room's servers count our join").await;
+
+    home_gate.hold("/send/");
+    sam.act(room, "ban", &bob).await.ok();
+
+    let is_out =
+        async || (bob.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(());
+    eventually("Bob is out", is_out).await;
+}

@@ -1,5 +1,7 @@
 //! Users whom the room counts in while their own server does not, and the other way round.
 
+use axum::{Router, routing::any};
+use http::StatusCode;
 use ruma::api::federation::event::get_event;
 use serde_json::json;
 
@@ -430,6 +432,39 @@ async fn a_user_whose_join_crossed_their_ban_does_not_stay_joined_at_home() {
 #[tokio::test]
 async fn nor_do_they_on_a_server_that_never_asks_anybody() {
     a_ban_crosses_the_join(Speaks::PlainMatrix).await;
+}
+
+/// A plain server gives neither events nor states to a server whose last user is out.
+#[tokio::test]
+async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_before_it() {
+    let world = World::new();
+    let home = world.wade().await;
+    let (ada, bob) = (home.user("ada").await, home.user("bob").await);
+    for membership in ["ban", "leave"] {
+        let refusing =
+            ["state_ids", "get_missing_events"].iter().fold(Router::new(), |all, path| {
+                all.route(
+                    &format!("/_matrix/federation/v1/{path}/{{room}}"),
+                    any(StatusCode::FORBIDDEN),
+                )
+            });
+        let (moderator, room) =
+            (Puppet::serving(&world, refusing).await, &ada.create_public_room().await);
+        bob.join(room, home.name()).await;
+        let powerless = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
+        promote(&ada, room, moderator.user().as_str()).await;
+        let pen = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
+        let (missed, content) =
+            (format!("${}", "A".repeat(43)), json!({ "membership": membership }));
+        let [void, removal] = [powerless, pen]
+            .map(|pen| pen.event("m.room.member", Some(&bob.id), content.clone(), &missed));
+
+        push(&moderator, &home, &[pdu(&void), pdu(&removal)]).await.ok();
+
+        has_left(&bob, room).await;
+        let member = &ada.state(room).await[&("m.room.member".to_owned(), bob.id.clone())];
+        assert_eq!(member, removal.id().as_str());
+    }
 }
 
 /// Each side of the partition has put the other out, so neither has a reason to talk to it.
