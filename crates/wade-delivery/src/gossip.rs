@@ -9,6 +9,7 @@
 //! [`link`] reads one neighbour's stream, and the [`intake`] gives the room what is new in any of
 //! them. Nothing is saved, and no backlog is streamed: that is pulled, once, by [`crate::repair`].
 
+mod activity;
 mod driver;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
@@ -67,6 +68,8 @@ struct Hub {
     inputs: mpsc::Sender<Input>,
     /// `None` while no neighbour can be found.
     entries: watch::Receiver<Option<Vec<OwnedServerName>>>,
+    /// To how many servers the room's [`activity`] lets us push beside those.
+    places: watch::Receiver<usize>,
 }
 
 /// How our own events reach a room's Wade servers.
@@ -74,6 +77,8 @@ struct Hub {
 pub struct Route {
     /// These are pushed each event, and their answers show that it is safely elsewhere.
     pub entries: Vec<OwnedServerName>,
+    /// These are pushed each event too, so that they depend on no third server.
+    pub(crate) direct: Servers,
     /// These get it from others.
     pub(crate) gossiped: Servers,
     /// So do these, most likely. Any that turns out not to is still owed all of it.
@@ -112,13 +117,16 @@ impl Gossip {
 
     /// Nobody is relayed in a small room, or when we have no neighbours. Nor once we have left,
     /// since we then compare heads with nobody. A change has the room's delivery looked at again.
-    pub(crate) fn route(&self, room: &Room) -> Route {
+    pub(crate) fn route(&self, room: &Room, most_direct: usize) -> Route {
         let roster = self.parts.rosters.of(room);
         let is_gossiped = roster.is_large && room.status().local_members > 0;
         let entries = is_gossiped.then(|| self.hub(room).entries.borrow().clone()).flatten();
         let Some(entries) = entries else { return Route::default() };
-        let gossiped = entries.iter().fold(roster.wade, |rest, entry| rest.without(entry));
-        Route { entries, gossiped, presumed: roster.likely_wade }
+        let places = most_direct.min(*self.hub(room).places.borrow());
+        let direct = self.parts.rosters.longest_known(room, places);
+        let pushed = entries.iter().chain(&direct);
+        let gossiped = pushed.fold(roster.wade, |rest, server| rest.without(server));
+        Route { entries, direct, gossiped, presumed: roster.likely_wade }
     }
 
     /// The stream for a server that is in the room, unless we have no place for it.

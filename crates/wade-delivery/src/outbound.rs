@@ -74,7 +74,7 @@ pub struct Parts {
     pub inbox: Inbox,
     pub edus: EduQueue,
     /// In a room with up to this many other servers, we push to each ourselves when we cannot wait
-    /// for others to pass our events on.
+    /// for others to pass our events on. In any quiet room we push to up to this many Wade servers.
     pub push_to_all_up_to: usize,
 }
 
@@ -168,7 +168,8 @@ async fn follow(
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
-            let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
+            let (route, carriage) =
+                (gossip.route(&room, push_to_all_up_to), delegates.carriage(&room, &status));
             let Status { outbox_end: end, log_end, destinations, state, .. } = status;
             let may_push_to_all = destinations.servers().nth(push_to_all_up_to).is_none();
             let news = News { end, log_end, destinations, route, carriage, may_push_to_all };

@@ -5,7 +5,11 @@
 
 mod survey;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+};
 
 use imbl::{OrdSet, ordmap::DiffItem};
 use parking_lot::Mutex;
@@ -13,7 +17,7 @@ use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::watch;
 use wade_keys::{Announced, KeyRing};
 use wade_protocol::{Extension, ExtensionMode};
-use wade_rooms::{Destinations, Room, Status};
+use wade_rooms::{Destinations, OutboxIndex, Room, Status};
 
 pub use self::survey::Survey;
 
@@ -52,6 +56,9 @@ struct Kept {
     roster: Roster,
     destinations: Destinations,
     announced: Announced,
+    /// The order in which its servers have appeared since we started.
+    arrivals: HashMap<OwnedServerName, u64>,
+    changes: u64,
 }
 
 impl Rosters {
@@ -79,7 +86,10 @@ impl Rosters {
         for server in destinations.changed_since(&kept.destinations).chain(heard) {
             let mut lists = [&mut *wade, &mut *plain, &mut *unknown];
             lists.iter_mut().for_each(|list| drop(list.remove(server)));
-            if destinations.contains(server) {
+            if !destinations.contains(server) {
+                kept.arrivals.remove(server);
+            } else {
+                kept.arrivals.entry(server.clone()).or_insert(kept.changes);
                 let [wade, plain, unknown] = lists;
                 let speaks_wade = announced.get(server).map(|all| all.contains(&Extension::Gossip));
                 speaks_wade
@@ -93,7 +103,26 @@ impl Rosters {
         let is_guessing = !*is_surveyed && via.is_empty() && plain.len() <= wade.len();
         *likely_wade = if is_guessing { unknown.clone() } else { Servers::new() };
         (kept.destinations, kept.announced) = (destinations, announced);
+        kept.changes += 1;
         kept.roster.clone()
+    }
+
+    /// Up to `count` of the room's Wade servers: those that our user joined through, and then those
+    /// that were there first. No number of names that join later can push one out.
+    pub(crate) fn longest_known(&self, room: &Room, count: usize) -> Servers {
+        let (wade, status) = (self.of(room).wade, room.status());
+        if count == 0 || count >= wade.len() {
+            return if count == 0 { Servers::new() } else { wade };
+        }
+        let (rooms, mut servers) = (self.rooms.lock(), Vec::from_iter(&wade));
+        servers.sort_by_cached_key(|&server| {
+            let first = status.destinations.owed(server, OutboxIndex(0)..OutboxIndex(u32::MAX));
+            let arrival = rooms.get(room.id()).and_then(|kept| kept.arrivals.get(server));
+            // Each server breaks ties in its own way, or all would choose the same names.
+            let tie = BuildHasherDefault::<DefaultHasher>::new().hash_one((&status.us, server));
+            (!status.via.contains(server), first.map(|it| it.start), arrival.copied(), tie)
+        });
+        servers.into_iter().take(count).cloned().collect()
     }
 
     fn mark_surveyed(&self, room: &Room) {

@@ -22,6 +22,7 @@ use wade_tasks::spawn_worker;
 
 use super::{
     Hub, Parts,
+    activity::Activity,
     intake::Intake,
     link::Link,
     neighbours::{Neighbours, OUTBOUND_NEIGHBOURS},
@@ -64,6 +65,8 @@ pub(super) struct Driver {
     strangers: Arc<Mutex<Strangers>>,
     inputs: mpsc::Sender<Input>,
     entries: watch::Sender<Option<Vec<OwnedServerName>>>,
+    activity: Activity,
+    places: watch::Sender<usize>,
     tasks: JoinSet<OwnedServerName>,
     links: HashMap<OwnedServerName, AbortHandle>,
     /// When to write the log next, if anything is owed.
@@ -75,6 +78,8 @@ impl Driver {
     pub(super) fn spawn(room: Room, parts: Arc<Parts>) -> Hub {
         let (inputs, inbox) = mpsc::channel(MAX_INPUTS);
         let (seen, now) = (Arc::new(Mutex::new(Seen::default())), Instant::now());
+        let log_end = room.status().log_end;
+        let mut activity = Activity::new(now, log_end);
         let driver = Self {
             neighbours: Neighbours::new(now),
             tail: Tail::new(room.clone(), parts.peer_clients.keys.clone(), seen.clone()),
@@ -82,6 +87,8 @@ impl Driver {
             strangers: Arc::default(),
             inputs: inputs.clone(),
             entries: watch::Sender::new(Some(Vec::new())),
+            places: watch::Sender::new(activity.places(now, log_end)),
+            activity,
             tasks: JoinSet::new(),
             links: HashMap::new(),
             write_due: None,
@@ -89,9 +96,9 @@ impl Driver {
             room,
             parts,
         };
-        let entries = driver.entries.subscribe();
+        let (entries, places) = (driver.entries.subscribe(), driver.places.subscribe());
         spawn_worker("gossip", driver.run(inbox));
-        Hub { inputs, entries }
+        Hub { inputs, entries, places }
     }
 
     async fn run(mut self, mut inbox: mpsc::Receiver<Input>) {
@@ -103,23 +110,38 @@ impl Driver {
             let choice_due = self.neighbours.next_choice().filter(|_| self.takes_part());
             let retry_due = self.tail.is_anyone_behind().then_some(self.written + RETRY);
             tokio::select! {
-                Ok(()) = status.changed(), if self.write_due.is_none() => {
-                    match self.room.lag().lasts_until() {
-                        Some(_) => self.neighbours.stir_while_behind(Instant::now()),
-                        None => self.neighbours.stir(Instant::now()),
-                    }
-                    self.write_due = Some(self.written + SHORTEST_FRAME);
-                }
-                Some(input) = inbox.recv() => self.handle(input),
-                Some(Ok((task, server))) = self.tasks.join_next_with_id() => self.ended(task, &server),
-                Some(()) = at(self.write_due.or(retry_due)) => {
-                    status.mark_unchanged();
-                    self.write().await;
-                }
-                Some(()) = at(choice_due) => self.choose(),
-                _ = heartbeat.tick() => self.tail.beat(),
-            }
+                           Ok(()) = status.changed(), if self.write_due.is_none() => {
+                               match self.room.lag().lasts_until() {
+                                   Some(_) => self.neighbours.stir_while_behind(Instant::now()),
+                                   None => self.neighbours.stir(Instant::now()),
+                               }
+                               self.write_due = Some(self.written + SHORTEST_FRAME);
+                           }
+                           Some(input) = inbox.recv() => self.handle(input),
+                           Some(Ok((task, server))) = self.tasks.join_next_with_id() => self.ended(task, &server),
+                           Some(()) = at(self.write_due.or(retry_due)) => {
+                               status.mark_unchanged();
+                               self.write().await;
+                               let most = *self.places.borrow();
+            self.count_places(most);
+                           }
+                           Some(()) = at(choice_due) => self.choose(),
+                           _ = heartbeat.tick() => {
+                               self.tail.beat();
+                               self.count_places(usize::MAX);
+                           }
+                       }
             self.tidy();
+        }
+    }
+
+    /// They shrink with each write and grow only with a heartbeat, since a change costs time for
+    /// every server.
+    fn count_places(&mut self, most: usize) {
+        let log_end = self.room.watch().borrow().log_end;
+        let places = self.activity.places(Instant::now(), log_end).min(most);
+        if self.places.send_replace(places) != places {
+            self.parts.rooms.reconsider_delivery(&self.room);
         }
     }
 

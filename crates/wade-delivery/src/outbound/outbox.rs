@@ -123,8 +123,12 @@ impl Outbox {
         // Those that gossip no longer serves are sent the rest from where it left off.
         let dropped = removed(&old.route.gossiped, &route.gossiped);
         let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
-        for name in Vec::from_iter(dropped.chain(entries).cloned()) {
-            self.advance(&name, self.cursor(&self.us).min(self.news.end));
+        let direct = removed(&route.direct, &old.route.direct);
+        let last = OutboxIndex(end.0.saturating_sub(1));
+        for name in Vec::from_iter(dropped.chain(entries).chain(direct).cloned()) {
+            // The gossip may have brought it nothing. Our last event then leads it to the others.
+            let most = if self.news.route.direct.contains(&name) { last } else { self.news.end };
+            self.advance(&name, self.cursor(&self.us).min(most));
             concerned.push(name);
         }
         if matches!(self.news.carriage, DelegateUse::ForNobody) {

@@ -310,6 +310,20 @@ fn a_new_entry_to_the_gossip_is_sent_what_any_old_one_has_not_taken() {
 }
 
 #[test]
+fn a_server_that_gets_a_place_beside_the_gossip_is_pushed_our_last_event_and_all_later_ones() {
+    let (mut story, peers) = (Story::new(), ["censor", "b"]);
+    story.route = route(&["censor"], &["b"]);
+    story.outbox(5, &peers);
+    story.answer("censor", Taken);
+
+    story.route = Route { direct: vec![name("b")].into(), ..route(&["censor"], &[]) };
+    assert_eq!(story.outbox(5, &peers), sent("b", 4..5));
+    story.outbox(7, &peers);
+    story.answer("censor", Taken);
+    assert_eq!(story.answer("b", Taken), sent("b", 5..7));
+}
+
+#[test]
 fn a_stranger_is_left_to_the_gossip_and_loses_nothing_if_it_turns_out_to_be_plain() {
     let (mut story, peers) = (Story::new(), ["entry", "plain", "wade"]);
     story.route = route(&["entry"], &[]);

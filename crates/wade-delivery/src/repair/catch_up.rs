@@ -153,7 +153,7 @@ impl CatchUp {
         seen_all: &Notify,
     ) -> Result<LevelWith> {
         let turn = self.turns.acquire().await;
-        let Peers { wade, plain, we_are_out } = peers_of(room, &self.shared).await?;
+        let Peers { wade, plain, we_are_out, .. } = peers_of(room, &self.shared).await?;
         // Those that we joined through are known to have been alive. Some places are kept for
         // plain peers, or dead Wade servers could take them all at every attempt.
         let via = room.status().via;

@@ -11,7 +11,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
-use wade_keys::witnesses::MAX_MODERATORS;
+use wade_keys::{Witnesses, witnesses::MAX_MODERATORS};
 use wade_protocol::Extension;
 use wade_rooms::{LogIndex, Result, Room, Status, View};
 use wade_tasks::spawn_worker;
@@ -163,16 +163,17 @@ fn news_in(status: &Status) -> impl PartialEq + use<> {
 
 /// A server whose keys we have never needed counts as plain.
 pub(super) async fn peers_of(room: &Room, shared: &Shared) -> Result<Peers> {
-    let keys = shared.peer_clients.keys.clone();
+    let (keys, witnesses) = (shared.peer_clients.keys.clone(), Witnesses::of(room).await?);
     let list = move |view: &View| {
         let status = view.status();
         let acl = status.acl.clone();
         let members = status.destinations.servers();
         let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
         servers.shuffle(&mut rand::rng());
-        let (wade, plain) =
+        let (wade, plain): (Vec<_>, _) =
             servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
-        Ok(Peers { wade, plain, we_are_out: status.local_members == 0 })
+        let witnesses = wade.iter().filter(|server| witnesses.includes(server)).cloned().collect();
+        Ok(Peers { wade, plain, witnesses, we_are_out: status.local_members == 0 })
     };
     room.read(list).await
 }

@@ -23,6 +23,9 @@ const LONGEST_PLAIN_PAUSE: Duration = Duration::from_hours(1);
 pub(super) const ASSISTANTS: f64 = 3.0;
 pub(super) const MAX_PLAIN_PER_ROUND: usize = 8;
 
+/// Among this many Wade servers, each has its turn soon enough.
+const FEW_PEERS: usize = 16;
+
 /// Peers' claims can start only so many visits, which leaves room for those of our own choosing.
 pub(super) const MAX_FOLLOWING: usize = 2;
 const MAX_ROUNDS: usize = 24;
@@ -65,6 +68,8 @@ pub(super) enum RoundKind {
 pub(super) struct Peers {
     pub(super) wade: Vec<OwnedServerName>,
     pub(super) plain: Vec<OwnedServerName>,
+    /// Those among `wade` that are the room's witnesses.
+    pub(super) witnesses: Vec<OwnedServerName>,
     /// We may still have the only copy of an event, and nobody asks a server that is out. So the
     /// rounds go on, but with one peer at a time and with pauses that grow without limit.
     pub(super) we_are_out: bool,
@@ -73,6 +78,8 @@ pub(super) struct Peers {
 pub(super) struct Machine {
     wade: Rota,
     plain: Rota,
+    /// How many rounds with Wade servers have begun.
+    wade_rounds: usize,
     /// The part of a visit to a plain peer that we owe from earlier rounds.
     owed: f64,
     /// Where the log ended at moments of the last [`RIPENING`], one a second at most.
@@ -104,6 +111,7 @@ impl Machine {
         Self {
             wade: rota(SHORTEST_PAUSE..=LONGEST_PAUSE),
             plain: rota(RIPENING..=LONGEST_PLAIN_PAUSE),
+            wade_rounds: 0,
             owed: phase,
             ripening: VecDeque::new(),
             ripe: LogIndex::MIN,
@@ -143,7 +151,10 @@ impl Machine {
         }
         if self.wade.schedule.due() <= now {
             self.wade.schedule.begin_round(now);
-            let peer = self.wade.next(&peers.wade, &mut self.rounds, Occasion::WadeRound);
+            self.wade_rounds += 1;
+            let peer = self
+                .witness(peers)
+                .or_else(|| self.wade.next(&peers.wade, &mut self.rounds, Occasion::WadeRound));
             rounds.extend(peer.map(|peer| (peer, RoundKind::Compare)));
         }
         if self.plain.schedule.due() <= now {
@@ -156,6 +167,15 @@ impl Machine {
             }
         }
         rounds
+    }
+
+    /// Among many, every other round is with a witness. All the rest may be one attacker's names.
+    fn witness(&mut self, peers: &Peers) -> Option<OwnedServerName> {
+        let is_due = peers.wade.len() > FEW_PEERS && self.wade_rounds.is_multiple_of(2);
+        let is_free = |peer: &&OwnedServerName| is_due && !self.rounds.contains_key(*peer);
+        let witness = peers.witnesses.iter().find(is_free)?.clone();
+        self.rounds.insert(witness.clone(), Occasion::WadeRound);
+        Some(witness)
     }
 
     /// How many plain peers fall to us in this round.

@@ -26,7 +26,7 @@ fn servers(kind: &str, count: usize) -> Vec<OwnedServerName> {
 impl Bench {
     fn new(wade: usize, plain: usize, phase: f64) -> Self {
         let (wade, plain) = (servers("wade", wade), servers("plain", plain));
-        let peers = Peers { wade, plain, we_are_out: false };
+        let peers = Peers { wade, plain, ..Peers::default() };
         let now = Instant::now();
         let mut bench = Self { machine: Machine::new(now, phase), now, peers };
         bench.give(Input::Grew(LogIndex(1)));
@@ -155,4 +155,13 @@ fn claims_are_followed_a_few_at_a_time_and_an_empty_one_is_held_against_its_make
     assert_eq!(bench.give(claim(&peers[0])), None);
     bench.pass(DISBELIEF, Some(Outcome::Level));
     assert!(bench.give(claim(&peers[0])).is_some());
+}
+
+#[test]
+fn no_number_of_names_keeps_us_from_comparing_with_a_witness() {
+    let mut bench = Bench::new(5000, 0, 0.0);
+    let witness = bench.peers.wade[4999].clone();
+    bench.peers.witnesses = vec![witness.clone()];
+    let rounds = bench.busy_for(30);
+    assert_eq!(rounds.iter().filter(|(peer, _)| *peer == witness).count(), rounds.len() / 2);
 }

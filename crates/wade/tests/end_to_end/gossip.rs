@@ -239,3 +239,42 @@ async fn two_servers_that_gossip_in_more_rooms_than_there_are_streams_still_reac
     };
     join_all([&rooms[0], &rooms[40], &rooms[70]].map(talk)).await;
 }
+
+#[tokio::test]
+async fn names_that_announce_gossip_and_pass_nothing_on_do_not_come_between_two_servers() {
+    // There are places for all of the names, and then for only a few.
+    for places in [512, 4] {
+        let world = World::new();
+        let member = async || {
+            let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+            server.set("federation.relay_above", 2).set("federation.push_to_all_up_to", places);
+            Member::of(server.started().await, gate).await
+        };
+        let (hub, other) = tokio::join!(member(), member());
+        let room = &hub.user.create_public_room().await;
+        other.user.join(room, hub.name()).await;
+        converge(&other.user, &hub.user, room).await;
+        for member in [&hub, &other] {
+            [STREAMS, ROUNDS].iter().for_each(|pattern| member.gate.hold(pattern));
+        }
+        let mut names = Vec::new();
+        for _ in 0..40 {
+            names.push(Puppet::censoring_gossip(&world).await);
+            names[names.len() - 1].join(room, hub.name()).await;
+        }
+        // They have become each server's neighbours.
+        for member in [&hub, &other] {
+            let reaches_them = async || {
+                let has_streams =
+                    names.iter().filter(|it| it.streams_to(member.name())).count() >= 3;
+                has_streams.then_some(())
+            };
+            eventually("the names are neighbours", reaches_them).await;
+        }
+
+        for _ in 0..3 {
+            other.gets(room, &hub.user.say(room, "Are you there?").await).await;
+            hub.gets(room, &other.user.say(room, "I am").await).await;
+        }
+    }
+}

@@ -1,12 +1,18 @@
-use std::sync::{Arc, OnceLock};
+use std::{
+    convert::Infallible,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
+    body::Body,
     extract::{Path, State},
     routing::{any, get, put},
 };
 use bytes::Bytes;
-use http::{HeaderMap, StatusCode, Uri};
+use futures_util::{StreamExt, stream};
+use http::{HeaderMap, StatusCode, Uri, header};
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
     api::federation::membership::{create_join_event, prepare_join_event},
@@ -49,6 +55,8 @@ struct Inbox {
     /// Every request for an event, and every one that it does not serve, with its body.
     requests: Vec<String>,
     is_stream_paused: bool,
+    /// The signature of the request for each of its empty streams, while that is open.
+    readers: Vec<Weak<String>>,
     serves_no_events: bool,
 }
 
@@ -67,15 +75,25 @@ impl Puppet {
         Self::on_host(world, "localhost", Router::new()).await
     }
 
+    /// One that announces gossip. Its streams stay open, and pass nothing on.
+    pub(crate) async fn censoring_gossip(world: &World) -> Self {
+        Self::start(world, "127.0.0.1", Router::new(), true).await
+    }
+
     pub(super) async fn on_host(world: &World, host: &str, more: Router) -> Self {
+        Self::start(world, host, more, false).await
+    }
+
+    async fn start(world: &World, host: &str, more: Router, is_censor: bool) -> Self {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
         let stream = async |State(it): State<watch::Sender<Inbox>>| {
             it.subscribe().wait_for(|inbox| !inbox.is_stream_paused).await.unwrap().stream.clone()
         };
+        let stream = if is_censor { get(empty_stream) } else { get(stream) };
         let router = more
-            .route(STREAM, get(stream).with_state(inbox.clone()))
+            .route(STREAM, stream.with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
             .route("/_matrix/federation/v1/event/{id}", get(show).with_state(inbox.clone()))
             .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()))
@@ -85,7 +103,7 @@ impl Puppet {
         let name = format!("{host}:{}", Site::open(certificate, key, router).await.port());
 
         let identity = Identity::from_seed(name.parse().unwrap(), "1".into(), &rand::random());
-        keys.set(key_document(&identity)).unwrap();
+        keys.set(announcing(&identity, if is_censor { &["relay"] } else { &[] })).unwrap();
         Self::with_identity(world, identity, inbox)
     }
 
@@ -168,6 +186,12 @@ impl Puppet {
         let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
         let server = server.try_into().unwrap();
         self.transport.listen(server, request, TIMEOUT, TIMEOUT).await.unwrap()
+    }
+
+    /// Whether `server` is reading one of its empty streams.
+    pub(crate) fn streams_to(&self, server: &str) -> bool {
+        let origin = format!("origin=\"{server}\"");
+        self.inbox.borrow().readers.iter().filter_map(Weak::upgrade).any(|it| it.contains(&origin))
     }
 
     /// From now on it denies having the events that it was pushed.
@@ -276,6 +300,10 @@ impl Puppet {
 }
 
 pub(crate) fn key_document(identity: &Identity) -> Value {
+    announcing(identity, &[])
+}
+
+fn announcing(identity: &Identity, extensions: &[&str]) -> Value {
     let key: Base64 = Base64::new(identity.verify_key().as_bytes().to_vec());
     let mut document: CanonicalJsonObject = serde_json::from_value(json!({
         "server_name": identity.server_name,
@@ -283,6 +311,10 @@ pub(crate) fn key_document(identity: &Identity) -> Value {
         "verify_keys": { identity.key_id(): { "key": key } },
     }))
     .unwrap();
+    if !extensions.is_empty() {
+        let extensions = json!(extensions).try_into().unwrap();
+        document.insert("org.riverbendcommons.extensions".to_owned(), extensions);
+    }
     sign_json(identity.server_name.as_str(), &identity.key_pair, &mut document).unwrap();
     json!(document)
 }
@@ -301,6 +333,15 @@ async fn show(
     let event =
         events.iter().find(is_it).filter(|_| !serves_no_events).ok_or(StatusCode::NOT_FOUND)?;
     Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
+}
+
+async fn empty_stream(State(inbox): State<watch::Sender<Inbox>>, headers: HeaderMap) -> Body {
+    let reader = Arc::new(headers[header::AUTHORIZATION].to_str().unwrap().to_owned());
+    inbox.send_modify(|inbox| inbox.readers.push(Arc::downgrade(&reader)));
+    Body::from_stream(stream::repeat(reader).then(async |_reader| {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        Ok::<_, Infallible>(":\n\n")
+    }))
 }
 
 async fn record(State(inbox): State<watch::Sender<Inbox>>, uri: Uri, body: String) -> StatusCode {
