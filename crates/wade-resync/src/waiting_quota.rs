@@ -43,6 +43,10 @@ impl WaitingQuota {
         self.waiting.insert((ticket.origin.clone(), ticket.event), claim).is_none()
     }
 
+    pub fn has(&self, ticket: &Ticket) -> bool {
+        self.waiting.contains_key(&(ticket.origin.clone(), ticket.event))
+    }
+
     pub fn give_up(&mut self, ticket: &Ticket) {
         self.waiting.remove(&(ticket.origin.clone(), ticket.event));
     }

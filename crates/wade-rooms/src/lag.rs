@@ -45,6 +45,14 @@ impl Lag {
         self.prolong(Instant::now(), NEXT_PAGE_WITHIN);
     }
 
+    /// Records that a peer has no more for us. What is still missing is then not further down any
+    /// queue, unless the room is overloaded and not just taking a backlog.
+    pub fn end_backlog(&self, now: Instant) {
+        if self.is_taking_a_backlog(now) {
+            *self.0.lock() = None;
+        }
+    }
+
     /// Until when the room counts as behind, if it does.
     pub fn lasts_until(&self) -> Option<Instant> {
         self.at(Instant::now()).map(|behind| behind.end)
@@ -68,6 +76,17 @@ impl Lag {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_last_page_ends_a_backlog_but_not_a_long_overload() {
+        for (seconds, goes_on) in [(0, false), (60, true)] {
+            let (lag, start) = (Lag::default(), Instant::now());
+            let after = |seconds| start + Duration::from_secs(seconds);
+            (0..=seconds).for_each(|it| lag.record_batch(after(it), LARGE_BATCH, SLOW_BATCH));
+            lag.end_backlog(after(seconds));
+            assert_eq!(lag.at(after(seconds)).is_some(), goes_on);
+        }
+    }
 
     #[test]
     fn a_long_overload_outlasts_a_lull_and_one_slow_batch_does_not() {

@@ -6,7 +6,10 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, RoomId, Ser
 use serde_json::value::RawValue;
 use wade_graph::EventHash;
 
-use crate::{Batch, Error, Result, Store, value::params};
+use crate::{
+    Batch, Error, Result, Store,
+    value::{Value, params},
+};
 
 /// One server's copy of an event. Signatures are outside the ID, so another's may differ.
 #[derive(Clone, Debug)]
@@ -30,19 +33,31 @@ impl Ticket {
 
 impl Store {
     pub fn parked(&self) -> Result<Vec<Ticket>> {
-        self.tickets("SELECT hash, origin, room_id, since FROM parked")
+        self.tickets("SELECT hash, origin, room_id, since FROM parked", params![])
     }
 
     pub fn redacted_copies(&self) -> Result<Vec<Ticket>> {
-        self.tickets("SELECT hash, origin, room_id, since FROM stripped")
+        self.tickets("SELECT hash, origin, room_id, since FROM stripped", params![])
     }
 
-    fn tickets(&self, sql: &'static str) -> Result<Vec<Ticket>> {
+    /// Up to `limit` of those in `room`, in the order of their hashes.
+    pub fn redacted_copies_after(
+        &self,
+        room: &RoomId,
+        after: EventHash,
+        limit: u64,
+    ) -> Result<Vec<Ticket>> {
+        let sql = "SELECT hash, origin, room_id, since FROM stripped
+                   WHERE hash > ?1 AND room_id = ?2 ORDER BY hash LIMIT ?3";
+        self.tickets(sql, params![after, room, limit])
+    }
+
+    fn tickets(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<Ticket>> {
         let ticket = |(event, origin, room, since)| {
             let since = MilliSecondsSinceUnixEpoch(UInt::new_saturating(since));
             Ticket { event, origin, room, since }
         };
-        Ok(self.rows(sql, params![])?.into_iter().map(ticket).collect())
+        Ok(self.rows(sql, params)?.into_iter().map(ticket).collect())
     }
 
     pub fn parked_event(&self, ticket: &Ticket) -> Result<Option<Box<RawValue>>> {

@@ -173,6 +173,8 @@ impl Round {
             Until::WeHave(_) => {
                 if is_flowing && peer_clients.backlogs.expect_more(&self.room) {
                     self.room.lag().expect_next_page();
+                } else if !page.has_more && count > 0 && !peer_clients.overload.is_under_way(room) {
+                    self.room.lag().end_backlog(Instant::now());
                 }
                 was_added
             }

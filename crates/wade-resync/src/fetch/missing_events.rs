@@ -204,8 +204,8 @@ impl Gaps {
             until.filter(|&until| is_parent && now < until && now < search.since + longest)
         };
         let for_backlog = holds(self.backlog_until, LONGEST_DEFERRAL);
-        holds(self.behind_until, Lag::LONGEST_WAIT)
-            .or(for_backlog.map(|until| until.min(now + LOOK_AGAIN)))
+        let until = holds(self.behind_until, Lag::LONGEST_WAIT).or(for_backlog);
+        until.map(|until| until.min(now + LOOK_AGAIN))
     }
 
     fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {

@@ -256,7 +256,7 @@ impl StateSearches {
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
         let is_in_lane = |server: &ServerName| (self.speaks_wade)(server) == (lane == Lane::Wade);
         let Some(server) = search.choose(lane, is_in_lane, resident, sources) else {
-            self.pause(now, lane, &event);
+            self.pause(now, lane, &event, 1);
             return None;
         };
         let timeout = search.timeout(lane);
@@ -264,10 +264,10 @@ impl StateSearches {
         Some(Request { event, server, lane, timeout })
     }
 
-    /// Sets the time of the next attempt in `lane`.
-    fn pause(&mut self, now: Instant, lane: Lane, event: &EventId) {
+    /// Sets the time of the next attempt in `lane`. The longest pause is shared among `servers`.
+    fn pause(&mut self, now: Instant, lane: Lane, event: &EventId, servers: usize) {
         let Some(search) = self.searches.get_mut(event) else { return };
-        let mut pause = search.pause(now, lane);
+        let mut pause = search.pause(now, lane, servers);
         if lane == Lane::Wade && !self.in_flight[Lane::Plain as usize].is_empty() {
             pause = pause.min(LONGEST_PAUSE_DURING_A_RESYNC);
         }
@@ -298,7 +298,10 @@ impl StateSearches {
         if lane == Lane::Wade && outcome != Outcome::GaveParents {
             self.last_wade_failure = Some(now);
         }
-        self.pause(now, lane, &event);
+        // Any one server may have the first state, so the pause is for each and not between two.
+        let is_cheap = matches!(outcome, Outcome::Denied | Outcome::Failed);
+        let servers = if self.awaits_first_state && is_cheap { sources.members().len() } else { 1 };
+        self.pause(now, lane, &event, servers);
         let search = self.searches.get_mut(&event)?;
         search.record(now, lane, server, outcome);
         // Without the first state there is nothing to go on with.

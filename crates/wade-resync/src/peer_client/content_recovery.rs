@@ -4,13 +4,15 @@
 //! event's own server can tell, but only once it agrees with us that we are in the room, so its
 //! answer is final only after a while. Any other server's intact copy will do, since the hash proves it.
 
-use std::{sync::Arc, time::Duration};
+mod overflow;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rand::seq::IteratorRandom;
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
 use wade_keys::{Route, verify::usable};
@@ -41,6 +43,8 @@ pub(super) struct Recoveries {
     store: Store,
     places: Arc<Mutex<WaitingQuota>>,
     silent: Arc<Cache<OwnedServerName, Instant>>,
+    /// The rooms that have an [`overflow`], and whether it has grown since its last round began.
+    overflows: Arc<Mutex<HashMap<OwnedRoomId, bool>>>,
 }
 
 impl Recoveries {
@@ -48,7 +52,7 @@ impl Recoveries {
         let places = Arc::new(
             WaitingQuota::new(members::AWAITING_CONTENT, strangers::AWAITING_CONTENT).into(),
         );
-        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into() }
+        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into(), overflows: Arc::default() }
     }
 }
 
@@ -131,10 +135,6 @@ impl PeerClient {
 
     /// Has the content of `event` sought in the background.
     pub async fn note_redacted_copy(&self, event: EventHash) {
-        let places = &self.clients.recoveries.places;
-        if !places.lock().has_room_for(&self.room, &self.server, [event]) {
-            return tracing::debug!(giver = %self.server, "it has given too many redacted copies to recover");
-        }
         let ticket = Ticket::new(event, &self.server, self.room.id());
         let is_saved = self.save(&ticket).await;
         self.clients.source(&self.room, self.server.clone()).attend(ticket, is_saved);
@@ -148,9 +148,13 @@ impl PeerClient {
     }
 
     fn attend(self, ticket: Ticket, mut is_saved: bool) {
-        if !self.clients.recoveries.places.lock().take(Some(&self.room), &ticket) {
+        let mut places = self.clients.recoveries.places.lock();
+        if !places.has_room_for(&self.room, &ticket.origin, [ticket.event]) {
+            return self.note_overflow();
+        } else if !places.take(Some(&self.room), &ticket) {
             return;
         }
+        drop(places);
         spawn_worker("recover content", async move {
             let (mut pause, mut unasked) = (RETRIES.first, Vec::new());
             while ticket.age() < SOUGHT_FOR {
@@ -161,11 +165,15 @@ impl PeerClient {
                 }
                 pause = RETRIES.after(pause);
             }
-            let mut batch = Batch::default();
-            batch.forget_redacted_copy(&ticket);
-            self.clients.recoveries.store.commit(batch).await.ok();
+            self.forget(&ticket).await;
             self.clients.recoveries.places.lock().give_up(&ticket);
         });
+    }
+
+    async fn forget(&self, ticket: &Ticket) {
+        let mut batch = Batch::default();
+        batch.forget_redacted_copy(ticket);
+        self.clients.recoveries.store.commit(batch).await.ok();
     }
 
     /// Says whether there is nothing more to be done. The `unasked` servers have the next turns.

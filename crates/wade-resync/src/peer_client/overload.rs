@@ -32,6 +32,10 @@ impl Overload {
         }
     }
 
+    pub fn is_under_way(&self, room: &RoomId) -> bool {
+        self.lasts_until(room).is_some_and(|until| Instant::now() < until)
+    }
+
     pub(crate) fn lasts_until(&self, room: &RoomId) -> Option<Instant> {
         self.0.lock().get(room).copied()
     }

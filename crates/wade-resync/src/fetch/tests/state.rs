@@ -115,6 +115,23 @@ fn a_resync_goes_round_every_server_and_never_gives_up() {
 }
 
 #[test]
+fn each_of_many_servers_is_asked_for_the_first_state_within_minutes_even_after_an_outage() {
+    let names = Vec::from_iter((0..100).map(|number| format!("s{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    for outage in [Duration::ZERO, Duration::from_hours(1)] {
+        let mut story = Story::joined_through(&["resident"], &names);
+        story.boundary_event("parent", "resident");
+        story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
+        story.frustrate(outage, Outcome::Failed);
+
+        let effects = story.frustrate(Duration::from_mins(5), Outcome::Denied);
+
+        let is_asked = |name| ["parent", "join"].iter().any(|it| effects.contains(&ask(it, name)));
+        assert_eq!(names.iter().copied().find(|name| !is_asked(name)), None);
+    }
+}
+
+#[test]
 fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_event() {
     let mut story = Story::just_joined();
     story.boundary_event("parent", "resident");

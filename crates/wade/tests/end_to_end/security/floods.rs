@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 use wade_limits::{Quota, members, strangers};
 use wade_protocol::heads;
 
-use super::attacker::{Member, event, invented_id, names, push, until_refused};
-use crate::harness::{Puppet, Victim, texts};
+use super::attacker::{Member, Signed, event, invented_id, names, push, until_refused};
+use crate::harness::{Puppet, Victim, escape, eventually, texts};
 
 fn large(parents: &[String]) -> Value {
     json!({ "content": { "body": "x".repeat(63_000) }, "prev_events": parents })
@@ -80,6 +80,36 @@ async fn a_room_that_refuses_a_servers_events_does_not_keep_out_its_messages_to_
 
     let sync = ada.get("/sync").await.ok();
     assert_eq!(texts(&sync["to_device"]["events"], "/type"), ["key"]);
+}
+
+#[tokio::test]
+async fn content_is_sought_although_searches_that_never_end_fill_the_quota() {
+    let victim = Victim::new().await;
+    let (Victim { server, ada, room, .. }, member) = (&victim, Member::join(&victim).await);
+    let without_content = |(id, json): Signed| {
+        let mut event: Value = serde_json::from_str(json.get()).unwrap();
+        event["content"] = json!({});
+        (id, serde_json::value::to_raw_value(&event).unwrap())
+    };
+    let mut last = member.join.clone();
+    let mut say = |text| {
+        let message = member.message(room, std::slice::from_ref(&last), text);
+        last.clone_from(&message.0);
+        message
+    };
+    for _ in 0..members::AWAITING_CONTENT.each / 50 {
+        let lost = Vec::from_iter((0..50).map(|_| without_content(say("Lost"))));
+        push(&member.server, server.name(), lost).await.ok();
+    }
+    let message = say("Mark my words");
+    push(&member.server, server.name(), [without_content(message.clone())]).await.ok();
+
+    // From now on it serves the message.
+    push(&member.server, member.server.name(), [message.clone()]).await.ok();
+
+    let body = async || ada.event(room, &escape(&message.0)).await.body["content"]["body"].take();
+    eventually("the content is there", async || (body().await == "Mark my words").then_some(()))
+        .await;
 }
 
 /// Each room stays within its own quotas.
