@@ -37,7 +37,7 @@ pub use self::{
     membership::Membership,
     packing::PackedPdu,
     policy::PolicyServer,
-    reconcile::{Trust, reconcile},
+    reconcile::{Trust, allowed_on, filled, reconcile},
     resolve::{Memo, Resolution, SlotResolver, resolve, resolve_partial},
     slot::{Prefix, Slot},
     state::{

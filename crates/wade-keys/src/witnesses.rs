@@ -1,15 +1,15 @@
 //! Whose word counts in a room (ruling 9).
 //!
-//! It is never up to whoever sent the event in question. A witness is a server that our user named
-//! when joining, or one with a moderator, and what it says holds for that room alone.
+//! It is never up to whoever sent the event in question. A witness is the resident, or a server in
+//! the room that our user named when joining or that has a moderator. What it says holds for that
+//! room alone.
 
 use std::collections::HashSet;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use wade_rooms::{Result, Room};
+use wade_rooms::{MAX_MODERATORS, Result, Room, View};
 
 const MAX_CHOSEN: usize = 6;
-pub const MAX_MODERATORS: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Witnesses {
@@ -38,6 +38,23 @@ impl Witnesses {
     }
 
     pub async fn of(room: &Room) -> Result<Self> {
+        let witnesses = |view: &View| -> Result<_> {
+            let keep = |servers: &[OwnedServerName]| -> Result<Vec<_>> {
+                let mut kept = Vec::new();
+                for server in servers {
+                    kept.extend(view.is_witness(server)?.then(|| server.clone()));
+                }
+                Ok(kept)
+            };
+            let moderators = view.moderators_servers(MAX_MODERATORS)?;
+            Ok(Self::new(view.id(), keep(&view.status().via)?, keep(&moderators)?))
+        };
+        room.read(witnesses).await
+    }
+
+    /// The servers that would be witnesses if they were in the room. They are worth asking, since a
+    /// lie may have left them out, but their word counts only as far as the room says.
+    pub async fn named_in(room: &Room) -> Result<Self> {
         let moderators = room.read(|view| view.moderators_servers(MAX_MODERATORS)).await?;
         Ok(Self::new(room.id(), room.status().via.iter().cloned(), moderators))
     }

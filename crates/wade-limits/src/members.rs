@@ -59,6 +59,13 @@ pub const PENDING_OVERDRAFT: Quota =
 /// There is no total, since anybody who has many members can fill a room with valid events.
 pub const REJECTED_BYTES: Rate = Rate::each("rejected_bytes", 16 * MIB, Duration::from_hours(1));
 
+/// The events that a room with full state stores because a server lists them in a state. A share is
+/// enough for a gap with 30,000 changes of state. A witness pays only for those that we reject.
+pub const LISTED_BYTES: Rate = Rate {
+    quota: Quota { name: "listed_bytes", each: 32 * MIB, light: 2 * MIB, total: 256 * MIB },
+    period: Duration::from_hours(1),
+};
+
 /// Events that wait on disk for a key, and likewise those whose content we are trying to recover.
 /// Each has a task that goes on asking.
 pub const AWAITING_KEYS: Quota =

@@ -10,11 +10,11 @@ mod scanner;
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{Listed, Unverified};
+use wade_graph::{Listed, Unverified, Verified};
 use wade_keys::{
     WayIn,
     verify::{Awaited, Verifier, parse, usable},
@@ -42,7 +42,7 @@ pub(crate) const BATCH: usize = 256;
 const BATCHES_AHEAD: usize = 8;
 
 /// Events that are ahead of their auth events. Any more are dropped, and asked for again.
-const MAX_EARLY: usize = 5000;
+const MAX_EARLY_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct LargeAnswers {
@@ -113,6 +113,19 @@ impl LargeAnswers {
         way: &WayIn,
         awaited: Awaited,
     ) -> Result<Vec<Listed>> {
+        let store = |events| room.store_outliers(events).err_into();
+        self.load_by(store, room, answer, way, awaited).await
+    }
+
+    /// The same, where `store` does the work of [`Room::store_outliers`].
+    pub(crate) async fn load_by<F: Future<Output = Result<Vec<Verified>>>>(
+        &self,
+        store: impl Fn(Vec<Verified>) -> F,
+        room: &Room,
+        answer: &Spooled,
+        way: &WayIn,
+        awaited: Awaited,
+    ) -> Result<Vec<Listed>> {
         let mut progress = Progress::new(&self.reports, room.id(), answer.index.places.len());
         self.verifier.find_keys(way, answer.index.keys()).await;
         progress.has_keys();
@@ -136,13 +149,17 @@ impl LargeAnswers {
         while let Some(batch) = batches.next().await {
             let (new, listed) = batch?;
             state.extend(listed);
-            early.extend(room.store_outliers(new).await?);
-            early.truncate(MAX_EARLY);
+            early.extend(store(new).await?);
+            let mut bytes = 0;
+            early.retain(|event| {
+                bytes += event.size();
+                bytes <= MAX_EARLY_BYTES
+            });
             progress.advance(BATCH);
         }
         // Only a lie about depth, or an auth event that did not verify, leaves any.
         if !early.is_empty() {
-            room.store_outliers(early).await?;
+            store(early).await?;
         }
         Ok(state)
     }

@@ -18,10 +18,11 @@ mod unproven;
 mod unusable;
 mod window;
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
-use ruma::OwnedServerName;
+use ruma::{OwnedRoomId, OwnedServerName};
 use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
+use wade_limits::{RateLimiter, RateLimits, members};
 use wade_net::Transport;
 use wade_rooms::Room;
 use wade_store::Store;
@@ -57,6 +58,7 @@ pub struct PeerClients {
     whole_states: [RoomLocks; 2],
     recoveries: content_recovery::Recoveries,
     keyless_since: unusable::KeylessSince,
+    listed: Arc<RateLimiter<(OwnedRoomId, OwnedServerName)>>,
 }
 
 impl PeerClients {
@@ -83,6 +85,7 @@ impl PeerClients {
             whole_states: Default::default(),
             keyless_since: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),
+            listed: RateLimiter::new(members::LISTED_BYTES, RateLimits::Enforced).into(),
         }
     }
 

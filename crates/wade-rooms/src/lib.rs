@@ -82,6 +82,6 @@ pub use self::{
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
-        LogEntry, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds, View,
+        LogEntry, MAX_MODERATORS, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds, View,
     },
 };

@@ -8,8 +8,7 @@ use std::{
 };
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId,
-    ServerName,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName,
 };
 use tokio::sync::watch;
 use wade_graph::{
@@ -361,44 +360,45 @@ impl Room {
         Ok(self.make_state(reference, state).await?.map(full))
     }
 
-    /// An [assembled](Self::assemble) state before `event`, with what a vouched witness's word
-    /// proves it to lack (ruling 9).
+    /// An [assembled](Self::assemble) state before `event`, with what another server's word proves it
+    /// to lack (ruling 9).
     pub async fn improve(
         &self,
-        event: &EventId,
+        event: EventIndex,
         ours: FullState,
         theirs: Arc<StateIds>,
+        trust: Trust,
     ) -> Result<Result<FullState, Lacking>> {
-        let (id, ours) = (event.to_owned(), ours.state());
-        let reconcile = move |view: &View| {
-            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
-            view.reconcile(event.index, ours, &theirs, Trust::Vouched)
-        };
-        Ok(match self.read(reconcile).await? {
+        let ours = ours.state();
+        Ok(match self.read(move |view| view.reconcile(event, ours, &theirs, trust)).await? {
             Ok(Reconciled { edits, .. }) => Ok(full(self.write_state(ours, edits).await?)),
             Err(lacking) => Err(lacking),
         })
     }
 
-    /// Takes the state before `event` from `source`. The event must be stored, and be a boundary
-    /// event or one whose parent nobody serves.
-    pub async fn supply_state(
-        &self,
-        event: &EventId,
-        state: FullState,
-        source: OwnedServerName,
-    ) -> Result<()> {
-        self.supply_states(vec![SuppliedState { before: event.to_owned(), state, source }]).await
-    }
-
-    /// [`Self::supply_state`] for many events, in one commit.
-    pub async fn supply_states(&self, supplied_state: Vec<SuppliedState>) -> Result<()> {
-        let supply_state = move |engine: &mut Engine| {
-            supplied_state.iter().try_for_each(|SuppliedState { before, state, source }| {
-                engine.supply_state(before, state.state(), source)
-            })
+    /// Takes peers' word on the states before some events, in one commit and only as far as it fills
+    /// what we cannot know (ruling 9). Each event must be stored, and be a boundary event or one
+    /// whose parent nobody serves. Gives those for which another server must be asked.
+    pub async fn supply_states(&self, told: Vec<SuppliedState>) -> Result<Vec<OwnedEventId>> {
+        let (mut believed, mut refused) = (Vec::new(), Vec::new());
+        for SuppliedState { before, state, source } in told {
+            let (id, teller, state) = (before.clone(), source.clone(), state.state());
+            let believe = move |view: &View| {
+                let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+                view.edits_to_believe(&event, state, &teller)
+            };
+            match self.read(believe).await? {
+                Some(edits) => {
+                    believed.push((before, self.write_state(state, edits).await?, source))
+                }
+                None => refused.push(before),
+            }
+        }
+        let supply = move |engine: &mut Engine| {
+            (believed.iter())
+                .try_for_each(|(id, state, source)| engine.supply_state(id, *state, source))
         };
-        self.writer.call(supply_state).await
+        self.writer.call(supply).await.map(|()| refused)
     }
 
     /// Takes `supplied` off [`Status::unchecked`].

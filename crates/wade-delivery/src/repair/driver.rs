@@ -11,9 +11,9 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
-use wade_keys::{Witnesses, witnesses::MAX_MODERATORS};
+use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{LogIndex, Result, Room, Status, View};
+use wade_rooms::{LogIndex, MAX_MODERATORS, Result, Room, Status, View};
 use wade_tasks::spawn_worker;
 
 use super::{

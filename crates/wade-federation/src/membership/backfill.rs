@@ -12,7 +12,7 @@ use wade_resync::{
     fetch::Sources,
     peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, Precedent},
 };
-use wade_rooms::{Gap, History, Room, Stop};
+use wade_rooms::{Gap, History, Room, Stop, SuppliedState};
 use wade_tasks::{joined, spawn};
 
 use super::{Remote, stuck_gaps::Place};
@@ -241,7 +241,13 @@ impl Remote {
                 };
             match (stop, state) {
                 (Stop::UnconfirmedAuth, Some(state)) => {
-                    room.supply_state(&event, state, server.clone()).await?;
+                    let told = SuppliedState { before: event, state, source: server.clone() };
+                    if !room.supply_states(vec![told]).await?.is_empty() {
+                        return Err(Failure::bad_answer(
+                            server,
+                            "that state takes a witness's word",
+                        ));
+                    }
                 }
                 (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
                 (Stop::Visibility, state) => {

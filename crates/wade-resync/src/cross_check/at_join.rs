@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures_util::future;
+use futures_util::{StreamExt, future, stream::FuturesUnordered};
 use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::{EventId, OwnedServerName, ServerName};
@@ -17,7 +17,7 @@ use wade_rooms::{Room, StateIds};
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{PeerClient, PeerClients},
+    peer_client::{PeerClient, PeerClients, Precedent},
 };
 
 /// Every witness is heard, since any may be the honest one. If we were lied to, each of these
@@ -28,6 +28,8 @@ const CATCHING_UP: Duration = Duration::from_millis(500);
 const FIRST_BYTE: Duration = Duration::from_secs(3);
 /// How long one witness may keep a room waiting, over all the parents of the join.
 const ALLOWANCE: Duration = Duration::from_secs(60);
+/// How long the witnesses may be silent, before another member's list will do (ruling 4).
+const SILENCE: Duration = Duration::from_mins(2);
 
 /// One room's witnesses, and how much of our time each has had. Cheap to clone.
 #[derive(Clone)]
@@ -35,11 +37,38 @@ pub(crate) struct JoinCheck {
     peer_clients: PeerClients,
     room: Room,
     spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
+    began: Instant,
 }
 
 impl JoinCheck {
     pub(crate) fn new(peer_clients: PeerClients, room: Room) -> Self {
-        Self { peer_clients, room, spent: Arc::default() }
+        Self { peer_clients, room, spent: Arc::default(), began: Instant::now() }
+    }
+
+    /// The state before `event` by the word of the first witness to list it, for when a mere member
+    /// has answered first. That has brought the events, so the list is all that is needed. `None` if
+    /// every witness fails or stays silent.
+    pub(crate) async fn first_list(
+        &self,
+        event: &EventId,
+        precedent: &Precedent,
+    ) -> Result<Option<(OwnedServerName, FullState)>> {
+        let timeout = SILENCE.saturating_sub(self.began.elapsed()).max(FIRST_BYTE);
+        let ask = async |witness: OwnedServerName| {
+            let source = self.peer_clients.source(&self.room, witness.clone());
+            let state = source.learn_state(event, precedent, timeout);
+            (witness, time::timeout(timeout + ALLOWANCE, state).await)
+        };
+        let witnesses = Witnesses::of(&self.room).await?;
+        let mut answers = FuturesUnordered::from_iter(witnesses.all().cloned().map(ask));
+        while let Some(answer) = answers.next().await {
+            match answer {
+                (witness, Ok(Ok(Ok(state)))) => return Ok(Some((witness, state))),
+                (_, Ok(Err(ours @ Failure::Room(_)))) => return Err(ours),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// The `state` before `event` that `source_server` has supplied, with whatever the witnesses prove it to lack.
@@ -50,7 +79,7 @@ impl JoinCheck {
         mut state: FullState,
         source_server: &ServerName,
     ) -> Result<FullState> {
-        let witnesses = Witnesses::of(&self.room).await?;
+        let witnesses = Witnesses::named_in(&self.room).await?;
         let mut witnesses = witnesses.with_digests(&self.peer_clients.keys, source_server);
         witnesses.retain(|witness| self.has_time_left(witness));
         for some in witnesses.chunks(AT_ONCE) {

@@ -38,6 +38,7 @@ pub(super) struct Hearing {
     source: PeerClient,
     room: Room,
     witness: OwnedServerName,
+    /// What the server is named as. The room decides how far it is believed.
     trust: Trust,
     findings: Findings,
     /// Whether the room's state is so small that a whole list is a short answer.
@@ -164,7 +165,7 @@ impl Hearing {
             self.source.has_digests() || self.trust == Trust::Stranger && !self.is_small;
         let is_needlessly_long = must_be_brief && matches!(*theirs, StateIds::Whole(_));
         let (Comparison { differing, corrected, has_rejected, surplus }, heard) =
-            self.source.compare_state(supplied, theirs, self.trust, FIRST_BYTE).await?;
+            self.source.compare_state(supplied, theirs, FIRST_BYTE).await?;
         self.findings.corrected += corrected;
         let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
         self.fruitless += usize::from(corrected == 0 && is_wasteful);

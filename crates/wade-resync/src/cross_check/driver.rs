@@ -7,14 +7,14 @@ use std::{
 
 use futures_util::future::OptionFuture;
 use rand::seq::{IteratorRandom, SliceRandom};
-use ruma::{OwnedServerName, api::Direction};
+use ruma::OwnedServerName;
 use tokio::{
     sync::{Notify, mpsc},
     time,
 };
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Display, Forgeries, LogIndex, Result, Room, Unchecked, View};
+use wade_rooms::{Forgeries, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
@@ -24,7 +24,6 @@ use super::{
 };
 use crate::peer_client::PeerClients;
 
-const RECENT_EVENTS: usize = 200;
 const LISTED_CANDIDATES: usize = 8;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// It may be a lie that has put our users out, so the checks go on for this long afterwards. If
@@ -94,8 +93,12 @@ impl Driver {
         self.machine.observe(Instant::now(), &status.unchecked);
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
-            let stranger = Candidate { server, role: Role::Sender, has_digests: true };
-            self.machine.dispute(known.unwrap_or(stranger));
+            let is_member = status.destinations.contains(&server);
+            let member = Candidate { server, role: Role::Sender, has_digests: true };
+            known
+                .or(is_member.then_some(member))
+                .into_iter()
+                .for_each(|it| self.machine.dispute(it));
         }
 
         let alarm = match self.machine.poll(Instant::now(), &candidates) {
@@ -147,8 +150,8 @@ impl Driver {
 
     /// Each once. Senders come in random order, so that sending more does not get one a seat.
     async fn candidates(&self) -> Result<Vec<Candidate>> {
-        let witnesses = Witnesses::of(&self.room).await?;
-        let mut senders = self.room.read(recent_senders).await?;
+        let witnesses = Witnesses::named_in(&self.room).await?;
+        let mut senders = self.room.read(View::recent_senders).await?;
         senders.shuffle(&mut rand::rng());
         let destinations = self.room.status().destinations;
         let listed = destinations.servers().cloned().sample(&mut rand::rng(), LISTED_CANDIDATES);
@@ -158,7 +161,6 @@ impl Driver {
             .chain(listed.into_iter().map(|server| (server, Role::Listed)));
         let mut candidates = Vec::<Candidate>::new();
         for (server, role) in all {
-            // Whether it is in the room is not asked, since a lie may have left it out.
             if server != self.us && candidates.iter().all(|other| other.server != server) {
                 let has_digests = self.peer_clients.keys.shares(&server, Extension::StateDigests);
                 candidates.push(Candidate { server, role, has_digests });
@@ -166,16 +168,4 @@ impl Driver {
         }
         Ok(candidates)
     }
-}
-
-/// Those whose events a lie has made us reject are among them.
-fn recent_senders(view: &View) -> Result<Vec<OwnedServerName>> {
-    let end = view.status().log_end;
-    let stay = LogIndex::start_of(end.participation())..end;
-    let recent = view.log(stay, Direction::Backward, Display::Hidden, RECENT_EVENTS)?;
-    let mut servers =
-        Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().to_owned()));
-    servers.sort();
-    servers.dedup();
-    Ok(servers)
 }

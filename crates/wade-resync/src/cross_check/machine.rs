@@ -143,7 +143,7 @@ impl Machine {
 
     /// `witness` has changed the state at some of `events`. It may have been lied to itself, so all
     /// the others are heard again, the state source too. A stranger's changes need no such check,
-    /// since they have had to win a resolution.
+    /// since our own state has had to allow them.
     pub(super) fn corrected(&mut self, witness: &Candidate, events: &[EventIndex]) {
         for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
             if witness.trust() == Trust::Vouched && !case.correctors.contains(witness) {
@@ -164,7 +164,7 @@ impl Machine {
     /// A dispute with `peer` has ended, and `corrected` so many of our entries.
     pub(super) fn settled(&mut self, now: Instant, peer: &Candidate, corrected: usize) {
         let disputes = &mut self.disputes[peer.trust() as usize];
-        // A stranger can always mint an event that wins, so that earns it no more of our time.
+        // A stranger can always mint an event that passes, so that earns it no more of our time.
         let is_forgiven = corrected > 0 && peer.trust() == Trust::Vouched;
         let has_been_quiet =
             disputes.backoff_until.is_some_and(|until| until + BACKOFF.longest < now);

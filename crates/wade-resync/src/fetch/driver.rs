@@ -121,7 +121,7 @@ impl Driver {
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
             self.observe(status);
             // The resident may have left out of its list the very servers that would contradict it.
-            if is_new_resync && let Ok(witnesses) = Witnesses::of(&self.room).await {
+            if is_new_resync && let Ok(witnesses) = Witnesses::named_in(&self.room).await {
                 self.sources.include(witnesses.all());
             }
             let due = self.gaps.next_due().into_iter().chain(self.states.next_due()).min();

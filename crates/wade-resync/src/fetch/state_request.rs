@@ -85,9 +85,10 @@ impl StateRequest {
             return Ok(outcome);
         }
         match self.peer.learn_state(event, &self.precedent, *timeout).await? {
-            Ok(state) => {
-                self.supply(vec![(event.clone(), state)]).await.map(|()| Outcome::Supplied)
-            }
+            Ok(state) => Ok(match self.supply(vec![(event.clone(), state)]).await?.is_empty() {
+                true => Outcome::Supplied,
+                false => Outcome::Unusable,
+            }),
             Err(lacking) => {
                 tracing::warn!(%event, %server, "the state before it is still unknown: {lacking}");
                 self.reports.failed(self.room.id(), format_args!("{server}: {lacking}"));
@@ -117,8 +118,9 @@ impl StateRequest {
         };
         let states = stream::iter(alike).map(assemble).buffered(ASSEMBLED_AT_ONCE);
         let states: Vec<_> = states.try_concat().await?;
-        let is_supplied = states.iter().any(|(before, _)| before == event);
-        self.supply(states).await?;
+        let is_told = states.iter().any(|(before, _)| before == event);
+        let refused = self.supply(states).await?;
+        let is_supplied = is_told && !refused.contains(event);
         Ok(match answers.get(event) {
             _ if is_supplied => Some(Outcome::Supplied),
             Some(Some(_)) => Some(Outcome::Unusable),
@@ -138,18 +140,28 @@ impl StateRequest {
         all.take(states::MAX_EVENTS).cloned().collect()
     }
 
-    async fn supply(&self, states: Vec<(OwnedEventId, FullState)>) -> Result<()> {
+    /// Gives the events for which the room needs another server's word.
+    async fn supply(&self, states: Vec<(OwnedEventId, FullState)>) -> Result<Vec<OwnedEventId>> {
         let (source, resync) = (&self.request.server, &self.room.status().resync);
-        let check = |(event, supplied): (OwnedEventId, FullState)| async move {
-            let mut state = supplied;
+        let check = |(event, mut state): (OwnedEventId, FullState)| async move {
+            let mut source = source.clone();
             let is_at_join = resync
                 .as_ref()
                 .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
-            if is_at_join || self.is_first && event == self.request.event {
-                state = self.join_check.correct(&event, state, source).await?;
+            if is_at_join {
+                if !self.peer.is_witness().await?
+                    && let Some(listed) =
+                        self.join_check.first_list(&event, &self.precedent).await?
+                {
+                    (source, state) = listed;
+                }
+                let supplied = state;
+                state = self.join_check.correct(&event, state, &source).await?;
+                // A corrected state is no one server's word, so its source is to be heard on it too.
+                if state != supplied {
+                    source = self.room.status().us;
+                }
             }
-            // A corrected state is no one server's word, so its source is to be heard on it too.
-            let source = if state == supplied { source.clone() } else { self.room.status().us };
             Ok::<_, Failure>(SuppliedState { before: event, state, source })
         };
         let checked = stream::iter(states).map(check).buffer_unordered(CHECKED_AT_ONCE);

@@ -1,15 +1,25 @@
 //! Fetching events that are only to be held, together with their auth chains.
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::OwnedEventId;
 use wade_graph::Verified;
+use wade_keys::Route;
+use wade_rooms::View;
 
 use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 
 const REQUESTS_AT_ONCE: usize = 8;
+/// How much of one server's answers waits in memory for auth events.
+const MAX_HELD_BYTES: usize = 16 << 20;
+/// An allowance is overdrawn by no more than so many events.
+const CHARGED_AT_ONCE: usize = 64;
 
 impl PeerClient {
     /// Those of `ids` that the server gives us a good copy of.
@@ -19,23 +29,70 @@ impl PeerClient {
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.
     pub async fn hold(&self, events: Vec<Verified>) -> Result<()> {
-        let mut early = self.room.store_outliers(events).await?;
-        for step in 0..=STEPS_BEFORE_ASKING_FOR_ALL {
-            if early.is_empty() {
-                break;
+        let mut early = self.store(events).await?;
+        for _ in 0..STEPS_BEFORE_ASKING_FOR_ALL {
+            let (_, cited) = self.missing_links(&early).await?;
+            if cited.is_empty() {
+                return Ok(());
             }
-            let (citers, cited) = self.missing_links(&early).await?;
-            let more = match step {
-                _ if cited.is_empty() => break,
-                STEPS_BEFORE_ASKING_FOR_ALL => {
-                    self.ask_each(citers.into_iter().map(Question::AuthChain).collect()).await?
-                }
-                _ => self.fetch(cited).await?,
-            };
-            early.extend(more);
-            early = self.room.store_outliers(early).await?;
+            let more = self.fetch(cited).await?;
+            early = self.store_with(early, more).await?;
+        }
+        // One at a time, since a chain can be huge, and may be that of the others too.
+        for citer in self.missing_links(&early).await?.0 {
+            if early.iter().any(|event| event.id() == citer) {
+                let chain = self.ask_each(vec![Question::AuthChain(citer)]).await?;
+                early = self.store_with(early, chain).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Stores what it can of the events that were `early` and of `more`, and gives back the rest.
+    async fn store_with(&self, early: Vec<Verified>, more: Vec<Verified>) -> Result<Vec<Verified>> {
+        let all = early.into_iter().chain(more).map(|event| (event.hash(), event));
+        let early = self.store(BTreeMap::from_iter(all).into_values().collect()).await?;
+        if early.iter().map(|event| event.size()).sum::<usize>() > MAX_HELD_BYTES {
+            return Err(Failure::bad_answer(
+                &self.server,
+                "too many events lack their auth events",
+            ));
+        }
+        Ok(early)
+    }
+
+    /// [`wade_rooms::Room::store_outliers`], at the server's expense if it has listed them in a state.
+    pub(super) async fn store(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
+        if self.route != Route::State || self.room.status().state.is_partial() {
+            return Ok(self.room.store_outliers(events).await?);
+        }
+        let (allowance, payer) =
+            (&self.clients.listed, (self.room.id().into(), self.server.clone()));
+        let (mut events, mut early) = (events, Vec::new());
+        // Auth events first, so that few are given back only because they were in another slice.
+        events.sort_by_key(|event| Reverse(event.depth()));
+        while !events.is_empty() {
+            let over = |_| Failure::bad_answer(&self.server, "it has listed too many new events");
+            allowance.check(&payer, 1).map_err(over)?;
+            let mut some = events.split_off(events.len().saturating_sub(CHARGED_AT_ONCE));
+            some.append(&mut early);
+            let sizes = Vec::from_iter(some.iter().map(|it| (it.id().to_owned(), it.size())));
+            early = self.room.store_outliers(some).await?;
+            let server = self.server.clone();
+            let cost = move |view: &View| -> Result<usize> {
+                let (is_witness, mut bytes) = (view.is_witness(&server)?, 0);
+                for (id, size) in sizes {
+                    if let Some(event) = view.find(&id)?
+                        && (!is_witness || view.meta(event.index)?.is_rejected())
+                    {
+                        bytes += size;
+                    }
+                }
+                Ok(bytes)
+            };
+            allowance.charge(&payer, self.room.read(cost).await?);
+        }
+        Ok(early)
     }
 
     /// The events that cite one which is neither held nor among `early`, and those they cite.
@@ -50,7 +107,7 @@ impl PeerClient {
             let cited = cited.filter(|id| !at_hand.contains(&**id));
             links.extend(cited.map(|id| (event.id().to_owned(), id)));
         }
-        let missing = move |view: &wade_rooms::View| {
+        let missing = move |view: &View| {
             let (mut citers, mut missing) = (BTreeSet::new(), BTreeSet::new());
             for (citer, cited) in links {
                 if view.find(&cited)?.is_none() {
@@ -70,6 +127,14 @@ impl PeerClient {
             Err(failure) if failure.refusal().is_some() => Ok(Vec::new()),
             answer => answer.map(|answer| answer.events),
         });
-        events.try_concat().await
+        let (mut answers, mut all, mut bytes) = (pin!(events), Vec::new(), 0);
+        // What is left out is asked for again if it is still needed.
+        while bytes <= MAX_HELD_BYTES
+            && let Some(events) = answers.try_next().await?
+        {
+            bytes += events.iter().map(|event| event.size()).sum::<usize>();
+            all.extend(events);
+        }
+        Ok(all)
     }
 }

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use ruma::{EventId, api::federation::event::get_room_state};
-use wade_graph::{Event, EventHash, FullState, Trust};
+use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
-use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds, View};
 
 use super::PeerClient;
 use crate::{
@@ -72,10 +73,12 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
         let is_at_join = self.is_at_join(event);
-        let source = self.by(if is_at_join { Route::StateAtJoin } else { Route::State });
+        // Only a witness can bring events without proof.
+        let is_on_its_word = is_at_join && self.is_witness().await?;
+        let source = self.by(if is_on_its_word { Route::StateAtJoin } else { Route::State });
         let ids = source.state_ids(event, timeout).await?;
         if is_at_join {
-            source.check_unproven_again().await?;
+            self.by(Route::StateAtJoin).check_unproven_again().await?;
         }
         let short = precedent.shorten(&self.room, ids.clone()).await?;
         let mut state =
@@ -119,8 +122,7 @@ impl PeerClient {
         })
     }
 
-    /// `second_hand` on the state before `event`, with what this server's word proves it to lack. The
-    /// server must be a [witness](wade_keys::witnesses).
+    /// `second_hand` on the state before `event`, with what this server's word proves it to lack.
     pub(crate) async fn improve_state(
         &self,
         event: &EventId,
@@ -128,12 +130,24 @@ impl PeerClient {
         state: Arc<StateIds>,
         timeout: Duration,
     ) -> Result<FullState> {
-        let improve = |state| self.room.improve(event, second_hand, state);
-        let (mut improved, _) = self.supply_some(event, state.clone(), timeout, improve).await?;
-        if self.reject_unproven_outside(second_hand, state.clone()).await? {
-            let purged = self.room.without_forgeries(second_hand).await?;
-            let improve = |state| self.room.improve(event, purged, state);
-            (improved, _) = self.supply_some(event, state, timeout, improve).await?;
+        let id = event.to_owned();
+        let index =
+            self.room.read(move |view| view.find(&id)?.ok_or(Error::Lacks(id))).await?.index;
+        let improve = async |ours, trust| {
+            let improve = |state| self.room.improve(index, ours, state, trust);
+            self.supply_some(event, state.clone(), timeout, improve).await.map(|(state, _)| state)
+        };
+        let mut improved = second_hand;
+        // It may have a member to show that the state's source left out.
+        if self.trust(index, improved).await? == Trust::Stranger {
+            improved = improve(improved, Trust::Stranger).await?;
+        }
+        if self.trust(index, improved).await? == Trust::Vouched {
+            improved = improve(improved, Trust::Vouched).await?;
+            if self.reject_unproven_outside(second_hand, state.clone()).await? {
+                let purged = self.room.without_forgeries(second_hand).await?;
+                improved = improve(purged, Trust::Vouched).await?;
+            }
         }
         if improved != second_hand {
             let (room, witness) = (self.room.id(), &self.server);
@@ -148,19 +162,47 @@ impl PeerClient {
         &self,
         event: &Event,
         state: Arc<StateIds>,
-        trust: Trust,
         timeout: Duration,
     ) -> Result<(Comparison, Heard)> {
-        let compare = |state| self.room.compare(event.index, state, trust);
-        let outcome = self.supply_some(event.id(), state.clone(), timeout, compare).await?;
         let index = event.index;
-        let ours = self.room.read(move |view| view.meta(index)).await?.supplied();
-        match ours.filter(|_| trust == Trust::Vouched) {
-            Some(ours) if self.reject_unproven_outside(ours, state.clone()).await? => {
-                self.supply_some(event.id(), state, timeout, compare).await
+        let compare = async |trust| {
+            let compare = |state| self.room.compare(index, state, trust);
+            self.supply_some(event.id(), state.clone(), timeout, compare).await
+        };
+        let trust = async || {
+            let present = self.room.until(|status| status.is_steady).await.state.full();
+            OptionFuture::from(present.map(|it| self.trust(index, it))).await.transpose()
+        };
+        let mut corrected = 0;
+        if trust().await? != Some(Trust::Vouched) {
+            // It may have a member to show that the state's source left out.
+            let outcome = compare(Trust::Stranger).await?;
+            if outcome.0.corrected == 0 || trust().await? != Some(Trust::Vouched) {
+                return Ok(outcome);
             }
-            _ => Ok(outcome),
+            corrected = outcome.0.corrected;
         }
+        let (mut comparison, mut heard) = compare(Trust::Vouched).await?;
+        if let Some(ours) = self.room.read(move |view| view.meta(index)).await?.supplied()
+            && self.reject_unproven_outside(ours, state.clone()).await?
+        {
+            (comparison, heard) = compare(Trust::Vouched).await?;
+        }
+        comparison.corrected += corrected;
+        comparison.differing += corrected;
+        Ok((comparison, heard))
+    }
+
+    /// How far this server is believed where it differs from `ours` on the state before `event`.
+    async fn trust(&self, event: EventIndex, ours: FullState) -> Result<Trust> {
+        let server = self.server.clone();
+        let trust = move |view: &View| view.trust_in(&server, &*view.event(event)?, ours.state());
+        Ok(self.room.read(trust).await?)
+    }
+
+    pub(crate) async fn is_witness(&self) -> Result<bool> {
+        let server = self.server.clone();
+        Ok(self.room.read(move |view| view.is_witness(&server)).await?)
     }
 
     /// A witness can only add to our state, so what it proves counts though the rest is unusable.
@@ -224,7 +266,8 @@ impl PeerClient {
         let answer = bulk.spool(source, request, timeout, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.count(), "finding the state's keys");
-        bulk.load(&self.room, &answer, &self.way_in(), Awaited::ByAResync).await?;
+        let store = |events| self.store(events);
+        bulk.load_by(store, &self.room, &answer, &self.way_in(), Awaited::ByAResync).await?;
         tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
         Ok(())
     }

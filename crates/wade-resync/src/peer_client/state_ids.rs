@@ -51,6 +51,7 @@ impl PeerClient {
         second_hand: Option<FullState>,
         timeout: Duration,
     ) -> Result<Arc<StateIds>> {
+        self.check_standing(event).await?;
         let (room, source) = (self.room.id(), &self.server);
         let (id, has_digests) = (event.to_owned(), self.has_digests());
         let near = move |view: &View| {
@@ -76,6 +77,18 @@ impl PeerClient {
         }
         let answer = self.ask_for_ids(event, landmark.as_ref().map(Landmark::parameter), timeout);
         self.ids_in(answer.await?, base).map(Arc::new)
+    }
+
+    /// No server outside the room is asked for a state (ruling 9).
+    async fn check_standing(&self, event: &EventId) -> Result<()> {
+        let (server, id) = (self.server.clone(), event.to_owned());
+        let may_tell = move |view: &View| {
+            view.may_tell_state(&server, &*view.find(&id)?.ok_or(Error::Lacks(id))?)
+        };
+        match self.room.read(may_tell).await? {
+            true => Ok(()),
+            false => Err(Failure::bad_answer(&self.server, "it is not in the room")),
+        }
     }
 
     /// Fetches a large room's members too, since their IDs alone would cost a third as much.
@@ -124,6 +137,7 @@ impl PeerClient {
     /// it then answers only about one event at a time.
     pub(crate) async fn states_before(&self, events: &[OwnedEventId]) -> Result<Option<Accounts>> {
         let Some(id) = events.first().cloned() else { return Ok(None) };
+        self.check_standing(&id).await?;
         let near = move |view: &View| {
             let near = full_state_near(view, view.find(&id)?.ok_or(Error::Lacks(id))?)?;
             near.map(|near| landmark(view, near)).transpose()

@@ -9,6 +9,7 @@ mod cases;
 mod copy;
 mod early_messages;
 mod expiry;
+mod false_states;
 mod forks;
 mod gaps;
 mod history_order;

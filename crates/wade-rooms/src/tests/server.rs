@@ -245,13 +245,37 @@ impl Server {
     }
 
     pub(super) fn supply_state(&mut self, model: &Model, id: &EventId) {
-        self.supply_state_as(model, id, &model[id].before);
+        if !self.is_told_state(model, id, &model[id].before, "hub") {
+            // Its users have left, so another witness is asked.
+            assert!(!self.view().is_in_room(ruma::server_name!("hub")).unwrap());
+            self.supply_state_as(model, id, &model[id].before);
+        }
     }
 
+    /// Has the engine believe `state`, whatever it is.
     pub(super) fn supply_state_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
         let state = self.make_state(model, state);
         self.engine.supply_state(id, state, ruma::server_name!("hub")).unwrap();
         self.run();
+    }
+
+    /// Says whether the word of `source` was taken.
+    pub(super) fn is_told_state(
+        &mut self,
+        model: &Model,
+        id: &EventId,
+        state: &WholeState,
+        source: &str,
+    ) -> bool {
+        let (told, source) = (self.make_state(model, state), source.try_into().unwrap());
+        self.engine.commit().unwrap();
+        let view = self.view();
+        let edits = view.edits_to_believe(&view.find(id).unwrap().unwrap(), told, source).unwrap();
+        let Some(edits) = edits else { return false };
+        let state = self.engine.edit_state(told, edits).unwrap();
+        self.engine.supply_state(id, state, source).unwrap();
+        self.run();
+        true
     }
 
     /// Fetches every missing event and supplies the state at every boundary event.

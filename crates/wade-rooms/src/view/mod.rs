@@ -1,5 +1,6 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
+mod across_a_gap;
 mod chains;
 mod disclosure;
 mod heads;
@@ -12,6 +13,7 @@ mod policy;
 mod redaction;
 mod removal;
 mod signers;
+mod standing;
 mod supplied;
 mod tips;
 mod visibility;
@@ -31,12 +33,13 @@ use wade_store::{
 };
 
 pub use self::heads::{HeadStatus, LaggingPeer, Missed};
-pub(crate) use self::peer_state::Reconciled;
+pub(crate) use self::{across_a_gap::own_state_after, peer_state::Reconciled};
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     history::{HistoryPage, Scroll},
     peer_state::{Lacking, StateIds},
     redaction::Shown,
+    standing::MAX_MODERATORS,
     supplied::CommonDescendant,
 };
 use crate::{Error, Gap, Result, Status, cache::ReadCache, engine::gap_field};

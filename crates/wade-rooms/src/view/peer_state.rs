@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
     Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Prefix, Slot, State, Trust,
+    allowed_on,
     reconcile,
 };
 use wade_store::rooms::Found;
@@ -138,15 +139,19 @@ impl View {
             dropped.extend(self.meta(old.event)?.is_rejected().then_some((old.slot, None)));
         }
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
-        let mut edits = reconcile(scratch, self.version(), kept, theirs, depth, trust)?;
+        let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;
         if trust == Trust::Stranger {
-            // They must win against the present state too, or a stranger could keep any right that it
-            // once had, such as that of joining a room which has since been closed.
-            let undo = edits.keys().map(|&slot| Ok((slot, kept.get(scratch, slot)?)));
-            let undo = undo.collect::<Result<_>>()?;
-            let without = self.status.state.known().edited(scratch, undo)?;
-            let with = without.edited(scratch, edits)?;
-            edits = reconcile(scratch, self.version(), without, with, depth, trust)?;
+            // Or it could backdate a ban that came later.
+            for entry in Vec::from_iter(edits.values().flatten().copied()) {
+                if self.event(entry.event)?.depth() > depth {
+                    edits.remove(&entry.slot);
+                }
+            }
+            // The present state must allow them too, or a stranger could keep any right that it once
+            // had, such as that of joining a room which has since been closed.
+            if let Some(present) = self.status.state.full() {
+                edits = allowed_on(scratch, self.version(), present.state(), edits)?;
+            }
         }
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));

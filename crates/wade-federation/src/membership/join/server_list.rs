@@ -24,7 +24,7 @@ const LIMITS: Limits =
 
 /// Only Wade witnesses are asked, since a plain one could answer only with the whole state.
 pub(super) async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
-    let Ok(witnesses) = Witnesses::of(&room).await else { return };
+    let Ok(witnesses) = Witnesses::named_in(&room).await else { return };
     let ask = async |witness| {
         if let Err(failure) = add_servers_of(witness, &clients, &room).await {
             tracing::debug!(room = %room.id(), "a witness did not list the servers: {failure}");

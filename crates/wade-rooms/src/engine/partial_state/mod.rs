@@ -5,6 +5,7 @@ pub(super) mod forgery;
 pub(super) mod from_creation;
 pub(super) mod gather;
 pub(super) mod join;
+mod known_parents;
 mod leftovers;
 pub(super) mod reauthorize;
 pub(super) mod recent_ends;

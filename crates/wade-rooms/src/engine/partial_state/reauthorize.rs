@@ -268,6 +268,7 @@ impl Engine {
             }
         };
         self.check_states_used_by(&event)?;
+        self.fill_children_of(&event)?;
         if self.has_assumed_state(row.event) {
             self.close_boundary_event(row.event, event.id());
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
-use wade_graph::{Event, EventIndex, Graph, Slot, State};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Slot, State};
 use wade_store::{
     Batch,
     rooms::{LogIndex, Provisional},
@@ -41,6 +41,8 @@ pub(crate) struct SuppliedStates {
     was_corrected: Saved<bool>,
     /// Those that an earlier participation only assumed, and that no peer has supplied yet.
     wanted: Saved<BTreeSet<EventIndex>>,
+    /// Each parent of such an event, with the event. See [`super::known_parents`].
+    pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
 
 impl SuppliedStates {
@@ -52,6 +54,7 @@ impl SuppliedStates {
             unused: Saved::load(cache, "unused supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
+            children: Saved::load(cache, "parents of supplied states")?,
         })
     }
 
@@ -70,6 +73,7 @@ impl SuppliedStates {
     /// The state before `event` is no longer a peer's word.
     pub(crate) fn remove(&mut self, event: EventIndex) {
         self.at.remove(&event);
+        self.children.retain(|&(_, child)| child != event);
         self.unused.remove(&event);
         Arc::make_mut(&mut self.unchecked).remove(&event);
     }
@@ -138,6 +142,7 @@ impl Part for SuppliedStates {
         self.unused.save(cache, batch);
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
+        self.children.save(cache, batch);
     }
 }
 
@@ -149,13 +154,17 @@ impl Engine {
         source: &ServerName,
     ) -> Result<()> {
         let index = self.buffer.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
-        self.check_create(state)?;
+        // A state that we have derived is the truth, even if it is empty.
+        if source != self.identity.server_name {
+            self.check_create(state)?;
+        }
         let state = self.without_forgeries(state)?;
         let meta = self.buffer.meta(index)?;
         // A state that we derived, or were supplied before, changes only by `replace_supplied_state`.
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
             self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
             self.supplied.insert(index);
+            self.await_parents(index)?;
             self.check_when_used(index, state, source)?;
             let is_in_use = self.pending.get(id).is_some() || self.has_assumed_state(index);
             if let Some(row) = meta.log_index.filter(|&row| row < self.log.floor())
@@ -240,7 +249,6 @@ impl Engine {
         if meta.supplied_state != Some(old) {
             return Ok(false);
         }
-        self.check_create(new)?;
         let new = self.without_forgeries(new)?;
         self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
         if meta.under_full_state.is_some() {

@@ -67,6 +67,10 @@ impl Engine {
         }
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
         self.tips.remove(event.hash());
+        if mode == AuthMode::Full && self.fill_children_of(event)? && self.reauth.is_under_way() {
+            // Its descendants stand for it only once their states have been corrected.
+            self.heads.forget_behind(event.hash());
+        }
         let is_accepted = auth_result.verdict == Verdict::Accepted;
         // A resident with the wrong state accepts a join that we reject.
         let is_plausible_join = event.membership() == Some(Membership::Join)

@@ -69,6 +69,10 @@ impl RoomHeads {
         &self.behind
     }
 
+    pub(crate) fn forget_behind(&mut self, event: EventHash) {
+        self.behind.remove(&event);
+    }
+
     /// Gives the old heads.
     pub(crate) fn replace(&mut self, heads: Heads, behind: Behind) -> Heads {
         *self.behind = behind;

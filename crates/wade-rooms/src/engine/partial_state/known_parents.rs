@@ -1,0 +1,79 @@
+//! A supplied state never lacks what we have derived for one of its event's parents (ruling 9).
+//!
+//! The event takes the place of those parents among the heads. So a member could undo anything by
+//! withholding a parent that descends from it, telling a state without it, and then handing the
+//! parent over. A second parent that does not exist would keep us from ever deriving the true state.
+
+use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, State, filled};
+use wade_store::rooms::{AuthResult, LogIndex};
+
+use crate::{
+    Result,
+    engine::{Engine, receive::authorize::AuthMode},
+    view::own_state_after,
+};
+
+impl Engine {
+    /// The state before `child` has just been supplied.
+    pub(super) fn await_parents(&mut self, child: EventIndex) -> Result<()> {
+        let event = self.buffer.event(child)?;
+        let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
+        self.supplied.children.extend(parents.map(|parent| (parent, child)));
+        self.fill_from_parents(child).map(drop)
+    }
+
+    /// `parent` has just been authorized under full state. Says whether a supplied state lacked
+    /// some of the state after it.
+    pub(crate) fn fill_children_of(&mut self, parent: &Event) -> Result<bool> {
+        let range = (parent.hash(), EventIndex(0))..=(parent.hash(), EventIndex(u32::MAX));
+        let mut has_changed = false;
+        for (_, child) in Vec::from_iter(self.supplied.children.range(range).copied()) {
+            has_changed |= self.fill_from_parents(child)?;
+        }
+        Ok(has_changed)
+    }
+
+    fn fill_from_parents(&mut self, child: EventIndex) -> Result<bool> {
+        let Some(supplied) = self.buffer.meta(child)?.supplied_state else { return Ok(false) };
+        let (event, mut states) = (self.buffer.event(child)?, Vec::new());
+        for parent in event.prev_events() {
+            if let Some((_, meta)) = self.buffer.find_meta(parent)?
+                && let Some(AuthResult { after, .. }) = meta.under_full_state
+                && (own_state_after(&meta, self.row_of_join()).is_some()
+                    || self.has_more_since_join(after, supplied)?)
+            {
+                states.push(after);
+            }
+        }
+        if states.is_empty() {
+            return Ok(false);
+        }
+        let state = match self.derive_now(AuthMode::Full, &event)? {
+            Some(derived) => derived.state,
+            None => {
+                let known = self.resolve_now(&self.merge_in(AuthMode::Full, states))?;
+                filled(&mut self.buffer, self.version, known, supplied)?
+            }
+        };
+        let differs = state.digest(&self.buffer)? != supplied.digest(&self.buffer)?;
+        Ok(differs && self.replace_supplied_state(child, supplied, state)?)
+    }
+
+    /// What has expired is as good as older than our join.
+    fn row_of_join(&self) -> LogIndex {
+        self.log.start().max(self.horizon.kept_from)
+    }
+
+    /// Whether `state` has an event from after our join that `other` lacks. An event that seems older
+    /// than our join may have lied about its depth.
+    fn has_more_since_join(&mut self, state: State, other: State) -> Result<bool> {
+        for change in other.diff(&self.buffer, state, Prefix::ALL)? {
+            if let Some(new) = change.new
+                && own_state_after(&self.buffer.meta(new.event)?, self.row_of_join()).is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,204 @@
+//! A peer's word fills only what we cannot know (ruling 9).
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::{RoomVersion, Trust};
+use wade_store::{Sqlite, Store};
+
+use super::{
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
+    oracle::WholeState,
+    server::Server,
+};
+
+const ADA: &str = "@ada:home";
+const BO: &str = "@bo:far";
+const MALLORY: &str = "@mallory:rogue";
+const SPAMMER: &str = "@spammer:shady";
+const VERSIONS: [RoomVersion; 2] = [RoomVersion::V11, RoomVersion::V12];
+
+#[derive(Clone, Copy, Debug)]
+enum We {
+    WereThere,
+    Joined,
+}
+
+/// A closed room that was once public, with a ban by a moderator who has left. Mallory is a member
+/// without power.
+struct Scene {
+    server: Server,
+    model: Model,
+    /// The room's state from before the ban.
+    early: WholeState,
+}
+
+impl Scene {
+    fn each(story: impl Fn(Scene)) {
+        for version in VERSIONS {
+            [We::WereThere, We::Joined].into_iter().for_each(|we| story(Self::new(version, we)));
+        }
+    }
+
+    fn new(version: RoomVersion, we: We) -> Self {
+        let mut model = Model::new(version, 1);
+        model.add(member(MALLORY, MALLORY, "join"));
+        model.add(member(BO, BO, "join"));
+        model.add(model.levels(FOUNDER, json!({BO: 50})));
+        let early = model.current();
+        model.add(member(BO, SPAMMER, "ban"));
+        model.add(member(BO, BO, "leave"));
+        let join = model.add(member(ADA, ADA, "join"));
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+        let mut server = match we {
+            We::WereThere => Server::founding(&store, "home", &model),
+            We::Joined => Server::new(&store, "home", &model),
+        };
+        match we {
+            We::WereThere => model.order.iter().for_each(|id| server.push(&model, id)),
+            We::Joined => server.join(&model, &join),
+        }
+        server.resync(&model);
+        let closed = model.add(join_rule("invite"));
+        server.push(&model, &closed);
+        Self { server, model, early }
+    }
+
+    /// An event that our server is never given.
+    fn phantom(&mut self) -> OwnedEventId {
+        let first = self.model.order[..5].last().cloned();
+        self.model.add_after(message(MALLORY, "withheld"), first.as_slice(), &[])
+    }
+
+    /// Pushes a message of Mallory's, and has her second server tell `lie` as the state before it.
+    fn lie(
+        &mut self,
+        parents: &[OwnedEventId],
+        depth: Option<u64>,
+        lie: &WholeState,
+    ) -> OwnedEventId {
+        let version = self.model.oracle.version;
+        let mut event = self.model.sign_after(message(MALLORY, "hi"), parents, &[]);
+        if let Some(depth) = depth {
+            event = reissued(version, &event, "depth", json!(depth));
+            event = reissued(version, &event, "origin_server_ts", json!(1));
+        }
+        let id = self.model.adopt(event);
+        self.server.push(&self.model, &id);
+        self.server.is_told_state(&self.model, &id, lie, "teller");
+        id
+    }
+
+    fn state(&self) -> WholeState {
+        self.server.whole(&self.model, self.server.engine.status().state.known())
+    }
+
+    /// The present state without the ban and without Ada.
+    fn with_omissions(&self) -> WholeState {
+        let mut lie = self.state();
+        lie.retain(|(_, key), _| key != SPAMMER && key != ADA);
+        lie
+    }
+}
+
+fn join_rule(rule: &str) -> wade_graph::Draft {
+    draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": rule }))
+}
+
+#[test]
+fn what_a_state_across_a_gap_omits_or_puts_back_stays_as_it_is() {
+    for depth in [None, Some(0)] {
+        for cites_the_head in [true, false] {
+            for is_stale in [true, false] {
+                Scene::each(|mut scene| {
+                    let (truth, head) = (scene.state(), scene.model.heads());
+                    let lie = if is_stale { scene.early.clone() } else { scene.with_omissions() };
+                    let mut parents = vec![scene.phantom()];
+                    parents.extend(head.iter().filter(|_| cites_the_head).cloned());
+
+                    let bridge = scene.lie(&parents, depth, &lie);
+                    let merge = [head[0].clone(), bridge];
+                    let merge = scene.model.add_after(message(MALLORY, "both"), &merge, &[]);
+                    scene.server.push(&scene.model, &merge);
+
+                    assert_eq!(scene.state(), truth, "{depth:?} {cites_the_head} {is_stale}");
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn a_state_across_a_gap_brings_only_what_our_own_allows() {
+    Scene::each(|mut scene| {
+        let (mut truth, head) = (scene.state(), scene.model.heads());
+        let old = [scene.model.order[6].clone()];
+        let forged = [member("@eve:rogue", "@eve:rogue", "join"), member(BO, ADA, "ban")];
+        let forged = forged.map(|draft| scene.model.add_after(draft, &old, &[]));
+        let missed = scene.model.add_after(topic(FOUNDER, "Lathes"), &head, &[]);
+        truth.extend(scene.model.oracle.state_of([missed.clone()]));
+        let mut lie = truth.clone();
+        lie.extend(scene.model.oracle.state_of(forged));
+
+        scene.lie(&[missed], None, &lie);
+
+        assert_eq!(scene.state(), truth);
+    });
+}
+
+#[test]
+fn a_withheld_parent_counts_when_it_comes_though_another_never_does() {
+    for depth in [None, Some(0)] {
+        Scene::each(|mut scene| {
+            let (stale, head) = (scene.state(), scene.model.heads());
+            let ban = scene.model.add_after(member(FOUNDER, "@eve:rogue", "ban"), &head, &[]);
+            let withheld = scene.model.add_after(message(MALLORY, "later"), &[ban.clone()], &[]);
+            let parents = [withheld.clone(), scene.phantom()];
+            let bridge = scene.lie(&parents, depth, &stale);
+            let merge = [head[0].clone(), bridge];
+            let merge = scene.model.add_after(message(MALLORY, "both"), &merge, &[]);
+            scene.server.push(&scene.model, &merge);
+            scene.server.restart();
+
+            [&ban, &withheld].into_iter().for_each(|id| scene.server.push(&scene.model, id));
+
+            assert_eq!(scene.state(), scene.model[&withheld].before, "{depth:?}");
+        });
+    }
+}
+
+#[test]
+fn a_late_parent_with_an_empty_state_does_not_stop_the_room() {
+    Scene::each(|mut scene| {
+        let (truth, own) = (scene.state(), Vec::from_iter(scene.state().into_values()));
+        let root = scene.model.sign_after(message(MALLORY, "no parents"), &[], &own);
+        let root = reissued(scene.model.oracle.version, &root, "depth", json!(100));
+        let root = scene.model.adopt(root);
+        let child = scene.model.add_after(message(MALLORY, "child"), &[root.clone()], &own);
+        scene.server.push(&scene.model, &child);
+        scene.server.is_told_state(&scene.model, &child, &truth, "teller");
+
+        scene.server.push(&scene.model, &root);
+
+        assert_eq!(scene.state(), truth);
+        scene.server.send(&mut scene.model, message(ADA, "hello")).unwrap();
+    });
+}
+
+#[test]
+fn a_stranger_adds_nothing_to_the_state_at_our_join_that_the_present_state_forbids() {
+    for version in VERSIONS {
+        let mut scene = Scene::new(version, We::Joined);
+        let (truth, old) = (scene.state(), [scene.model.order[6].clone()]);
+        let forged = [member("@eve:rogue", "@eve:rogue", "join"), member(BO, ADA, "ban")];
+        let forged = forged.map(|draft| scene.model.add_after(draft, &old, &[]));
+
+        let Scene { server, model, .. } = &mut scene;
+        server.compare(model, Trust::Stranger, |id| {
+            let mut state = model[id].before.clone();
+            state.extend(model.oracle.state_of(forged.clone()));
+            state
+        });
+
+        assert_eq!(scene.state(), truth);
+    }
+}

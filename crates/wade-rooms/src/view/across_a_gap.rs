@@ -1,0 +1,116 @@
+//! A peer's word fills only what we cannot know (ruling 9).
+//!
+//! Any member can send an event with a parent that does not exist, and have a second server name
+//! tell us the state before it. So that state is never taken as it is told. What it adds is replayed
+//! onto our own state, and what it omits removes nothing.
+
+use ruma::{ServerName, api::Direction};
+use wade_graph::{Edits, Event, Prefix, State, filled, resolve};
+use wade_store::rooms::{Display, EventMeta, LogIndex};
+
+use crate::{Result, View, scratch::Scratch};
+
+/// The state after an event that has been added to the graph since `join`, unless it may be older.
+pub(crate) fn own_state_after(meta: &EventMeta, join: LogIndex) -> Option<State> {
+    let is_since_join = !meta.below_join && meta.log_index >= Some(join);
+    meta.under_full_state.filter(|_| is_since_join).map(|result| result.after)
+}
+
+impl View {
+    /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
+    /// state that we may build on. `None` if that takes another server's word.
+    pub(crate) fn edits_to_believe(
+        &self,
+        event: &Event,
+        told: State,
+        source: &ServerName,
+    ) -> Result<Option<Edits>> {
+        let is_in_resync = self.status.resync.as_ref().is_some_and(|resync| {
+            resync.join == event.id() || resync.join_parents.iter().any(|id| id == event.id())
+        });
+        let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
+        let ours = self.status.state.full().map(|it| it.state()).or(self.state_at_join()?);
+        if is_in_resync || (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)? {
+            return Ok(Some(Edits::new()));
+        }
+        let Some(ours) = ours else { return Ok(None) };
+
+        let (version, scratch) = (self.version(), &mut Scratch::over(&self.cache));
+        let theirs = match &self.own_states_of_parents(event)?[..] {
+            [] => told,
+            parents => {
+                let known = resolve(scratch, version, parents)?.write(scratch)?;
+                filled(scratch, version, known, told)?
+            }
+        };
+        // Our state may have changes that the event does not descend from, and that must not decide
+        // its verdict. They are left out if merging the two branches brings them back.
+        let safe = filled(scratch, version, ours, theirs)?;
+        let digest = safe.digest(scratch)?;
+        let is_harmless = theirs.digest(scratch)? == digest
+            || resolve(scratch, version, &[ours, theirs])?.write(scratch)?.digest(scratch)?
+                == digest;
+        if is_at_join && !is_harmless {
+            // Our state says nothing of what was allowed before our join.
+            return Ok(None);
+        }
+        let changes = told.diff(scratch, if is_harmless { theirs } else { safe }, Prefix::ALL)?;
+        Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Whether `event` is a join of ours, or seems older than one or than what has expired, so that
+    /// only peers can know the state before it.
+    pub(super) fn is_at_join(&self, event: &Event) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        let is_old = self.status.join_boundary.is_after(event)
+            || meta.below_join
+            || meta.log_index.is_some_and(|row| row <= self.row_of_join())
+            || self.status.state.is_partial() && self.is_parent_of_join(event);
+        // Nothing is older than the room's creation.
+        let has_past = self.status.join_boundary.depth > 1;
+        Ok(is_old && has_past && self.own_states_of_parents(event)?.is_empty())
+    }
+
+    fn is_parent_of_join(&self, event: &Event) -> bool {
+        self.status.resync.iter().flat_map(|it| &it.join_parents).any(|id| id == event.id())
+    }
+
+    /// What has expired is as good as older than our join.
+    fn row_of_join(&self) -> LogIndex {
+        LogIndex::start_of(self.status.log_end.participation()).max(self.status.horizon.kept_from)
+    }
+
+    /// The full state just after our join, once that is known, or the oldest that has not expired.
+    pub(super) fn state_at_join(&self) -> Result<Option<State>> {
+        let (join, forward) = (self.row_of_join(), Direction::Forward);
+        let (store, room) = (&self.cache.store, self.cache.number);
+        let rows = store.log(room, join..join.next(), forward, Display::Hidden, 1)?;
+        let Some(row) = rows.first() else { return Ok(None) };
+        Ok(self.meta(row.event)?.under_full_state.map(|result| result.after))
+    }
+
+    fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
+        let mut states = Vec::new();
+        for parent in event.prev_events() {
+            if let Some(parent) = self.find(parent)? {
+                states.extend(own_state_after(&self.meta(parent.index)?, self.row_of_join()));
+            }
+        }
+        Ok(states)
+    }
+
+    /// No true state from before our join has any.
+    fn has_events_since_join(&self, state: State) -> Result<bool> {
+        let Some(ours) = self.status.state.full() else { return Ok(false) };
+        let Some(at_join) = self.state_at_join()? else { return Ok(false) };
+        for change in at_join.diff(self, ours.state(), Prefix::ALL)? {
+            if let Some(new) = change.new
+                && state.get(self, new.slot)? == Some(new)
+                && own_state_after(&self.meta(new.event)?, self.row_of_join()).is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,126 @@
+//! Whose word on a state is heard, and how far it is believed (ruling 9).
+//!
+//! Whoever writes a link chooses a join's `via`, and old links name servers that have since been
+//! banned. So a server that is named, there or in the power levels, is a witness only while it is
+//! in the room.
+
+use ruma::{OwnedServerName, ServerName, api::Direction};
+use wade_graph::{AuthEvents, Edits, Event, Membership, Prefix, Slot, State, Trust, allowed_on};
+use wade_store::rooms::{Display, LogIndex};
+
+use crate::{Result, View};
+
+/// How many moderators' servers are witnesses at most.
+pub const MAX_MODERATORS: usize = 10;
+
+/// How many of the latest events are searched for servers that have been speaking.
+const RECENT_EVENTS: usize = 200;
+
+impl View {
+    /// Whether `server` has a member in the room. Partial state cannot tell, so then it is enough
+    /// that the resident has listed it, or that anybody may join.
+    pub fn is_in_room(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.acl.allows(server)
+            && match self.status.state.full() {
+                Some(state) => self.has_member_in(state.state(), server)?,
+                None => self.status.destinations.contains(server) || self.is_public()?,
+            })
+    }
+
+    fn has_member_in(&self, state: State, server: &ServerName) -> Result<bool> {
+        Ok(state.tally(self, Prefix::server(server))?.joined > 0)
+    }
+
+    fn is_resident(&self, server: &ServerName) -> bool {
+        self.status.via.first().is_some_and(|resident| resident == server)
+    }
+
+    fn has_moderator(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.moderators_servers(MAX_MODERATORS)?.iter().any(|it| it == server))
+    }
+
+    fn is_named(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.via.iter().any(|it| it == server) || self.has_moderator(server)?)
+    }
+
+    /// Whether `server` is the resident, or is named and in the room.
+    pub fn is_witness(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.is_resident(server) || self.is_named(server)? && self.is_in_room(server)?)
+    }
+
+    /// Whether `server` may be asked for the state before `event`. One that our state does not have
+    /// may be missing from it because of a lie or a gap, so it is heard if it is named, or if it has
+    /// shown a join that our state allows.
+    pub fn may_tell_state(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let is_listed = match self.status.state.full() {
+            Some(_) => self.is_in_room(server)?,
+            None => self.status.destinations.contains(server),
+        };
+        Ok(is_listed
+            || self.is_named(server)?
+            || event.sender().server_name() == server && self.cites_allowed_join(event)?
+            || self.recent_senders()?.iter().any(|sender| sender == server))
+    }
+
+    /// The servers that have lately spoken and may be asked for a state, each once.
+    pub fn recent_senders(&self) -> Result<Vec<OwnedServerName>> {
+        let end = self.status.log_end;
+        let stay = LogIndex::start_of(end.participation())..end;
+        let mut servers = Vec::<OwnedServerName>::new();
+        for entry in self.log(stay, Direction::Backward, Display::Hidden, RECENT_EVENTS)? {
+            let server = entry.event.sender().server_name();
+            if servers.iter().all(|other| other != server)
+                && (self.has_member_in(self.status.state.known(), server)?
+                    || self.cites_allowed_join(&entry.event)?)
+            {
+                servers.push(server.to_owned());
+            }
+        }
+        Ok(servers)
+    }
+
+    /// Whether the sender of `event` cites a join that would be news to our state, and pass.
+    fn cites_allowed_join(&self, event: &Event) -> Result<bool> {
+        let (slot, state) = (Slot::member(event.sender()), self.status.state.known());
+        let cited = AuthEvents::load(self, &event.auth)?;
+        let is_join =
+            |it: &&Event| it.slot() == Some(slot) && it.membership() == Some(Membership::Join);
+        let join = cited.iter().map(|it| &**it).chain([event]).find(is_join);
+        let Some(join) = join.and_then(Event::entry) else { return Ok(false) };
+        let is_old = state.get(self, slot)?.is_some_and(|held| held.event > join.event);
+        Ok(!is_old
+            && !self.meta(join.event)?.is_rejected()
+            && !allowed_on(self, self.version(), state, Edits::from([(slot, Some(join))]))?
+                .is_empty())
+    }
+
+    /// How far `server` is believed where it differs from `ours` on the state before `event`.
+    pub fn trust_in(&self, server: &ServerName, event: &Event, ours: State) -> Result<Trust> {
+        let is_witness = match self.status.state.full() {
+            Some(_) => self.is_witness(server)? && !self.has_gone_since_our_join(server)?,
+            // By now we know more of the members than the resident's list.
+            None => {
+                self.is_resident(server)
+                    || self.is_witness(server)? && self.has_member_in(ours, server)?
+            }
+        };
+        Ok(if is_witness && self.is_at_join(event)? { Trust::Vouched } else { Trust::Stranger })
+    }
+
+    /// Whether the word of `server` alone will do for the state at a boundary event.
+    pub(super) fn vouches_for_the_past(&self, server: &ServerName) -> Result<bool> {
+        let is_moderator =
+            || Ok::<_, crate::Error>(self.has_moderator(server)? && self.is_in_room(server)?);
+        Ok((self.is_resident(server) || is_moderator()?)
+            && !self.has_gone_since_our_join(server)?)
+    }
+
+    fn has_gone_since_our_join(&self, server: &ServerName) -> Result<bool> {
+        Ok(match (self.status.state.full(), self.state_at_join()?) {
+            (Some(_), Some(at_join)) => {
+                self.has_member_in(at_join, server)? && !self.is_in_room(server)?
+            }
+            _ => false,
+        })
+    }
+}
