@@ -53,6 +53,7 @@ impl JoinCheck {
         event: &EventId,
         precedent: &Precedent,
     ) -> Result<Option<(OwnedServerName, FullState)>> {
+        tracing::info!(room = %self.room.id(), %event, "a mere member has listed the state");
         let timeout = SILENCE.saturating_sub(self.began.elapsed()).max(FIRST_BYTE);
         let ask = async |witness: OwnedServerName| {
             let source = self.peer_clients.source(&self.room, witness.clone());

@@ -7,8 +7,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use http::StatusCode;
-use ruma::api::federation::event::get_event;
-use wade_graph::{Event, FullState, Graph, Unverified};
+use ruma::{api::federation::event::get_event, events::TimelineEventType};
+use serde_json::Value;
+use wade_graph::{Event, EventIndex, FullState, Graph, Membership, Unverified};
 use wade_keys::{
     Refused, Route,
     verify::{parse, usable},
@@ -111,8 +112,22 @@ impl PeerClient {
         ours: FullState,
         theirs: Arc<StateIds>,
     ) -> Result<bool> {
-        let read =
-            move |view: &View| -> Result<_> { Ok(as_received(view, view.beyond(ours, &theirs)?)) };
+        let verifier = self.clients.verifier.clone();
+        let read = move |view: &View| -> Result<_> {
+            let mut beyond = as_received(view, view.beyond(ours, &theirs)?);
+            // Nor may a lying witness make the room laxer by leaving out a dead server's event.
+            let mut kept = BTreeSet::new();
+            for (event, copy) in &beyond {
+                let is_safeguard = *event.kind() == TimelineEventType::RoomEncryption
+                    || restricts(event) && verifier.still_verifies(view.id(), copy);
+                if is_safeguard {
+                    kept.insert(event.index);
+                    kept.extend(memberships_behind(view, event)?);
+                }
+            }
+            beyond.retain(|(event, _)| !kept.contains(&event.index));
+            Ok(beyond)
+        };
         let (events, copies): (Vec<_>, Vec<_>) = self.room.read(read).await?.into_iter().unzip();
         if copies.is_empty() {
             return Ok(false);
@@ -133,6 +148,29 @@ impl PeerClient {
         tracing::warn!(%room, %server, event = %event.id(), "left out of the state: {why}");
         Ok(self.room.authenticate(event.index, Authenticity::Forged).await?)
     }
+}
+
+/// Whether `event` keeps somebody out, and can give nobody a right.
+fn restricts(event: &Event) -> bool {
+    let says = |field: &str, value: &str| {
+        event.content_as::<Value>().is_some_and(|content| content[field] == value)
+    };
+    match event.kind() {
+        TimelineEventType::RoomMember => event.membership() == Some(Membership::Ban),
+        TimelineEventType::RoomServerAcl => true,
+        TimelineEventType::RoomJoinRules => says("join_rule", "invite"),
+        TimelineEventType::RoomHistoryVisibility => says("history_visibility", "joined"),
+        _ => false,
+    }
+}
+
+/// The member events of the sender of `event` that it rests on, and would fall with.
+fn memberships_behind(view: &View, event: &Event) -> Result<Vec<EventIndex>> {
+    let mut line = Vec::new();
+    for index in view.auth_chain([event.index])? {
+        line.extend((view.event(index)?.target() == Some(event.sender())).then_some(index));
+    }
+    Ok(line)
 }
 
 /// Each of `events` beside the copy that a peer would send of it.

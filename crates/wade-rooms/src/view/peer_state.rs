@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
     Edits, Entry, EventHash, EventIndex, FullState, Graph, Listed, Prefix, Slot, State, Trust,
-    allowed_on,
-    reconcile,
+    allowed_on, reconcile,
 };
 use wade_store::rooms::Found;
 

@@ -1,0 +1,176 @@
+//! Who is heard on the state at our join, and what their word can do (ruling 9).
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use super::attacker::event;
+use crate::{
+    harness::{Gate, Puppet, Server, Speaks, User, World, eventually},
+    joining::{converge, public_room},
+};
+
+const UNPROVED: &str = "a witness differs from us";
+
+/// Has `gate` answer with `state` whenever it is asked for one.
+fn tell(gate: &Gate, state: impl IntoIterator<Item = String>) {
+    let ids = Vec::from_iter(state);
+    gate.invent("/state_ids/", json!({ "pdu_ids": ids, "auth_chain_ids": [] }));
+}
+
+/// Has `newcomer` learn that `server` speaks Wade.
+async fn introduce(newcomer: &User, server: &Server, user: &User) {
+    newcomer.join(&user.create_public_room().await, server.name()).await;
+}
+
+fn is_asked_for_state(gate: &Gate, room: &str) -> bool {
+    gate.requests().iter().any(|it| it.contains("/state") && it.contains(&room[1..]))
+}
+
+#[tokio::test]
+async fn a_banned_server_that_a_link_names_cannot_list_itself_back_in() {
+    let world = World::new();
+    let (hub, (rogue, liar), newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let (ada, mallory, bob) =
+        tokio::join!(hub.user("ada"), rogue.user("mallory"), newcomer.user("bob"));
+    introduce(&bob, &rogue, &mallory).await;
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    ada.act(&room, "invite", &mallory).await.ok();
+    mallory.join(&room, hub.name()).await;
+    let before = ada.state(&room).await;
+    let id = |kind: &str, key: &str| before[&(kind.to_owned(), key.to_owned())].clone();
+    let (levels, rules) = (id("m.room.power_levels", ""), id("m.room.join_rules", ""));
+    let (signer, twin) = (Puppet::in_place_of(&world, &rogue), format!("@twin:{}", rogue.name()));
+    let member = |sender: &str, membership: &str, cited: String| {
+        let fields = json!({
+            "type": "m.room.member", "sender": sender, "state_key": twin, "depth": 5,
+            "content": { "membership": membership },
+            "auth_events": [levels, rules, cited], "prev_events": [cited],
+        });
+        let (id, pdu) = event(&signer, &room, fields);
+        let answer = json!({ "origin": rogue.name(), "origin_server_ts": 0, "pdus": [pdu] });
+        liar.invent(&id[1..], answer);
+        id
+    };
+    let invite = member(&mallory.id, "invite", id("m.room.member", &mallory.id));
+    let join = member(&twin, "join", invite);
+    ada.act(&room, "ban", &mallory).await.ok();
+    ada.act(&room, "invite", &bob).await.ok();
+    let state = ada.state(&room).await;
+    ada.say(&room, "Welcome").await;
+    tell(&liar, state.into_values().chain([join]));
+    liar.invent("/state/", json!({ "pdus": [], "auth_chain": [] }));
+
+    bob.join(&room, &format!("{}&via={}", hub.name(), rogue.name())).await;
+
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    newcomer.logs(UNPROVED).await;
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+#[tokio::test]
+async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dead_servers_events() {
+    let world = World::new();
+    let (hub, mut dead, (rogue, liar), newcomer) =
+        tokio::join!(world.wade(), world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), dan, mallory, bob) = tokio::join!(
+        public_room(&hub),
+        dead.user("dan"),
+        rogue.user("mallory"),
+        newcomer.user("bob")
+    );
+    introduce(&bob, &rogue, &mallory).await;
+    mallory.join(&room, hub.name()).await;
+    dan.join(&room, hub.name()).await;
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["users"][&dan.id] = 100.into();
+    ada.set_state(&room, "m.room.power_levels", levels).await;
+    converge(&dan, &ada, &room).await;
+    let mut lie = ada.state(&room).await;
+    lie.remove(&("m.room.member".into(), dan.id.clone()));
+    let spammer = json!({ "user_id": "@spammer:example.org" });
+    dan.post(&format!("/rooms/{room}/ban"), spammer).await.ok();
+    dan.set_state(&room, "m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" })).await;
+    converge(&dan, &ada, &room).await;
+    dead.kill();
+    ada.say(&room, "Welcome").await;
+    tell(&liar, lie.into_values());
+    liar.invent("/key/v2/query", json!({ "server_keys": [] }));
+
+    bob.join(&room, &format!("{}&via={}", hub.name(), rogue.name())).await;
+
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+#[tokio::test]
+async fn a_false_digest_does_not_get_an_outsider_asked_for_the_state() {
+    let world = World::new();
+    let (hub, (rogue, gate), newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let said = bob.say(&room, "Hello").await;
+    let outsider = Puppet::in_place_of(&world, &rogue);
+    let (id, junk) = event(&outsider, &room, json!({ "prev_events": [said] }));
+    let junk: Value = serde_json::from_str(junk.get()).unwrap();
+    let body = json!({ "origin": rogue.name(), "origin_server_ts": 0, "pdus": [junk] });
+    let landmark = format!("org.riverbendcommons.state={}.{}", &id[1..], "A".repeat(43));
+
+    let target = format!("/_matrix/federation/v1/send/1?{landmark}");
+    outsider.put(newcomer.name(), &target, body.to_string()).await.ok();
+
+    newcomer.logs("a peer has another state").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!is_asked_for_state(&gate, &room), "{:?}", gate.requests());
+}
+
+#[tokio::test]
+async fn a_member_cannot_fill_the_disk_by_the_state_that_it_lists() {
+    let world = World::new();
+    let (hub, (rogue, liar), newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), mallory, bob) =
+        tokio::join!(public_room(&hub), rogue.user("mallory"), newcomer.user("bob"));
+    mallory.join(&room, hub.name()).await;
+    let signer = Puppet::in_place_of(&world, &rogue);
+    let junk = |number: usize| {
+        let content = json!({ "filler": "x".repeat(60_000) });
+        event(&signer, &room, json!({ "state_key": number.to_string(), "content": content }))
+    };
+    let (ids, pdus): (Vec<_>, Vec<_>) = (0..800).map(junk).unzip();
+    tell(&liar, ids);
+    liar.invent("/state/", json!({ "pdus": pdus, "auth_chain": [] }));
+    ada.say(&room, "Welcome").await;
+
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let is_refused = async || {
+        bob.sees(&room, &mallory.say(&room, "Ask me").await).await;
+        newcomer.log().contains("it has listed too many new events").then_some(())
+    };
+    eventually("the list is cut off", is_refused).await;
+}
+
+#[tokio::test]
+async fn a_members_list_does_not_make_the_room_full_while_a_witness_can_give_one() {
+    let world = World::new();
+    let ((hub, resident), (rogue, liar), newcomer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade(), world.wade());
+    let ((ada, room), mallory, bob) =
+        tokio::join!(public_room(&hub), rogue.user("mallory"), newcomer.user("bob"));
+    introduce(&bob, &rogue, &mallory).await;
+    mallory.join(&room, hub.name()).await;
+    let mut lie = ada.state(&room).await;
+    lie.remove(&("m.room.member".into(), format!("@fay:{}", hub.name())));
+    mallory.sees(&room, &ada.say(&room, "Welcome").await).await;
+    tell(&liar, lie.into_values());
+    resident.hold("/state_ids/");
+
+    bob.join(&room, hub.name()).await;
+    newcomer.logs("a mere member has listed the state").await;
+    resident.release();
+
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
