@@ -57,6 +57,7 @@ is the machine's load average.
 - [One set of budgets](budgets.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
+- [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 
 ## Delivery

@@ -1,5 +1,7 @@
 # No peer's word for a state is taken alone
 
+Who is heard, and what a stranger may add, [have since been narrowed](what-a-peers-state-may-change.md).
+
 ## The problem
 
 A resident can leave a ban out of the state, or stop its list half-way, and every event in the answer still verifies.

@@ -2,7 +2,8 @@
 
 use ruma::{MilliSecondsSinceUnixEpoch, uint};
 use serde::{Deserialize, Serialize};
-use wade_graph::Pdu;
+use wade_graph::{Pdu, State};
+use wade_store::rooms::{EventMeta, LogIndex};
 
 /// The depth and time of our join. The default is before everything. Both are only claims, so they
 /// must never decide a verdict or a head.
@@ -41,4 +42,10 @@ impl JoinBoundary {
     pub fn is_after(&self, event: &Pdu) -> bool {
         event.depth() < self.depth && Some(event.origin_server_ts()) < self.time
     }
+}
+
+/// The state after an event that has been added to the graph since `join`, unless it may be older.
+pub(crate) fn own_state_after(meta: &EventMeta, join: LogIndex) -> Option<State> {
+    let is_since_join = !meta.below_join && meta.log_index >= Some(join);
+    meta.under_full_state.filter(|_| is_since_join).map(|result| result.after)
 }

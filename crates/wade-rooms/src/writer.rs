@@ -24,7 +24,7 @@ pub(crate) use self::queue::{Queue, Urgency};
 use crate::{
     Error, Lag, Result, Status,
     cache::ReadCache,
-    engine::{Engine, MergeJob},
+    engine::{Engine, Faults, MergeJob},
     notifier::Notifier,
 };
 
@@ -48,6 +48,7 @@ pub(crate) struct Writer {
     status: watch::Sender<Status>,
     is_status_behind: Arc<AtomicBool>,
     lag: Lag,
+    faults: Faults,
     /// For handing back what was worked out elsewhere.
     jobs: mpsc::WeakSender<Queued>,
 }
@@ -67,6 +68,7 @@ impl Writer {
             status,
             is_status_behind: queue.is_status_behind.clone(),
             lag,
+            faults: engine.faults.clone(),
             jobs: queue.jobs.downgrade(),
         };
         spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
@@ -130,7 +132,8 @@ impl Writer {
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
     /// one has succeeded.
     fn reload(&self) -> Result<Engine> {
-        let engine = Engine::load(self.cache.clone(), self.identity.clone())?;
+        let mut engine = Engine::load(self.cache.clone(), self.identity.clone())?;
+        engine.faults = self.faults.clone();
         let (store, position) = (&self.cache.store, engine.status().position);
         if position > self.status.borrow().position {
             store.commit_blocking(Batch::default())?;

@@ -69,8 +69,8 @@ impl StateRequest {
                     && event.target().is_some_and(|user| user.server_name() == status.us)
             });
         let Some(state) = status.state.full().filter(|_| is_removal) else { return Ok(false) };
-        self.room.supply_state(&self.request.event, state, status.us).await?;
-        Ok(true)
+        let own = SuppliedState { before: self.request.event.clone(), state, source: status.us };
+        Ok(self.room.supply_states(vec![own]).await?.is_empty())
     }
 
     async fn learn(&self) -> Result<Outcome> {
@@ -148,8 +148,9 @@ impl StateRequest {
             let is_at_join = resync
                 .as_ref()
                 .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
-            if is_at_join {
-                if !self.peer.is_witness().await?
+            if is_at_join || self.is_first && event == self.request.event {
+                if is_at_join
+                    && !self.peer.is_witness().await?
                     && let Some(listed) =
                         self.join_check.first_list(&event, &self.precedent).await?
                 {

@@ -63,6 +63,7 @@ pub(crate) use self::{
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::{
         early_readers::{Readers, readers_field},
+        faults::Faults,
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
         resolve::MergeJob,
     },
@@ -98,6 +99,7 @@ pub(crate) struct Engine {
     policy: Policy,
     sender_order: SenderOrder,
     keyless: Keyless,
+    pub(crate) faults: Faults,
 
     // Partial state.
     join: Join,
@@ -148,6 +150,7 @@ impl Engine {
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
+            faults: Faults::default(),
             sender_order: SenderOrder::load(&cache)?,
             join,
             reauth: Reauthorizer::load(&cache)?,
@@ -188,7 +191,7 @@ impl Engine {
     fn save_parts(&mut self) {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
-            keyless: _,
+            keyless: _, faults: _,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,

@@ -1,5 +1,7 @@
 //! A peer's word fills only what we cannot know (ruling 9).
 
+use std::slice::from_ref;
+
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
@@ -151,7 +153,7 @@ fn a_withheld_parent_counts_when_it_comes_though_another_never_does() {
         Scene::each(|mut scene| {
             let (stale, head) = (scene.state(), scene.model.heads());
             let ban = scene.model.add_after(member(FOUNDER, "@eve:rogue", "ban"), &head, &[]);
-            let withheld = scene.model.add_after(message(MALLORY, "later"), &[ban.clone()], &[]);
+            let withheld = scene.model.add_after(message(MALLORY, "later"), from_ref(&ban), &[]);
             let parents = [withheld.clone(), scene.phantom()];
             let bridge = scene.lie(&parents, depth, &stale);
             let merge = [head[0].clone(), bridge];
@@ -173,7 +175,7 @@ fn a_late_parent_with_an_empty_state_does_not_stop_the_room() {
         let root = scene.model.sign_after(message(MALLORY, "no parents"), &[], &own);
         let root = reissued(scene.model.oracle.version, &root, "depth", json!(100));
         let root = scene.model.adopt(root);
-        let child = scene.model.add_after(message(MALLORY, "child"), &[root.clone()], &own);
+        let child = scene.model.add_after(message(MALLORY, "child"), from_ref(&root), &own);
         scene.server.push(&scene.model, &child);
         scene.server.is_told_state(&scene.model, &child, &truth, "teller");
 
@@ -201,4 +203,17 @@ fn a_stranger_adds_nothing_to_the_state_at_our_join_that_the_present_state_forbi
 
         assert_eq!(scene.state(), truth);
     }
+}
+
+#[test]
+fn an_event_that_has_failed_a_turn_stays_pending_and_the_room_goes_on() {
+    let mut scene = Scene::new(RoomVersion::V12, We::WereThere);
+    let faulty = scene.model.add(topic(FOUNDER, "Faulty"));
+    let fail = || Err(crate::Error::invalid("a fault of ours"));
+    scene.server.engine.faults.unless_failing(&faulty, fail).unwrap_err();
+
+    scene.server.push(&scene.model, &faulty);
+
+    assert_eq!(scene.server.engine.status().pending, 1);
+    scene.server.send(&mut scene.model, message(ADA, "hello")).unwrap();
 }

@@ -6,15 +6,9 @@
 
 use ruma::{ServerName, api::Direction};
 use wade_graph::{Edits, Event, Prefix, State, filled, resolve};
-use wade_store::rooms::{Display, EventMeta, LogIndex};
+use wade_store::rooms::{Display, LogIndex};
 
-use crate::{Result, View, scratch::Scratch};
-
-/// The state after an event that has been added to the graph since `join`, unless it may be older.
-pub(crate) fn own_state_after(meta: &EventMeta, join: LogIndex) -> Option<State> {
-    let is_since_join = !meta.below_join && meta.log_index >= Some(join);
-    meta.under_full_state.filter(|_| is_since_join).map(|result| result.after)
-}
+use crate::{Result, View, join_boundary::own_state_after, scratch::Scratch};
 
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a

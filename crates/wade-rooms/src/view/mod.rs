@@ -33,7 +33,7 @@ use wade_store::{
 };
 
 pub use self::heads::{HeadStatus, LaggingPeer, Missed};
-pub(crate) use self::{across_a_gap::own_state_after, peer_state::Reconciled};
+pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     history::{HistoryPage, Scroll},

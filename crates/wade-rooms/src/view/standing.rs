@@ -101,7 +101,9 @@ impl View {
             // By now we know more of the members than the resident's list.
             None => {
                 self.is_resident(server)
-                    || self.is_witness(server)? && self.has_member_in(ours, server)?
+                    || self.is_named(server)?
+                        && self.status.acl.allows(server)
+                        && self.has_member_in(ours, server)?
             }
         };
         Ok(if is_witness && self.is_at_join(event)? { Trust::Vouched } else { Trust::Stranger })

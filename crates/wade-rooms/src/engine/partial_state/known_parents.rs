@@ -10,7 +10,7 @@ use wade_store::rooms::{AuthResult, LogIndex};
 use crate::{
     Result,
     engine::{Engine, receive::authorize::AuthMode},
-    view::own_state_after,
+    join_boundary::own_state_after,
 };
 
 impl Engine {

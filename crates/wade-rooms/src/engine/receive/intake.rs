@@ -228,8 +228,12 @@ impl Engine {
         self.refresh_current()
     }
 
-    /// Takes a pending event as far as it can go, and says what it waits for.
     fn advance(&mut self, id: &EventId) -> Result<()> {
+        self.faults.clone().unless_failing(id, || self.take_further(id))
+    }
+
+    /// Takes a pending event as far as it can go, and says what it waits for.
+    fn take_further(&mut self, id: &EventId) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
         let payer = waiting.charge.payer().clone();

@@ -7,6 +7,7 @@ pub(super) mod current_state;
 pub(super) mod early_messages;
 mod early_order;
 pub(super) mod early_readers;
+pub(super) mod faults;
 pub(super) mod heads;
 pub(super) mod intake;
 pub(super) mod merge_queue;
