@@ -24,6 +24,14 @@ impl<const SHARE: usize> FairList<SHARE> {
         self.0.iter().map(|&(event, _)| event)
     }
 
+    /// The events of the servers that are wanted.
+    pub(crate) fn charged_to(
+        &self,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> impl Iterator<Item = EventHash> {
+        self.0.iter().filter(move |(_, server)| is_wanted(server)).map(|&(event, _)| event)
+    }
+
     /// The server to which `event` is charged, if it is listed.
     pub(crate) fn server_of(&self, event: EventHash) -> Option<&str> {
         self.0.iter().find(|(listed, _)| *listed == event).map(|(_, server)| &**server)

@@ -17,7 +17,10 @@ use wade_store::{
     rooms::{EventMeta, LogIndex, LogRow, RoomNumber},
 };
 
-use super::saved::{Part, Saved};
+use super::{
+    outside_marks::OutsideMarks,
+    saved::{Part, Saved},
+};
 use crate::{Error, Result, cache::ReadCache};
 
 /// A pending event is compared with the stored copy each time that it is looked at.
@@ -32,6 +35,7 @@ pub(crate) struct WriteBuffer {
     /// Spares a sender's next message the rules, and the loading of the sender's member event.
     pub(super) allowed: Cache<Standpoint, ()>,
     counters: Saved<Counters>,
+    outside: OutsideMarks,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
     recent_bodies: Cache<EventIndex, Body>,
@@ -81,6 +85,7 @@ impl WriteBuffer {
             cache,
             batch: Batch::default(),
             allowed: Cache::new(RECENT_SENDERS),
+            outside: OutsideMarks::default(),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
             recent_bodies: Cache::new(RECENT_BODIES),
@@ -161,6 +166,19 @@ impl WriteBuffer {
         }
         self.draft.metas.insert(index, meta);
         Ok(())
+    }
+
+    /// See [`OutsideMarks`], as for the next two.
+    pub(super) fn is_from_outside(&mut self, event: EventIndex) -> Result<bool> {
+        self.outside.has(&self.cache, event)
+    }
+
+    pub(super) fn mark_from_outside(&mut self, event: EventIndex) -> Result<()> {
+        self.outside.add(&self.cache, event)
+    }
+
+    pub(super) fn unmark_from_outside(&mut self, event: EventIndex) -> Result<bool> {
+        self.outside.remove(&self.cache, event)
     }
 
     pub(super) fn add_event(
@@ -260,6 +278,7 @@ impl WriteBuffer {
     pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
         self.pin_events_with_further_rows()?;
         self.counters.save(&self.cache, &mut self.batch);
+        self.outside.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
         draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));

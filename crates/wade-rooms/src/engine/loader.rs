@@ -125,9 +125,10 @@ impl Loader {
         engine.checkpoint_if_due(engine.log.floor(), None);
         engine.replace_destinations(engine.servers_in(state)?, |_| true);
         engine.announce()?;
+        engine.refresh_current()?;
         engine.register();
         engine.commit()?;
-        Ok((state, self.rejected))
+        Ok((engine.current.state(), self.rejected))
     }
 }
 

@@ -15,6 +15,7 @@ mod gap_notices;
 mod history_order;
 mod loader;
 mod log;
+mod outside_marks;
 mod partial_state;
 mod receive;
 mod recovery;
@@ -37,9 +38,10 @@ use self::{
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
-        heads::RoomHeads, open_gaps::OpenGaps, pending::Pending, policy::Policy, quotas::Quotas,
-        resolve::Merges, sender_order::SenderOrder, shelf::Shelf, soft_failure::SoftFailures,
-        stalled_timeline::StalledMessages, stand_ins::Keyless, tips::TipTracker,
+        heads::RoomHeads, open_gaps::OpenGaps, outsiders::Outsiders, pending::Pending,
+        policy::Policy, quotas::Quotas, resolve::Merges, sender_order::SenderOrder, shelf::Shelf,
+        soft_failure::SoftFailures, stalled_timeline::StalledMessages, stand_ins::Keyless,
+        tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -90,6 +92,7 @@ pub(crate) struct Engine {
     shelf: Shelf,
     heads: RoomHeads,
     tips: TipTracker,
+    outsiders: Outsiders,
     current: CurrentState,
     merges: Merges,
     early: EarlyMessages,
@@ -142,6 +145,7 @@ impl Engine {
             shelf: Shelf::default(),
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
+            outsiders: Outsiders::default(),
             current,
             merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
@@ -191,7 +195,7 @@ impl Engine {
     fn save_parts(&mut self) {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
-            keyless: _, faults: _,
+            keyless: _, faults: _, outsiders: _,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,

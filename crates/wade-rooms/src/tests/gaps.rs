@@ -242,7 +242,12 @@ fn any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled() {
         server.assert_agrees(&model);
         let (view, heads) = (server.view(), server.engine.status().heads);
         let heads = heads.iter().map(|&head| view.event(head).unwrap().id().to_owned());
-        assert_eq!(BTreeSet::from_iter(heads), BTreeSet::from_iter(model.heads()));
+        let (heads, state) = (Vec::from_iter(heads), server.engine.status().state.known());
+        let expected = model.heads_with_outsiders_set_aside(&heads, &server.whole(&model, state));
+        let numbers = |ids: Vec<_>| {
+            BTreeSet::from_iter(ids.iter().map(|id: &ruma::OwnedEventId| model.number(id)))
+        };
+        assert_eq!(numbers(heads), numbers(expected));
     });
 }
 

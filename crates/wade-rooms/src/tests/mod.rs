@@ -22,6 +22,7 @@ mod merging;
 mod model;
 mod oracle;
 mod other_rooms;
+mod outsiders;
 mod partial;
 mod random;
 mod removals;

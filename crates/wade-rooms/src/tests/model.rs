@@ -7,7 +7,7 @@ use ruma::{
     OwnedUserId, ServerName, UInt, signatures::hash_and_sign_event,
 };
 use serde_json::{Value, json};
-use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Unverified, Verified};
+use wade_graph::{Citations, Draft, Identity, Membership, RoomVersion, Slot, Unverified, Verified};
 
 use super::{
     cases,
@@ -107,14 +107,47 @@ impl Model {
 
     /// Accepted events with no accepted descendant.
     pub(super) fn heads(&self) -> Vec<OwnedEventId> {
+        self.heads_without(&HashSet::new())
+    }
+
+    /// The heads once some events are set aside, which are neither among `counted` nor their ancestors.
+    /// Each of those must be one that ruling 3 keeps out of `state`.
+    pub(super) fn heads_with_outsiders_set_aside(
+        &self,
+        counted: &[OwnedEventId],
+        state: &WholeState,
+    ) -> Vec<OwnedEventId> {
+        let is_in_room = |server| {
+            state.values().map(|id| &self[id].event).any(|event| {
+                event.membership() == Some(Membership::Join)
+                    && event.sender().server_name() == server
+            })
+        };
+        let (mut cited, mut aside) = (HashSet::<&OwnedEventId>::from_iter(counted), HashSet::new());
+        for id in self.order.iter().rev() {
+            let event = &self[id].event;
+            let follows_a_head = event.prev_events().iter().any(|parent| counted.contains(parent));
+            if cited.contains(id) {
+                cited.extend(event.prev_events());
+            } else if !(is_in_room(event.sender().server_name())
+                || follows_a_head && self.oracle.ruma_allows(&self[id], state))
+            {
+                aside.insert(id.clone());
+            }
+        }
+        self.heads_without(&aside)
+    }
+
+    fn heads_without(&self, aside: &HashSet<OwnedEventId>) -> Vec<OwnedEventId> {
         let mut behind = HashSet::new();
         let mut heads = Vec::new();
         for id in self.order.iter().rev() {
             let is_behind = behind.contains(id);
-            if self[id].accepted && !is_behind {
+            let counts = self[id].accepted && !aside.contains(id);
+            if counts && !is_behind {
                 heads.push(id.clone());
             }
-            if self[id].accepted || is_behind {
+            if counts || is_behind {
                 behind.extend(self[id].event.prev_events());
             }
         }

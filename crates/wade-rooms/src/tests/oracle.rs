@@ -97,17 +97,19 @@ impl Oracle {
     fn ruma_accepts(&self, new: &Authorized) -> bool {
         let rules = &self.version.rules().authorization;
         let cited = self.state_of(new.event.authorizers(self.version));
-        let allows = |state: &WholeState| {
-            let get = |kind: &StateEventType, key: &str| {
-                let slot = (kind.clone(), key.to_owned());
-                let default = self.default_join_rules.as_ref().filter(|_| slot == JOIN_RULES);
-                self.events.get(state.get(&slot).or(default)?)
-            };
-            state_res::check_state_dependent_auth_rules(rules, new, get).is_ok()
-        };
         state_res::check_state_independent_auth_rules(rules, new, |id| self.events.get(id)).is_ok()
-            && allows(&cited)
-            && allows(&new.before)
+            && self.ruma_allows(new, &cited)
+            && self.ruma_allows(new, &new.before)
+    }
+
+    pub(super) fn ruma_allows(&self, event: &Authorized, state: &WholeState) -> bool {
+        let get = |kind: &StateEventType, key: &str| {
+            let slot = (kind.clone(), key.to_owned());
+            let default = self.default_join_rules.as_ref().filter(|_| slot == JOIN_RULES);
+            self.events.get(state.get(&slot).or(default)?)
+        };
+        let rules = &self.version.rules().authorization;
+        state_res::check_state_dependent_auth_rules(rules, event, get).is_ok()
     }
 
     pub(super) fn state_of(&self, ids: impl IntoIterator<Item = OwnedEventId>) -> WholeState {

@@ -307,6 +307,8 @@ fn set_aside(draft: wade_graph::Draft) -> (Story, Server, OwnedEventId) {
 #[test]
 fn a_soft_failed_event_is_hidden_but_counts_in_the_state() {
     let mut story = story();
+    // Her server stays in the room. Otherwise her topic would be set aside.
+    story.model.add(member("@other:rogue", "@other:rogue", "join"));
     let fork = story.last();
     let mut server = story.present_throughout();
     let new_topic = story.model.add(topic(MALLORY, "Knitting"));
@@ -316,7 +318,8 @@ fn a_soft_failed_event_is_hidden_but_counts_in_the_state() {
     server.push(&story.model, &new_topic);
 
     assert!(!server.shown(Display::Quiet).contains(&new_topic));
-    assert!(story.model.current().values().any(|id| *id == new_topic));
+    let state = server.whole(&story.model, server.engine.status().state.known());
+    assert!(state.values().any(|id| *id == new_topic));
     server.assert_agrees(&story.model);
 }
 

@@ -81,8 +81,9 @@ impl Engine {
             return Ok(());
         }
         // Re-authorization looks through these to find which head an event follows.
-        let hides_a_head =
-            (meta.is_rejected() || meta.below_join) && row.log_index > named.oldest_head;
+        let is_from_outside = self.buffer.is_from_outside(event.index)?;
+        let hides_a_head = (meta.is_rejected() || meta.below_join || is_from_outside)
+            && row.log_index > named.oldest_head;
         let leaves = is_due
             && !hides_a_head
             && !self.is_named(event.index, named)

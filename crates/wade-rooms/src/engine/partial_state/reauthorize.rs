@@ -23,6 +23,7 @@ use crate::{
         receive::{
             authorize::{AuthMode, Basis},
             heads::{Author, Behind, Heads, Predecessors},
+            raced_heads::Pass,
         },
         saved::{Part, Saved},
     },
@@ -286,7 +287,14 @@ impl Engine {
             }
         }
         let counts = is_accepted && !meta.below_join;
-        if counts || reauth.behind.contains(&event.hash()) {
+        let is_behind = reauth.behind.contains(&event.hash());
+        if counts && !is_behind && !self.every_head_lets_in(&reauth.heads, &event, auth_result)? {
+            let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
+            if !self.lets_in(AuthMode::Full, current, &event)? {
+                return self.keep_outside(&event);
+            }
+        }
+        if counts || is_behind {
             if counts
                 && self.claims_power_to_redact(&event)?
                 && reauth.heads.indexes().next().is_some()
@@ -296,9 +304,10 @@ impl Engine {
             }
             let predecessors =
                 Predecessors::of(&mut self.buffer, AuthMode::Full, &event, row.log_index)?;
+            self.note_counted(&event, &predecessors)?;
             reauth.behind.extend(&predecessors.not_in_graph);
             reauth.heads.supersede(&predecessors);
-            if reauth.behind.contains(&event.hash()) {
+            if is_behind {
                 reauth.heads.pass_over(&predecessors);
             } else {
                 let after = Basis::firm(auth_result.after);
@@ -310,7 +319,12 @@ impl Engine {
 
     /// The resolution of the re-authorization's heads. If that is costly, it waits for the result.
     fn state_so_far(&mut self, reauth: &mut Reauthorization) -> Result<Option<State>> {
-        let state = self.resolve_for_reauth(reauth.heads.merge())?;
+        let pass = Pass::Reauthorization { before: reauth.next };
+        self.set_aside_raced(&mut reauth.heads, pass)?;
+        let state = match reauth.heads.are_tested() {
+            true => self.resolve_for_reauth(reauth.heads.merge())?,
+            false => None,
+        };
         reauth.is_blocked |= state.is_none();
         Ok(state)
     }
@@ -358,7 +372,9 @@ impl Engine {
         Ok(self.resolve_for_reauth(parents.states)?.map_or(Before::Merging, Before::Known))
     }
 
-    fn conclude(&mut self, reauth: Reauthorization) -> Result<()> {
+    fn conclude(&mut self, mut reauth: Reauthorization) -> Result<()> {
+        self.set_aside_raced(&mut reauth.heads, Pass::EndOfReauthorization)?;
+        self.outsiders.start_over();
         (self.reauth.saved.start, self.reauth.until) = (None, None);
         self.reauth.saved.has_restored = false;
         self.heads.replace(reauth.heads, reauth.behind);

@@ -66,6 +66,7 @@ impl Engine {
             )?;
         }
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
+        self.buffer.unmark_from_outside(event.index)?;
         self.tips.remove(event.hash());
         if mode == AuthMode::Full && self.fill_children_of(event)? && self.reauth.is_under_way() {
             // Its descendants stand for it only once their states have been corrected.
@@ -78,7 +79,9 @@ impl Engine {
         if (is_accepted || is_plausible_join) && !self.is_boundary_event(event) {
             self.record_news(event);
         }
-        if is_accepted && !below_join {
+        if is_accepted && !below_join && self.comes_from_outside(event, auth_result)? {
+            self.keep_outside(event)?;
+        } else if is_accepted && !below_join {
             self.advance_heads(
                 event,
                 Basis { state: auth_result.after, provenance: basis.provenance },
@@ -96,6 +99,7 @@ impl Engine {
         }
         if mode == AuthMode::Full {
             self.check_states_used_by(event)?;
+            self.note_parent_of_outsider(event);
             self.check_bridges_from(event)?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
@@ -174,7 +178,7 @@ impl Engine {
         Ok(predecessors)
     }
 
-    fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
+    pub(super) fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let predecessors = self.supersede_predecessors(event)?;
         if self.heads.behind().contains(&event.hash()) {
             self.heads.pass_over(&predecessors);

@@ -114,11 +114,12 @@ impl Engine {
             self.current.background.is_stale = true;
             return Ok(());
         }
-        if !self.current.is_interim()
-            && let Some(state) = self.resolve_if_cheap(&self.heads.merge())?
-        {
-            self.current.set(state);
-            return Ok(());
+        if !self.current.is_interim() {
+            self.set_aside_raced_heads()?;
+            if let Some(state) = self.resolve_if_cheap(&self.heads.merge())? {
+                self.current.set(state);
+                return Ok(());
+            }
         }
         self.current.invalidate();
         self.current.background.changes += u32::from(event.state_key().is_some());
@@ -132,8 +133,20 @@ impl Engine {
         Ok(())
     }
 
-    /// Ends an interim state if that has become cheap, or else sees that it is being worked on.
+    /// Settles which heads count, and brings the current state up to date with them.
     pub(crate) fn refresh_current(&mut self) -> Result<()> {
+        loop {
+            self.current.background.is_stale |= self.set_aside_raced_heads()?;
+            self.resolve_current()?;
+            if !self.review_outsiders()? {
+                return Ok(());
+            }
+            self.current.background.is_stale = true;
+        }
+    }
+
+    /// Ends an interim state if that has become cheap, or else sees that it is being worked on.
+    fn resolve_current(&mut self) -> Result<()> {
         if !std::mem::take(&mut self.current.background.is_stale) && !self.current.is_interim() {
             return Ok(());
         }

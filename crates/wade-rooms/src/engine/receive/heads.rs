@@ -1,6 +1,6 @@
 //! The heads, which the specification calls forward extremities: accepted events that have no
 //! accepted descendant. Soft-failed ones are included, so that the state does not depend on the
-//! order in which events arrive.
+//! order in which events arrive. The one exception is in [`super::outsiders`].
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -44,10 +44,14 @@ pub(crate) struct Heads {
     own: BTreeSet<EventIndex>,
     /// Events that a witness has as heads and that we do not count, since they may be ancestors
     /// of our join. Our next merge cites them. After a restart the witness names them again.
+    /// Also tips from outside the room that can be merged away without changing the state.
     #[serde(skip)]
     uncounted: BTreeSet<EventIndex>,
     /// The depth of our join while the states are partial, and otherwise zero.
     partial_since: u64,
+    /// The heads' states when it was last found that no head [has lost a race](super::raced_heads).
+    #[serde(skip)]
+    tested: Option<Merge>,
 }
 
 /// The parents that are missing behind accepted events. If one turns up later, it is not a head.
@@ -77,6 +81,11 @@ impl RoomHeads {
     pub(crate) fn replace(&mut self, heads: Heads, behind: Behind) -> Heads {
         *self.behind = behind;
         std::mem::replace(&mut self.heads, heads)
+    }
+
+    /// The heads, for a caller that needs the engine too, and that [puts them back](DerefMut).
+    pub(crate) fn take(&mut self) -> Heads {
+        std::mem::take(&mut self.heads)
     }
 
     /// Records that an accepted event follows `predecessors`.
@@ -115,6 +124,7 @@ pub(crate) struct Predecessors {
     in_graph: Vec<EventIndex>,
     pub(crate) not_in_graph: Vec<EventHash>,
     pub(crate) all: Vec<EventHash>,
+    pub(crate) has_any_from_outside: bool,
 }
 
 impl Predecessors {
@@ -139,7 +149,9 @@ impl Predecessors {
             }) {
                 Some((index, meta)) if seen.insert(index) => {
                     found.in_graph.push(index);
-                    if mode.rejects(&meta) || meta.below_join {
+                    let is_from_outside = buffer.is_from_outside(index)?;
+                    found.has_any_from_outside |= is_from_outside;
+                    if mode.rejects(&meta) || meta.below_join || is_from_outside {
                         unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
@@ -191,7 +203,36 @@ impl Heads {
     }
 
     pub(crate) fn merge(&self) -> Merge {
-        Merge::from_iter(self.states()).partial_since(self.partial_since)
+        self.merge_of(self.states())
+    }
+
+    /// For other `states` of the same kind as the heads'.
+    pub(crate) fn merge_of(&self, states: impl Iterator<Item = State>) -> Merge {
+        Merge::from_iter(states).partial_since(self.partial_since)
+    }
+
+    pub(crate) fn are_tested(&self) -> bool {
+        self.states.len() < 2 || self.tested.as_ref() == Some(&self.merge())
+    }
+
+    pub(crate) fn mark_tested(&mut self) {
+        self.tested = Some(self.merge());
+    }
+
+    /// `head` is set aside, and its `parents` take its place. Those that are no heads then are
+    /// ancestors of the `successors`. Our own users' next event still descends from their last.
+    pub(crate) fn retract(
+        &mut self,
+        head: EventIndex,
+        author: Author,
+        parents: &[(EventIndex, Basis)],
+        successors: &[EventIndex],
+    ) {
+        self.states.remove(&head);
+        self.states.extend(parents.iter().map(|&(at, it)| (at, (it.state, it.provenance))));
+        if author == Author::Theirs && self.own.remove(&head) {
+            self.own.extend(parents.iter().map(|(parent, _)| parent).chain(successors));
+        }
     }
 
     /// Records that an accepted event follows `predecessors`.
@@ -210,6 +251,7 @@ impl Heads {
         predecessors: &Predecessors,
     ) {
         self.states.insert(event, (after.state, after.provenance));
+        self.uncounted.remove(&event);
         let follows_own = predecessors.in_graph.iter().any(|index| self.own.contains(index));
         if author == Author::Ours || follows_own && after.provenance == Provenance::Join {
             self.own.retain(|index| !predecessors.in_graph.contains(index));
@@ -239,9 +281,12 @@ impl Heads {
         }
     }
 
-    /// The parents for a dummy event.
-    pub(crate) fn to_merge(&self) -> Vec<EventIndex> {
-        self.uncounted().chain(self.to_cite()).take(MAX_PARENTS).collect()
+    pub(crate) fn is_uncounted(&self, event: EventIndex) -> bool {
+        self.uncounted.contains(&event)
+    }
+
+    pub(crate) fn retain_uncounted(&mut self, keep: impl Fn(EventIndex) -> bool) {
+        self.uncounted.retain(|&event| keep(event));
     }
 
     /// The least that a new event can cite, which merges no fork.

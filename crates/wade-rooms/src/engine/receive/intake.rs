@@ -266,7 +266,7 @@ impl Engine {
             None => {}
         }
         if let Some(index) = index.filter(|_| self.pending.get(id).is_none())
-            && self.buffer.meta(index)?.is_rejected()
+            && (self.buffer.meta(index)?.is_rejected() || self.buffer.is_from_outside(index)?)
         {
             self.pending.quotas.charge_rejected(&payer, &copy);
         }

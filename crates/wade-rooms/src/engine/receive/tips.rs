@@ -32,6 +32,10 @@ impl TipTracker {
         Tips { lasting: self.lasting.clone(), waiting: self.waiting.clone() }
     }
 
+    pub(crate) fn lasting(&self) -> &LastingTips {
+        &self.lasting
+    }
+
     pub(crate) fn remove_waiting(&mut self, event: EventHash) {
         self.waiting.remove(event);
     }
@@ -79,13 +83,18 @@ impl Engine {
     /// A tip stands for its parents only if they are from its own server. Otherwise anybody could
     /// make us forget a tip, by citing it and then flooding their own share of the list. Nor does
     /// anybody fetch the parents of an event that fails its own auth events, or find in our history
-    /// one that still lacks an auth event.
+    /// one that still lacks an auth event. A tip that is set aside may come to count, and so gives
+    /// way only to a child that may too.
     fn replace_parent_tips(&mut self, child: &Pdu, payer: &ServerName) -> Result<()> {
-        if self.buffer.find_meta(child.id())?.is_some_and(|(_, meta)| !meta.fails_auth_events) {
+        if let Some((index, meta)) = self.buffer.find_meta(child.id())?
+            && !meta.fails_auth_events
+        {
+            let is_from_outside = self.buffer.is_from_outside(index)?;
             for id in child.prev_events() {
                 if let Some(parent) = EventHash::of(id)
                     && self.tips.is_charged_to(parent, payer)
-                    && self.buffer.find(id)?.is_some()
+                    && let Some(index) = self.buffer.find(id)?
+                    && (is_from_outside || !self.buffer.is_from_outside(index)?)
                 {
                     self.tips.remove(parent);
                 }

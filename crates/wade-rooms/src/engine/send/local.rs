@@ -169,10 +169,11 @@ impl Engine {
                 return own_side;
             }
         }
+        let all = self.with_harmless_outsiders(all)?;
         self.build_after(&all, draft, now)
     }
 
-    fn merge_of(&mut self, parents: &[EventIndex]) -> Result<Merge> {
+    pub(crate) fn merge_of(&mut self, parents: &[EventIndex]) -> Result<Merge> {
         let mode = self.mode();
         let metas = parents.iter().map(|&parent| self.buffer.meta(parent));
         let metas = metas.collect::<Result<Vec<_>>>()?;

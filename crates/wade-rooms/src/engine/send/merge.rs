@@ -37,7 +37,7 @@ pub(crate) fn moderators_in<G: Graph>(
 impl Engine {
     /// See [`crate::Room::merge_heads`].
     pub(crate) fn merge_heads(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<OwnedEventId> {
-        let parents = self.heads.to_merge();
+        let parents = self.parents_to_merge()?;
         let mut refusal = Error::invalid("this server has no member in the room");
         for sender in self.possible_senders()? {
             if self.cache().store.account(&sender)?.is_some_and(|account| account.is_deactivated) {

@@ -310,8 +310,9 @@ impl Engine {
     }
 
     /// A server that has lost its leave with a disk goes on from before it.
-    fn has_spoken_beside_its_leave(&self, server: &ServerName) -> Result<bool> {
-        for (head, state) in self.heads.indexes().zip(self.heads.states()) {
+    fn has_spoken_beside_its_leave(&mut self, server: &ServerName) -> Result<bool> {
+        let outside = self.outside_tips_of(server)?.into_iter().map(|(tip, it)| (tip, it.after));
+        for (head, state) in self.heads.indexes().zip(self.heads.states()).chain(outside) {
             if self.buffer.event(head)?.sender().server_name() == server
                 && state.tally(&self.buffer, Prefix::server(server))?.joined > 0
             {
@@ -321,10 +322,30 @@ impl Engine {
         Ok(false)
     }
 
-    fn some_head_has(&self, server: &ServerName) -> Result<bool> {
+    fn some_head_has(&mut self, server: &ServerName) -> Result<bool> {
+        if self.awaits_merge(server)? {
+            return Ok(true);
+        }
         for state in self.heads.states() {
             if state.tally(&self.buffer, Prefix::server(server))?.joined > 0 {
                 return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a merge is to come that `server` needs, as it has gone on outside the room. It may
+    /// not count a head that is shallower than its own, but a merge is deep enough.
+    fn awaits_merge(&mut self, server: &ServerName) -> Result<bool> {
+        let is_forked = self.heads.states().min() != self.heads.states().max();
+        for (tip, _) in self.outside_tips_of(server)? {
+            let depth = self.buffer.event(tip)?.depth();
+            for head in self.heads.indexes() {
+                if self.heads.is_uncounted(tip)
+                    || is_forked && self.buffer.event(head)?.depth() < depth
+                {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

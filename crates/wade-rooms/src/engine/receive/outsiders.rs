@@ -1,0 +1,296 @@
+//! Whoever is out of the room cannot change it by citing old parents (ruling 3).
+//!
+//! An event is *set aside* if the current state does not allow it and has no joined user of its
+//! sender's server. It is then a tip and no head, and counts once an event that counts descends from
+//! it. As a head it would resolve an old state into the present one, which can put every member out
+//! who joined before the room was closed. [`super::raced_heads`] applies the same test to heads.
+//!
+//! The order of arrival decides what is set aside, so two things keep that as little as is safe. A
+//! tip that would change nothing is merged away. And a tip counts after all once its server is in
+//! the room, whose members can cite old parents anyway.
+
+use std::collections::BTreeSet;
+
+use ruma::ServerName;
+use wade_graph::{
+    AuthEvents, Digest, Event, EventIndex, Graph, Lookup, Membership, Prefix, Slot, State,
+};
+use wade_store::rooms::{AuthResult, LogIndex, Verdict};
+
+use super::{
+    authorize::{AuthMode, Basis},
+    heads::{Heads, MAX_PARENTS, Predecessors},
+    resolve::Merge,
+};
+use crate::{Result, engine::Engine, fair_list::LastingTips};
+
+/// Through how many member events a stranger's claim to be joined is followed under partial state.
+const MAX_FOLLOWED: usize = 32;
+
+/// What has been done about the tips that are set aside. After a restart it is done again.
+#[derive(Default)]
+pub(crate) struct Outsiders {
+    /// The current state and the tips, when these were last looked through.
+    reviewed: Option<(State, LastingTips)>,
+    /// Each has had its one chance to be merged away, which costs a resolution.
+    offered: BTreeSet<EventIndex>,
+    /// The heads' states and the uncounted heads, when all of the latter were found safe to cite.
+    checked: Option<(Merge, Vec<EventIndex>)>,
+    /// Those that have come to count since the log ended there. None does so twice without a new
+    /// event, or two that put each other out would take turns for ever.
+    readmitted: (LogIndex, BTreeSet<EventIndex>),
+}
+
+impl Outsiders {
+    pub(crate) fn start_over(&mut self) {
+        *self = Self::default();
+    }
+}
+
+impl Engine {
+    /// The test of ruling 3: whether `state` has a joined user of the sender's server, or allows
+    /// `event`.
+    pub(crate) fn lets_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
+        match mode {
+            AuthMode::Full => {
+                Ok(self.has_server_of(state, event)? || !self.soft_fails_against(event, state)?)
+            }
+            AuthMode::Provisional { .. } => self.seems_to_let_in(mode, state, event),
+        }
+    }
+
+    fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
+        let server = Prefix::server(event.sender().server_name());
+        Ok(state.tally(&self.buffer, server)?.joined > 0)
+    }
+
+    /// A partial state takes a sender's word for a membership that it omits. That is enough for a
+    /// server that the resident has listed. Anybody else's membership must pass the test itself.
+    fn seems_to_let_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
+        let mut event = self.buffer.event(event.index)?;
+        for _ in 0..MAX_FOLLOWED {
+            if self.has_server_of(state, &event)? {
+                return Ok(true);
+            } else if self.check_at(mode, &event, &event.auth, state)?.is_err() {
+                return Ok(false);
+            }
+            let slot = Slot::member(event.sender());
+            let is_omitted = mode.knowing(state).lookup(&self.buffer, slot)? == Lookup::Unknown;
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            let Some(member) = cited.in_slot(slot).filter(|_| is_omitted) else { return Ok(true) };
+            if member.membership() == Some(Membership::Join)
+                && self.outbox.destinations().contains(event.sender().server_name())
+                && !self.buffer.is_from_outside(member.index)?
+            {
+                return Ok(true);
+            }
+            event = member.clone();
+        }
+        Ok(false)
+    }
+
+    /// Whether an accepted event that has just arrived is to be set aside.
+    pub(super) fn comes_from_outside(&mut self, event: &Event, result: AuthResult) -> Result<bool> {
+        let (mode, current) = (self.mode(), self.current.state());
+        Ok(self.heads.indexes().next().is_some()
+            && !self.heads.behind().contains(&event.hash())
+            && (mode != AuthMode::Full || current != result.before)
+            && !self.lets_in(mode, current, event)?)
+    }
+
+    /// Spares a re-authorization the resolution of its `heads` for nearly every event.
+    pub(crate) fn every_head_lets_in(
+        &mut self,
+        heads: &Heads,
+        event: &Event,
+        result: AuthResult,
+    ) -> Result<bool> {
+        for state in BTreeSet::from_iter(heads.states().filter(|&it| it != result.before)) {
+            if !self.lets_in(AuthMode::Full, state, event)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sets aside an event that is no head.
+    pub(crate) fn keep_outside(&mut self, event: &Event) -> Result<()> {
+        tracing::debug!(id = %event.id(), "set aside an event from outside the room");
+        self.buffer.mark_from_outside(event.index)?;
+        self.add_lasting_tip(event)
+    }
+
+    /// A re-authorization has found that `event` counts, and with it its `predecessors`.
+    pub(crate) fn note_counted(
+        &mut self,
+        event: &Event,
+        predecessors: &Predecessors,
+    ) -> Result<()> {
+        if self.buffer.unmark_from_outside(event.index)? {
+            self.tips.remove(event.hash());
+        }
+        if predecessors.has_any_from_outside {
+            predecessors.all.iter().for_each(|&cited| self.tips.remove(cited));
+        }
+        Ok(())
+    }
+
+    /// If `event` closes a gap, its child may have been set aside only because we were behind.
+    pub(super) fn note_parent_of_outsider(&mut self, event: &Event) {
+        if self.is_bridged(event.hash()) {
+            self.outsiders.reviewed = None;
+        }
+    }
+
+    /// The tips that are set aside in this participation, among those charged to `server`.
+    pub(crate) fn outside_tips_of(
+        &mut self,
+        server: &ServerName,
+    ) -> Result<Vec<(EventIndex, AuthResult)>> {
+        self.outside_tips(|payer| payer == server.as_str())
+    }
+
+    fn outside_tips(
+        &mut self,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<(EventIndex, AuthResult)>> {
+        let (mode, mut found) = (self.mode(), Vec::new());
+        for tip in Vec::from_iter(self.tips.lasting().charged_to(is_wanted)) {
+            if let Some((index, meta)) = self.buffer.find_meta_of(tip)?
+                && self.buffer.is_from_outside(index)?
+                && meta.log_index >= Some(self.log.start())
+                && !self.heads.contains(index)
+                && let Some((result, _)) = mode.auth_result(&meta)
+                && result.verdict == Verdict::Accepted
+            {
+                found.push((index, result));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Looks again at what is set aside, and says whether that has changed the heads.
+    pub(super) fn review_outsiders(&mut self) -> Result<bool> {
+        if self.join.is_partial() || self.reauth.is_under_way() || self.current.is_interim() {
+            return Ok(false);
+        }
+        let now = Some((self.current.state(), self.tips.lasting().clone()));
+        if self.outsiders.reviewed != now {
+            let tips = self.outside_tips(|_| true)?;
+            if self.readmit(&tips)? {
+                return Ok(true);
+            }
+            self.outsiders.reviewed = now;
+            self.offer_for_merging(&BTreeSet::from_iter(tips.into_iter().map(|(tip, _)| tip)))?;
+        }
+        self.drop_harmful_uncounted_heads()?;
+        Ok(false)
+    }
+
+    /// Makes a head of each tip whose server is now in the room, or that the state allows and that
+    /// goes on from a head. To be allowed is not enough: a room that is opened again would then be
+    /// reset by whatever was planted while it was closed.
+    fn readmit(&mut self, tips: &[(EventIndex, AuthResult)]) -> Result<bool> {
+        if self.outsiders.readmitted.0 != self.log.end() {
+            self.outsiders.readmitted = (self.log.end(), BTreeSet::new());
+        }
+        let (state, mut has_any) = (self.current.state(), false);
+        for &(tip, result) in tips {
+            let tip = self.buffer.event(tip)?;
+            // One that was readmitted just now may descend from it.
+            if self.tips.lasting().server_of(tip.hash()).is_some()
+                && (self.has_server_of(state, &tip)?
+                    || self.follows_a_head(&tip)? && self.lets_in(AuthMode::Full, state, &tip)?)
+                && self.outsiders.readmitted.1.insert(tip.index)
+            {
+                // It stays among the tips until it is cited, for a re-authorization to find it there.
+                self.advance_heads(&tip, Basis::firm(result.after))?;
+                has_any = true;
+            }
+        }
+        Ok(has_any)
+    }
+
+    fn follows_a_head(&mut self, event: &Event) -> Result<bool> {
+        for parent in event.prev_events() {
+            if self.buffer.find(parent)?.is_some_and(|parent| self.heads.contains(parent)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn offer_for_merging(&mut self, tips: &BTreeSet<EventIndex>) -> Result<()> {
+        let gone = Vec::from_iter(self.outsiders.offered.extract_if(.., |it| !tips.contains(it)));
+        if !gone.is_empty() {
+            self.heads.retain_uncounted(|head| !gone.contains(&head));
+        }
+        for &tip in tips {
+            if !self.outsiders.offered.contains(&tip) {
+                self.heads.add_uncounted(tip);
+                self.outsiders.offered.extend(self.heads.is_uncounted(tip).then_some(tip));
+            }
+        }
+        Ok(())
+    }
+
+    fn drop_harmful_uncounted_heads(&mut self) -> Result<()> {
+        let heads = |heads: &Heads| Some((heads.merge(), Vec::from_iter(heads.uncounted())));
+        if self.heads.uncounted().next().is_some() && self.outsiders.checked != heads(&self.heads) {
+            let parents = self.parents_to_merge()?;
+            self.heads.retain_uncounted(|head| parents.contains(&head));
+            self.outsiders.checked = heads(&self.heads);
+        }
+        Ok(())
+    }
+
+    /// The parents for a dummy event. A branch below our join must pass the test too, whoever names it.
+    pub(crate) fn parents_to_merge(&mut self) -> Result<Vec<EventIndex>> {
+        let (mode, state, mut parents) = (self.mode(), self.current.state(), Vec::new());
+        for head in Vec::from_iter(self.heads.uncounted()) {
+            if !self.buffer.is_from_outside(head)?
+                && self.lets_in(mode, state, &*self.buffer.event(head)?)?
+            {
+                parents.push(head);
+            }
+        }
+        parents.extend(self.heads.to_cite());
+        parents.truncate(MAX_PARENTS);
+        self.add_harmless(parents, Vec::from_iter(self.heads.uncounted()))
+    }
+
+    /// The `parents` of a new event, and those tips from outside that it can merge away.
+    pub(crate) fn with_harmless_outsiders(
+        &mut self,
+        parents: Vec<EventIndex>,
+    ) -> Result<Vec<EventIndex>> {
+        let offered = self.heads.uncounted().filter(|it| self.outsiders.offered.contains(it));
+        self.add_harmless(parents, Vec::from_iter(offered))
+    }
+
+    /// Adds each of `others` that leaves the state after `parents` as it is. If that is costly to
+    /// find out, it is left out.
+    fn add_harmless(
+        &mut self,
+        mut parents: Vec<EventIndex>,
+        mut others: Vec<EventIndex>,
+    ) -> Result<Vec<EventIndex>> {
+        others.retain(|other| !parents.contains(other));
+        if others.is_empty() {
+            return Ok(parents);
+        }
+        let Some(state) = self.digest_after(&parents)? else { return Ok(parents) };
+        for other in others {
+            parents.push(other);
+            if parents.len() > MAX_PARENTS || self.digest_after(&parents)? != Some(state) {
+                parents.pop();
+            }
+        }
+        Ok(parents)
+    }
+
+    fn digest_after(&mut self, parents: &[EventIndex]) -> Result<Option<Digest>> {
+        let merge = self.merge_of(parents)?;
+        self.resolve_if_cheap(&merge)?.map(|state| state.digest(&self.buffer)).transpose()
+    }
+}

@@ -1,0 +1,220 @@
+//! Heads that have lost a race: they came before the event that put their sender's server out.
+//!
+//! Had they come after it, they would have been [set aside](super::outsiders). So among several
+//! heads, one that fails that test against the state without it is set aside too, the newest first,
+//! and its parents are tested likewise (ruling 3).
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use wade_graph::{Event, EventIndex, Graph, State};
+use wade_store::rooms::LogIndex;
+
+use super::{
+    authorize::{AuthMode, Basis},
+    heads::Heads,
+    merge_queue::Payer,
+    resolve::Merge,
+};
+use crate::{Result, engine::Engine};
+
+/// How many events are read at a time, to find out which events would be heads again. Beyond that
+/// a head goes on counting, and a merge then has it count on every server.
+const MAX_TRACED: usize = 8192;
+
+/// Whose heads are tested.
+#[derive(Clone, Copy)]
+pub(crate) enum Pass {
+    /// The room's own.
+    Live,
+    /// Those of the rows `before` this one.
+    Reauthorization {
+        before: LogIndex,
+    },
+    EndOfReauthorization,
+}
+
+/// The parents of a head that is taken away.
+struct Succession {
+    /// Those that are heads again.
+    parents: Vec<(EventIndex, Basis)>,
+    /// Heads that descend from the rest.
+    successors: Vec<EventIndex>,
+}
+
+enum Finding {
+    Counts,
+    /// The state without it is being resolved in the background.
+    Awaited,
+    HasLost(Succession),
+}
+
+impl Engine {
+    /// Says whether the heads have changed.
+    pub(super) fn set_aside_raced_heads(&mut self) -> Result<bool> {
+        if self.heads.are_tested() {
+            return Ok(false);
+        }
+        let mut heads = self.heads.take();
+        let have_changed = self.set_aside_raced(&mut heads, Pass::Live);
+        *self.heads = heads;
+        have_changed
+    }
+
+    /// Says whether `heads` have changed. Unless they [are tested](Heads::are_tested) afterwards, a
+    /// resolution is awaited.
+    pub(crate) fn set_aside_raced(&mut self, heads: &mut Heads, pass: Pass) -> Result<bool> {
+        let (mut have_changed, mut reads) = (false, MAX_TRACED);
+        // The test costs the square of the number of heads, and a crowd is merged away in any case.
+        'changed: while !heads.are_tested() && heads.vacancies() > 0 {
+            for head in self.doubtful_heads(heads, pass)? {
+                match self.test_head(heads, &head, pass, &mut reads)? {
+                    Finding::Counts => {}
+                    Finding::Awaited => return Ok(have_changed),
+                    Finding::HasLost(Succession { parents, successors }) => {
+                        heads.retract(head.index, self.author(&head), &parents, &successors);
+                        self.keep_outside(&head)?;
+                        have_changed = true;
+                        continue 'changed;
+                    }
+                }
+            }
+            break;
+        }
+        heads.mark_tested();
+        Ok(have_changed)
+    }
+
+    /// The heads that the state after some other head does not let in, the newest first.
+    fn doubtful_heads(&mut self, heads: &Heads, pass: Pass) -> Result<Vec<Arc<Event>>> {
+        let (mode, mut doubtful) = (self.mode_of(pass), Vec::new());
+        let states = BTreeSet::from_iter(heads.states());
+        for (head, own) in heads.indexes().zip(heads.states()).filter(|_| states.len() > 1) {
+            let head = self.buffer.event(head)?;
+            for &state in states.iter().filter(|&&state| state != own) {
+                if !self.lets_in(mode, state, &head)? {
+                    doubtful.push(head);
+                    break;
+                }
+            }
+        }
+        doubtful.sort_by_key(|head| Reverse((head.origin_server_ts(), head.hash())));
+        Ok(doubtful)
+    }
+
+    fn test_head(
+        &mut self,
+        heads: &Heads,
+        head: &Event,
+        pass: Pass,
+        reads: &mut usize,
+    ) -> Result<Finding> {
+        let Some(succession) = self.succession(heads, head, pass, reads)? else {
+            return Ok(Finding::Counts);
+        };
+        let others = heads.indexes().zip(heads.states()).filter(|&(other, _)| other != head.index);
+        let parents = succession.parents.iter().map(|(_, after)| after.state);
+        let without = heads.merge_of(others.map(|(_, state)| state).chain(parents));
+        Ok(match self.resolve_without(head, without, pass)? {
+            None => Finding::Awaited,
+            Some(state) if self.lets_in(self.mode_of(pass), state, head)? => Finding::Counts,
+            Some(_) => Finding::HasLost(succession),
+        })
+    }
+
+    fn resolve_without(&mut self, head: &Event, merge: Merge, pass: Pass) -> Result<Option<State>> {
+        match pass {
+            Pass::Reauthorization { .. } => self.resolve_for_reauth(merge),
+            Pass::EndOfReauthorization => self.resolve_now(&merge).map(Some),
+            Pass::Live => {
+                let state = self.resolve_if_cheap(&merge)?;
+                if state.is_none() {
+                    let payer = Payer::Server(head.sender().server_name().to_owned());
+                    self.merges.request(payer, merge, None);
+                }
+                Ok(state)
+            }
+        }
+    }
+
+    /// `None` if we cannot tell what the heads would be without `head`.
+    fn succession(
+        &mut self,
+        heads: &Heads,
+        head: &Event,
+        pass: Pass,
+        reads: &mut usize,
+    ) -> Result<Option<Succession>> {
+        let Some(mut parents) = self.possible_heads_before(head, pass, reads)? else {
+            return Ok(None);
+        };
+        // An event that is neither deeper nor later in the log than a parent does not descend from it.
+        // Each of the two can mislead: a depth is a claim, and a gap is filled late.
+        let (mut depth, mut row) = (u64::MAX, Some(LogIndex::MAX));
+        for &parent in parents.keys() {
+            depth = depth.min(self.buffer.event(parent)?.depth());
+            row = row.min(self.buffer.meta(parent)?.log_index);
+        }
+        let (mut seen, mut successors) = (BTreeSet::new(), Vec::new());
+        let others = heads.indexes().filter(|&other| other != head.index);
+        for start in Vec::from_iter(others.chain(parents.keys().copied())) {
+            let mut unvisited = vec![start];
+            while let Some(index) = unvisited.pop().filter(|_| !parents.is_empty()) {
+                let event = self.buffer.event(index)?;
+                if event.depth() <= depth && self.buffer.meta(index)?.log_index <= row {
+                    continue;
+                }
+                let Some(left) = reads.checked_sub(1) else { return Ok(None) };
+                *reads = left;
+                for id in event.prev_events() {
+                    if let Some(ancestor) = self.buffer.find(id)?.filter(|&it| seen.insert(it)) {
+                        let is_covered = parents.remove(&ancestor).is_some();
+                        successors.extend((is_covered && heads.contains(start)).then_some(start));
+                        unvisited.push(ancestor);
+                    }
+                }
+            }
+        }
+        Ok(Some(Succession { parents: parents.into_iter().collect(), successors }))
+    }
+
+    /// The accepted events of this participation that `head` directly follows, with the states after
+    /// them. `None` if it follows a gap or is our join, since it then stands for more than itself.
+    fn possible_heads_before(
+        &mut self,
+        head: &Event,
+        pass: Pass,
+        reads: &mut usize,
+    ) -> Result<Option<BTreeMap<EventIndex, Basis>>> {
+        let (mode, start) = (self.mode_of(pass), self.log.start());
+        let end = if let Pass::Reauthorization { before } = pass { before } else { LogIndex::MAX };
+        if self.buffer.meta(head.index)?.log_index <= Some(start) {
+            return Ok(None);
+        }
+        let (mut found, mut seen) = (BTreeMap::new(), BTreeSet::new());
+        let mut unvisited = head.prev_events().to_vec();
+        while let Some(id) = unvisited.pop() {
+            let Some((index, meta)) = self.buffer.find_meta(&id)? else { return Ok(None) };
+            let in_graph = mode.auth_result(&meta).filter(|_| meta.log_index < Some(end));
+            let (Some((result, provenance)), Some(left)) = (in_graph, reads.checked_sub(1)) else {
+                return Ok(None);
+            };
+            *reads = left;
+            if meta.below_join || meta.log_index < Some(start) || !seen.insert(index) {
+                continue;
+            } else if mode.rejects(&meta) {
+                unvisited.extend_from_slice(self.buffer.event(index)?.prev_events());
+            } else {
+                found.insert(index, Basis { state: result.after, provenance });
+            }
+        }
+        Ok(Some(found))
+    }
+
+    fn mode_of(&self, pass: Pass) -> AuthMode {
+        if matches!(pass, Pass::Live) { self.mode() } else { AuthMode::Full }
+    }
+}

@@ -1,0 +1,235 @@
+//! Whoever is out of the room cannot change it by citing old parents (ruling 3).
+
+mod attacks;
+
+use ruma::{OwnedEventId, server_name};
+use wade_graph::RoomVersion;
+use wade_store::{Limits, Sqlite, Store};
+
+use self::attacks::{ATTACKS, BOB, CAROL, MAL, OUT, Story, join, rule, say};
+use super::{
+    latecomers::ADA,
+    model::{FOUNDER, Model, member, topic},
+    server::Server,
+};
+
+const VERSIONS: [RoomVersion; 2] = [RoomVersion::V11, RoomVersion::V12];
+
+/// The server of the user who sent `join`, with partial state.
+fn joined_by(model: &Model, join: &OwnedEventId) -> Server {
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
+    let mut server = Server::new(&store, model[join].event.sender().server_name().as_str(), model);
+    server.join(model, join);
+    server
+}
+
+/// Ada's server, with full state and nothing since her join.
+fn adas(story: &Story) -> Server {
+    let mut server = joined_by(&story.model, &story.adas_join);
+    server.resync(&story.model);
+    server
+}
+
+fn push(server: &mut Server, model: &Model, ids: &[OwnedEventId]) {
+    for id in ids {
+        server.push(model, id);
+        server.fetch_all(model);
+    }
+}
+
+fn has_state_after(server: &Server, model: &Model, id: &OwnedEventId) -> bool {
+    server.whole(model, server.engine.status().state.full().unwrap().state()) == model[id].after
+}
+
+/// Runs `play` on each story. It gives a server whose user then merges what there is and speaks. The
+/// attack must leave no trace in its state, nor in the state that others work out for that message.
+#[track_caller]
+fn assert_withstood(play: impl Fn(&mut Story) -> (Server, &'static str)) {
+    let mut broken = Vec::new();
+    for (version, (name, tell)) in VERSIONS.iter().flat_map(|v| ATTACKS.iter().map(move |a| (v, a)))
+    {
+        let mut story = Story::new(*version);
+        tell(&mut story);
+        let (mut server, user) = play(&mut story);
+        let (tip, model) = (story.tip(), &mut story.model);
+        let was_intact = has_state_after(&server, model, &tip);
+        server.merge_any_fork(model);
+        let said = server.send(model, say(user));
+        if !(was_intact
+            && has_state_after(&server, model, &tip)
+            && said.is_ok_and(|said| model[&said].after == model[&tip].after))
+        {
+            broken.push(format!("{name} in version {}", version.id()));
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn nobody_outside_the_room_changes_it() {
+    assert_withstood(|story| {
+        let mut server = adas(story);
+        push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+        (server, ADA)
+    });
+}
+
+#[test]
+fn nor_with_a_restart_after_each_event_and_all_authorized_again() {
+    assert_withstood(|story| {
+        let mut server = adas(story);
+        for id in story.honest.iter().chain(&story.attack) {
+            server.push(&story.model, id);
+            server.restart();
+        }
+        server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        server.engine.commit().unwrap();
+        server.restart();
+        (server, ADA)
+    });
+}
+
+#[test]
+fn nor_if_the_attack_comes_backwards_and_in_one_piece() {
+    assert_withstood(|story| {
+        let mut server = adas(story);
+        let all = story.honest.iter().rev().chain(story.attack.iter().rev());
+        let (honest, attack): (Vec<_>, _) = all.partition(|id| story.honest.contains(id));
+        for ids in [honest, attack] {
+            let events = ids.iter().map(|&id| story.model[id].event.clone()).collect();
+            server.engine.receive(events, server_name!("hub"), crate::Arrival::Pushed).unwrap();
+            server.run();
+        }
+        (server, ADA)
+    });
+}
+
+#[test]
+fn nor_through_a_server_whose_user_speaks_under_partial_state() {
+    assert_withstood(|story| {
+        let mut server = joined_by(&story.model, &story.adas_join);
+        push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+        server.restart();
+        server.send(&mut story.model, say(ADA)).unwrap();
+        server.resync(&story.model);
+        (server, ADA)
+    });
+}
+
+#[test]
+fn nor_through_a_latecomer_to_which_the_attack_is_a_branch_below_its_join() {
+    const LATE: &str = "@late:latecomer";
+    assert_withstood(|story| {
+        let late = story.then([member(ADA, LATE, "invite"), join(LATE)]);
+        let mut server = joined_by(&story.model, &late);
+        server.resync(&story.model);
+        push(&mut server, &story.model, &story.attack);
+        server.resync(&story.model);
+        let tip = story.attack.last().unwrap();
+        let index = server.view().find(tip).unwrap().unwrap().index;
+        for _ in 0..2 {
+            server.engine.add_uncounted_head(index, server_name!("hub")).unwrap();
+            server.resync(&story.model);
+        }
+        (server, LATE)
+    });
+}
+
+#[test]
+fn what_was_planted_does_not_count_when_the_room_is_opened_again() {
+    assert_withstood(|story| {
+        let mut server = adas(story);
+        push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+        let opening = story.then([rule(FOUNDER, "public")]);
+        server.push(&story.model, &opening);
+        server.restart();
+        (server, ADA)
+    });
+}
+
+#[test]
+fn heads_that_came_before_the_closing_are_set_aside_when_it_comes() {
+    for (version, is_partial) in VERSIONS.into_iter().flat_map(|v| [(v, false), (v, true)]) {
+        let mut story = Story::new(version);
+        let old = story.close([]);
+        story.fork(&[&old], [join(OUT), join(OUT)]);
+        let mut server = joined_by(&story.model, &story.adas_join);
+        if !is_partial {
+            server.resync(&story.model);
+        }
+        let (before, after) = story.honest.split_at(2);
+
+        push(&mut server, &story.model, &[before, &story.attack, after].concat());
+        server.resync(&story.model);
+
+        assert_eq!(server.view().head_ids(10).unwrap(), [story.tip()], "{is_partial}");
+        assert!(has_state_after(&server, &story.model, &story.tip()));
+    }
+}
+
+#[test]
+fn what_is_set_aside_is_passed_on_and_counts_once_a_member_descends_from_it() {
+    for version in VERSIONS {
+        let mut story = Story::new(version);
+        let old = story.close([]);
+        let planted = story.fork(&[&old], [join(OUT), say(OUT)]);
+        let mut server = adas(&story);
+        push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+        assert_eq!(server.tips_for("hub"), [planted]);
+
+        let merge = story.model.add(say(FOUNDER));
+        server.push(&story.model, &merge);
+
+        server.assert_agrees(&story.model);
+        assert_eq!(server.view().head_ids(10).unwrap(), [merge]);
+        assert!(server.tips_for("hub").is_empty());
+    }
+}
+
+#[test]
+fn an_event_from_outside_that_changes_nothing_is_merged_away() {
+    let mut story = Story::new(RoomVersion::V11);
+    let old = story.then([join(MAL)]);
+    story.then([member(FOUNDER, MAL, "ban")]);
+    story.fork(&[&old], [say(MAL)]);
+    let mut server = adas(&story);
+    push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+    server.restart();
+    assert_eq!(server.view().head_ids(10).unwrap(), [story.tip()]);
+
+    let merge = server.merge_any_fork(&mut story.model).unwrap();
+
+    assert_eq!(story.model.heads(), [merge]);
+    server.assert_agrees(&story.model);
+}
+
+#[test]
+fn what_a_banned_user_did_counts_if_the_ban_is_undone() {
+    let mut story = Story::new(RoomVersion::V11);
+    let levels = story.model.levels(FOUNDER, serde_json::json!({BOB: 60, CAROL: 50}));
+    let fork = story.then([join(BOB), join(CAROL), levels]);
+    story.then([member(BOB, CAROL, "ban")]);
+    let demotion = story.model.levels(FOUNDER, serde_json::json!({CAROL: 50}));
+    story.fork(&[&fork], [member(CAROL, MAL, "ban"), topic(CAROL, "Knitting")]);
+    story.fork(&[&fork], [demotion]);
+    let mut server = adas(&story);
+
+    push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+
+    server.assert_agrees(&story.model);
+}
+
+#[test]
+fn a_join_across_a_gap_in_which_the_room_was_opened_counts_once_the_gap_is_filled() {
+    let mut story = Story::new(RoomVersion::V11);
+    story.close([]);
+    let mut server = adas(&story);
+    push(&mut server, &story.model, &story.honest);
+    let joined = story.then([rule(FOUNDER, "public"), say(FOUNDER), join(OUT)]);
+
+    server.push(&story.model, &joined);
+    server.supply_state(&story.model, &joined);
+    push(&mut server, &story.model, &story.honest);
+
+    server.assert_agrees(&story.model);
+}
