@@ -7,6 +7,7 @@ mod arrival;
 mod backfill_auth;
 mod cases;
 mod copy;
+mod disclosure;
 mod early_messages;
 mod expiry;
 mod false_states;

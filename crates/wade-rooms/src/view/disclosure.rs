@@ -21,7 +21,7 @@ use wade_graph::{
 };
 use wade_store::rooms::Display;
 
-use crate::{LogEntry, Removal, Result, Status, View};
+use crate::{LogEntry, Removal, Result, Status, View, engine::entry_time_field};
 
 /// An event in the form in which one server may have it.
 #[derive(Clone, Debug)]
@@ -265,16 +265,20 @@ impl View {
                 (then.is_some_and(|members| members.joined > 0), true)
             }
         };
-        // A message that has no state yet is withheld and not redacted. The server may turn out to
-        // be entitled to it, and would keep the redacted copy.
-        let is_decided =
-            meta.log_index.is_some() || meta.supplied_state.is_some() || meta.is_rejected();
+        // While the full state before a message is yet to come, it is withheld and not redacted. The
+        // server may turn out to be entitled to it, and would keep the redacted copy.
+        let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
+            || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
+            || meta.is_rejected();
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
         } else if is_about(server, event) || was_there && self.is_visible_to(server, event)? {
             Share::All
         } else if is_decided {
             Share::Redacted
+        } else if event.state_key().is_some() && self.is_open_to(server)? {
+            // Others cite it, and `/state` would give it to any member.
+            Share::All
         } else {
             Share::Nothing
         })
@@ -344,10 +348,13 @@ impl View {
             (None, None) => return self.may_see_without_state(server, event),
         };
         let (visibility, members) = (visibility_in(state)?, state.known_on(self, server)?);
-        // A partial state may omit the server's members, so our own users' events go to all on the list.
+        // A partial state may omit the server's members, so our own users' events go to all who were on
+        // the list when we signed them. Both times are by our own clock.
         let is_presumed_in = state.is_partial()
             && self.status.destinations.contains(server)
-            && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some();
+            && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some()
+            && self.store().room_field(self.number(), &entry_time_field(server))?
+                <= Some(event.origin_server_ts());
         Ok(visibility >= HistoryVisibility::Shared
             || members.joined > 0
             || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))

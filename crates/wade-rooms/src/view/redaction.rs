@@ -89,8 +89,10 @@ impl View {
     }
 
     /// Whether it is a redaction that we do not apply. A client would, so none is given it.
+    ///
+    /// That includes one without a target: a client may look where other room versions name it.
     pub(super) fn is_void_redaction(&self, event: &Event) -> Result<bool> {
-        let Some(target) = event.redacts(self.version()) else { return Ok(false) };
+        let Some(target) = event.redacts(self.version()) else { return Ok(event.is_redaction()) };
         let is_own = self.find(&target)?.is_some_and(|target| is_by_same_server(event, &target));
         Ok(!is_own && !self.cache.has_power_to_redact(event)?)
     }

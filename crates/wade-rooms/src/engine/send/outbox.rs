@@ -153,6 +153,8 @@ impl Engine {
             for server in servers {
                 if !self.outbox.destinations.contains(server) {
                     self.entitle(server, Span { start: self.outbox.floor(), end: None });
+                    // It may have joined since our users began to speak.
+                    self.outbox.note_newcomer(server);
                 }
             }
         }

@@ -1,0 +1,119 @@
+//! What other servers are given while the state is partial, and what no client is given.
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name, server_name};
+use serde_json::json;
+use wade_graph::{Body, RoomVersion, Verified};
+use wade_store::{Limits, Sqlite, Store, rooms::ClientTransaction};
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, room},
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
+    server::Server,
+};
+use crate::Members;
+
+const LATE: &str = "@late:later";
+
+/// Ada has joined a room whose history is for the joined only, and its resident has listed the servers.
+fn partial_room() -> (Model, Server) {
+    let mut model = room();
+    let visibility = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
+    let join = model.add(member(ADA, ADA, "join"));
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
+    let mut server = Server::new(&store, "newcomer", &model);
+    let mut state = model[&join].before.clone();
+    state.retain(|(kind, _), _| kind.to_string() != "m.room.member");
+    let state = server.make_state(&model, &state);
+    let members = Members::Omitted {
+        servers_in_room: vec![owned_server_name!("rogue")],
+        unverified: [].into(),
+        has_only_settings: false,
+    };
+    let join = model[&join].event.clone();
+    server.engine.join(join, owned_server_name!("hub"), Vec::new(), state, members).unwrap();
+    server.run();
+    (model, server)
+}
+
+fn now(model: &mut Model) -> MilliSecondsSinceUnixEpoch {
+    model.clock += 10;
+    MilliSecondsSinceUnixEpoch(model.clock.into())
+}
+
+/// Ada's client sends a message.
+fn ada_says(model: &mut Model, server: &mut Server) -> OwnedEventId {
+    let (user, device, id) = (ADA.try_into().unwrap(), "PHONE".into(), "1".into());
+    let transaction = ClientTransaction { user, device, scope: "send".to_owned(), id };
+    let id = server.engine.send(&message(ADA, "A secret"), Some(transaction), now(model)).unwrap();
+    server.run();
+    let event = server.view().find(&id).unwrap().unwrap();
+    model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact))
+}
+
+fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
+    server.view().find_copy_for(to.try_into().unwrap(), id).unwrap().is_some()
+}
+
+#[test]
+fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
+    for is_listed_by_a_witness in [false, true] {
+        let (mut model, mut server) = partial_room();
+        let secret = ada_says(&mut model, &mut server);
+        let join = model.add(member(LATE, LATE, "join"));
+        if is_listed_by_a_witness {
+            let list = [owned_server_name!("later")];
+            server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
+        }
+        server.push(&model, &join);
+        server.engine.record_entry_times(now(&mut model));
+        server.run();
+        server.restart();
+
+        assert!(server.serves("rogue", &secret));
+        assert!(!is_given(&server, "later", &secret));
+        server.resync(&model);
+        assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
+    }
+}
+
+#[test]
+fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
+    let (mut model, mut server) = partial_room();
+    let [said, set] = [message(FOUNDER, "For all members"), topic(FOUNDER, "Knitting")]
+        .map(|draft| model.add(draft));
+    server.push(&model, &said);
+    server.push(&model, &set);
+
+    assert!(!is_given(&server, "rogue", &said));
+    assert!(server.serves("rogue", &set));
+    server.resync(&model);
+    assert!(server.serves("rogue", &said));
+}
+
+/// A client may look for the target in the place where the other room versions have it.
+#[test]
+fn no_client_is_given_a_redaction_that_names_its_target_in_the_wrong_place() {
+    for version in [RoomVersion::V10, RoomVersion::V11] {
+        let mut model = Model::new(version, 1);
+        model.add(member(MALLORY, MALLORY, "join"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let target = model.add(message(FOUNDER, "The rules"));
+        server.push(&model, &target);
+        let redaction = draft(MALLORY, "m.room.redaction", None, json!({}));
+        let redaction = model.sign_after(redaction, &model.heads(), &[]);
+        let redaction = match version {
+            RoomVersion::V10 => {
+                reissued(version, &redaction, "content", json!({"redacts": target}))
+            }
+            _ => reissued(version, &redaction, "redacts", json!(target)),
+        };
+        let id = model.adopt(redaction);
+
+        server.push(&model, &id);
+
+        let view = server.view();
+        assert!(!view.is_for_clients(&view.find(&id).unwrap().unwrap()).unwrap());
+    }
+}
