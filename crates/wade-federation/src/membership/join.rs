@@ -174,6 +174,7 @@ impl Remote {
         let enter = async {
             let way = way_in(&room, &resident, &answer, keys).await;
             let (listed, members) = self.take_in(&room, &join, &answer, &way).await?;
+            self.peer_clients.source(&room, resident.clone()).hold_auth_chain_of(&join).await?;
             tracing::debug!(%resident, "the answer is held");
             let members = match members {
                 Members::Included if self.needs_resync(&room, &listed, &resident, via).await? => {

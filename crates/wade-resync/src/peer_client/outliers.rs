@@ -95,6 +95,17 @@ impl PeerClient {
         Ok(early)
     }
 
+    /// Has the room hold what our `join` cites, if the resident's answer has left any of it out. Synapse
+    /// gives only the auth chain of the state that it lists, and that may lack the member who has
+    /// authorized a restricted join.
+    pub async fn hold_auth_chain_of(&self, join: &Verified) -> Result<()> {
+        if self.missing_links(std::slice::from_ref(join)).await?.1.is_empty() {
+            return Ok(());
+        }
+        let resident = self.by(Route::JoinAnswer);
+        resident.hold(resident.ask(Question::AuthChain(join.id().to_owned())).await?.events).await
+    }
+
     /// The events that cite one which is neither held nor among `early`, and those they cite.
     pub(super) async fn missing_links(
         &self,

@@ -16,6 +16,7 @@ mod pebble;
 mod person;
 mod policy_servers;
 mod repair;
+mod restricted_joins;
 mod single_sign_on;
 mod sliding_sync;
 mod status_page;
