@@ -14,9 +14,8 @@ use tokio::{
     sync::Semaphore,
     time::{self, Instant},
 };
-use wade_graph::{
-    MAX_PDU_BYTES, Malformed, Pdu, RoomVersion, SignatureError, Unverified, Verified,
-};
+use wade_graph::{Malformed, Pdu, RoomVersion, SignatureError, Unverified, Verified};
+use wade_limits::sizes;
 use wade_rooms::Room;
 use wade_tasks::spawn;
 
@@ -25,9 +24,6 @@ use crate::{
     key_ring::{Asker, KeyUse, Provenance},
     threads::{Background, on_one_of},
 };
-
-/// Room for an event of the largest size together with an `unsigned` that quotes two more.
-const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
 
 /// About 10 ms of work. A transaction is smaller, and so never queues behind a resync.
 const SLICE: usize = 128;
@@ -385,7 +381,7 @@ pub fn parse(
     room: &RoomId,
     json: &RawValue,
 ) -> Result<Unverified, Malformed> {
-    if json.get().len() > MAX_RECEIVED_BYTES {
+    if json.get().len() > sizes::EVENT_AS_RECEIVED {
         return Err(Malformed::TooLarge);
     }
     let event = Unverified::parse(version, json)?;

@@ -40,6 +40,10 @@ pub const SERVER_LIST: usize = 256 * KIB;
 /// An answer with one event or template in it, and perhaps a preview of the room.
 pub const EVENT_ANSWER: usize = 8 * EVENT;
 
+/// One event as a peer may write it, and an answer that has nothing else. Synapse's escapes make it
+/// up to six times as long, and its `unsigned` may quote several more. Only the canonical size is judged.
+pub const EVENT_AS_RECEIVED: usize = 32 * EVENT;
+
 /// An answer with up to a hundred events of the largest size.
 pub const PAGE_ANSWER: usize = 8 * MIB;
 

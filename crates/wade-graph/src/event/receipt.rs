@@ -355,10 +355,15 @@ impl std::ops::Deref for Verified {
 }
 
 /// Like Synapse, we take an event whatever its `unsigned` holds, even a fraction.
-fn without_unsigned(json: &RawValue) -> serde_json::Result<CanonicalJsonObject> {
+fn without_unsigned(json: &RawValue) -> Result<CanonicalJsonObject, Malformed> {
     let mut members: BTreeMap<String, &RawValue> = serde_json::from_str(json.get())?;
     members.remove("unsigned");
-    serde_json::from_str(&serde_json::to_string(&members)?)
+    let json = serde_json::to_string(&members)?;
+    // No escape is more than six times as long as its character, and a tree of values is costly.
+    if json.len() > 7 * MAX_PDU_BYTES {
+        return Err(Malformed::TooLarge);
+    }
+    Ok(serde_json::from_str(&json)?)
 }
 
 pub(crate) fn members_of(canonical: &RawValue) -> Result<Object<'_>, Malformed> {

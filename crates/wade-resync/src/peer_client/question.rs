@@ -68,7 +68,7 @@ impl PeerClient {
         let mut asked_for = None;
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {
-                let limits = Limits { max_bytes: sizes::EVENT_ANSWER as u64, ..LIMITS };
+                let limits = Limits { max_bytes: sizes::EVENT_AS_RECEIVED as u64, ..LIMITS };
                 let request = get_event::v1::Request::new(id.clone());
                 let pdu = self.send_within(request, limits).await?.pdu;
                 self.report_if_keyless(&id, &pdu, KeySearch::UnderWay).await?;

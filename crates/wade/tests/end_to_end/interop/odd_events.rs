@@ -84,3 +84,31 @@ async fn no_event_that_a_member_pushes_to_us_cuts_synapse_off() {
         agree_on_state(room, &ada, &sam).await;
     }
 }
+
+/// Synapse's answers write DEL as `\u007f`, so an event of 60 kB comes as 360 kB.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn events_that_synapse_writes_six_times_as_long_are_taken() {
+    let world = World::new();
+    let (wade, (synapse, gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (olive, reg, gus) = tokio::join!(
+        User::register(synapse.client(), "olive"),
+        User::register(synapse.client(), "reg"),
+        wade.user("gus")
+    );
+    let room = olive.create_room(json!({ "preset": "public_chat", "name": "Odd" })).await;
+    reg.join(&room, &gate.address().to_string()).await;
+    let (member, padding) = (format!("m.room.member/{}", escape(&reg.id)), "\x7f".repeat(60_000));
+    // The second may come with the first one's content in its `unsigned`.
+    for name in ["Reg", "Reginald"] {
+        let content = json!({ "displayname": name, "membership": "join", "padding": padding });
+        reg.set_state(&room, &member, content).await;
+    }
+    reg.set_state(&room, &member, json!({ "membership": "join", "padding": padding })).await;
+    olive.say(&room, "Welcome").await;
+
+    gus.join(&room, &gate.address().to_string()).await;
+
+    agree_on_state(&room, &olive, &gus).await;
+    assert_eq!(gus.content(&room, &member).await.ok()["padding"], padding);
+}
