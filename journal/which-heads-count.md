@@ -1,0 +1,42 @@
+# An event from a server that is out of the room is no head
+
+## The problem
+
+We counted every accepted event without a descendant as a head, so that the state was a function of the events. But anybody can make an accepted event on parents
+from when the room was public, and resolving that state into the present one [puts the members out](bugs/an-outsider-empties-a-closed-room.md).
+Synapse is safe because it leaves out what soft-fails, and pays with a state that depends on the order of arrival.
+
+## Options
+
+They were compared in a model on Synapse's rules and resolution, in versions 11 and 12.
+
+| | attacks that succeed, of 88 | honest histories that end in disagreement |
+|---|---|---|
+| All heads count (built, replaced) | 76 | none |
+| Resolve all heads, and drop those whose senders are then out | 44: an outsider who joins twice is in | none |
+| Replay from the create event, the most powerful first | 14 | none |
+| Soft failure decides, as in Synapse | 4 | 117 of 8,000 |
+| **Set aside what comes from a server that is out, and merge the rest** | 4 | 11 of 12,000 |
+
+The four are a member's and a knocker's, which Matrix allows.
+
+## The choice
+
+An event is set aside if the current state does not allow it and has no joined user of its sender's server. It is held and passed on as a tip, and counts once an event that
+counts descends from it. A head that fails the same test against the state without it is set aside too, so that it seldom matters which came first. Where it does,
+whoever counts the event has a fork, and [merges](merging-forks.md) it.
+
+Three things keep little set aside:
+
+- A tip that would change nothing is cited by our next event, or by a dummy event. That is every message which merely crossed its sender's ban. It is never a head meanwhile,
+  since the next change of state could make it harmful.
+- A tip counts once its server is in the room. A member could cite old parents anyway.
+- So does one that the state allows and that follows a head. It came across a gap, and we were merely behind.
+
+To be allowed again is not enough. Otherwise what was planted in a closed room would reset it when it is opened.
+
+Under partial state a cited join is believed only of a server that the resident has listed. Re-authorization applies the test again, to the full state as it was at each row.
+
+## Whether it still stands
+
+Yes.
