@@ -404,6 +404,7 @@ async fn a_provisional_join_gives_no_right_to_read_a_private_room() {
     let its_user = json!({ "user_id": puppet.user() });
     ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "public" })).await;
     let mut banned = Member::join_through(puppet, &hub, &ada, &room).await;
+    let accomplice = Member::join_through(Puppet::new(world).await, &hub, &ada, &room).await;
     banned.rules[1] =
         ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
     ada.post(&format!("/rooms/{room}/ban"), its_user).await.ok();
@@ -412,8 +413,16 @@ async fn a_provisional_join_gives_no_right_to_read_a_private_room() {
     ada.act(&room, "invite", &bob).await.ok();
     bob.join(&room, hub.name()).await;
     let secret = bob.say(&room, AFTER_THE_BAN).await;
-    let join = banned.join_again(&room, &secret);
-    victim.withstands(push(&banned.server, newcomer.name(), [join.clone()])).await.ok();
+    // Without a member's invite, the join would be set aside and not even count provisionally.
+    let fields = json!({
+        "type": "m.room.member", "state_key": banned.server.user(), "depth": 999,
+        "content": { "membership": "invite" }, "prev_events": [secret],
+        "auth_events": [accomplice.join, banned.rules[0], banned.rules[1]],
+    });
+    let invite = event(&accomplice.server, &room, fields);
+    banned.join.clone_from(&invite.0);
+    let join = banned.join_again(&room, &invite.0);
+    victim.withstands(push(&banned.server, newcomer.name(), [invite, join.clone()])).await.ok();
     bob.sees(&room, &join.0).await;
 
     let request = get_event::Request::new(secret.parse().unwrap());

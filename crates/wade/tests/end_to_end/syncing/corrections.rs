@@ -133,6 +133,12 @@ async fn a_soft_failed_event_reaches_the_state_but_not_the_timeline() {
     let ada = hub.user("ada").await;
     let room = ada.create_public_room().await;
     let leaver = Moderator::appoint(&world, &hub, &ada, &room).await;
+    // The server stays in the room. Otherwise the topic would be set aside.
+    let mut template = leaver.puppet.make_join(&room, hub.name()).await.ok();
+    let other = json!(format!("@other:{}", leaver.puppet.name()));
+    (template["event"]["sender"], template["event"]["state_key"]) = (other.clone(), other);
+    template["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != leaver.join);
+    leaver.puppet.ask(hub.name(), leaver.puppet.send_join(&room, &template)).await.ok();
     let leave = make_leave::Request::new(room.parse().unwrap(), leaver.puppet.user());
     let (id, leave) = leaver.puppet.sign(&leaver.puppet.ask(hub.name(), leave).await.ok());
     leaver
