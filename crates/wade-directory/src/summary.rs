@@ -122,8 +122,10 @@ impl Directory {
         match asker.clone() {
             Asker::Anonymous => Ok(None),
             Asker::User(user) => {
-                let id = id.to_owned();
+                let (is_live, id) = (self.live_room(id).is_some(), id.to_owned());
                 let record = self.store.read(move |store| store.membership(&user, &id)).await?;
+                // Anybody can send an invite. It opens a room that we are in once the room has it.
+                let record = record.filter(|record| !is_live || record.outside.is_none());
                 Ok(record.map(|record| record.membership))
             }
             Asker::Server(server) => {

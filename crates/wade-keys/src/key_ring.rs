@@ -148,6 +148,19 @@ impl KeyRing {
         })
     }
 
+    /// Whether a second-hand key rests on more than the word of the `supplier` of the events that it
+    /// verifies, and does not go against what we know of `server` ourselves.
+    pub(crate) fn is_corroborated(
+        &self,
+        room: &RoomId,
+        server: &ServerName,
+        id: &str,
+        supplier: &ServerName,
+    ) -> bool {
+        self.0.ring.read(server, |held| Some(held.is_corroborated(room, id, supplier)))
+            == Some(true)
+    }
+
     /// Whether the keys at hand verify `event`.
     pub(crate) fn verifies(&self, room: &RoomId, event: &Unverified, key_use: KeyUse) -> bool {
         let at = event.origin_server_ts();

@@ -5,7 +5,12 @@
 //! [`Verifier::check`] checks the ACL and the signatures, and gives a [`Verified`]. Everything else
 //! here finds the keys for it, and chooses the thread that it runs on.
 
-use std::{cell::RefCell, num::NonZeroUsize, sync::Arc, thread};
+use std::{
+    cell::{Cell, RefCell},
+    num::NonZeroUsize,
+    sync::Arc,
+    thread,
+};
 
 use futures_util::{StreamExt, future, stream};
 use ruma::{OwnedEventId, OwnedServerName, RoomId, ServerName};
@@ -109,20 +114,28 @@ impl Verifier {
         let key = |event: &Unverified, server: &ServerName, id: &str| {
             self.keys.event_key(&way.room_id, server, id, event.origin_server_ts(), key_use, asker)
         };
-        // History comes from any member, so a witness's key does not prove a change of state in it.
-        let second_hand_proves = |event: &Unverified| {
-            way.route != Route::Backfill || event.claimed().state_key().is_none()
+        let proves = |event: &Unverified, server: &ServerName, id: &str, provenance| {
+            if provenance > Provenance::Witnesses || event.claimed().state_key().is_none() {
+                true
+            } else if way.route.brings_state_at_join() {
+                self.keys.is_corroborated(&way.room_id, server, id, &way.origin)
+            } else {
+                // History comes from any member, so a witness's key proves no change of state in it.
+                way.route != Route::Backfill
+            }
         };
 
         let usual = Unverified::verify_usual(events, |event, server, id| {
             let (key, provenance) = key(event, server, id)?;
-            (provenance > Provenance::Witnesses || second_hand_proves(event)).then_some(key)
+            proves(event, server, id, provenance).then_some(key)
         });
         let verify_fully = |event: Box<Unverified>| {
             // They are noted as they are used, since a better key may arrive meanwhile.
             let (second_hand, claim) = (RefCell::new(Vec::new()), Unverified::clone(&event));
+            let is_proof = Cell::new(true);
             let outcome = event.verify(|server, id| {
                 let (key, provenance) = key(&claim, server, id)?;
+                is_proof.set(is_proof.get() && proves(&claim, server, id, provenance));
                 if provenance == Provenance::Witnesses {
                     second_hand.borrow_mut().push((server.to_owned(), *key.as_bytes()));
                 }
@@ -130,8 +143,17 @@ impl Verifier {
             });
             let second_hand = second_hand.into_inner();
             match outcome {
-                Ok(event) if second_hand.is_empty() || second_hand_proves(&claim) => Ok(event),
+                Ok(event) if is_proof.get() => Ok(event),
                 Ok(_) => Ok(claim.take_without_proof()),
+                // Its server may have had another key under that ID, so that is no verdict here.
+                Err((event, SignatureError::Bad(_))) if way.takes_unproven(&event) => {
+                    tracing::debug!(
+                        "{:?} has no proof of {}: a signature is wrong",
+                        way.route,
+                        event.id()
+                    );
+                    Err(refusal_for_now(event, second_hand))
+                }
                 Err((event, error)) => Err(way.logged(&claim, refusal(event, error, second_hand))),
             }
         };
@@ -236,9 +258,7 @@ impl Verifier {
         }
         #[expect(clippy::disallowed_methods, reason = "ruling 4")]
         let last_resort = |outcome| match outcome {
-            Err(Refused::KeyUnavailable { event, .. })
-                if way.route.brings_state_at_join() && event.claimed().state_key().is_some() =>
-            {
+            Err(Refused::KeyUnavailable { event, .. }) if way.takes_unproven(&event) => {
                 Ok(event.take_without_proof())
             }
             decided => decided,
@@ -270,6 +290,13 @@ impl Verifier {
     #[expect(clippy::disallowed_methods, reason = "it comes back as a bare PDU")]
     pub fn our_own(&self, room: &RoomId, event: Unverified) -> Option<Pdu> {
         self.keys.have_we_signed(room, &event).then(|| event.take_without_proof().into_pdu())
+    }
+
+    /// Whether we have all the keys for `event` first-hand, and they do not verify it.
+    pub fn is_signed_wrongly(&self, way: &WayIn, event: &Unverified) -> bool {
+        let (room, first_hand) = (&way.room_id, KeyUse::FirstHandOnly);
+        KeyNeed::of(event).all(|need| self.keys.meets(&need, room, first_hand))
+            && !self.keys.verifies(room, event, first_hand)
     }
 
     /// Whether the keys at hand verify an event that `room` holds.
@@ -361,16 +388,26 @@ impl Verifier {
 fn refusal(
     event: Box<Unverified>,
     error: SignatureError,
-    second_hand: Vec<(OwnedServerName, [u8; 32])>,
+    mut second_hand: Vec<(OwnedServerName, [u8; 32])>,
 ) -> Refused {
-    let mut needs = Vec::from_iter(KeyNeed::of(&event));
-    if let SignatureError::Bad(server) = error {
-        let doubted = second_hand.into_iter().filter(|(owner, _)| *owner == server);
-        let doubted = Vec::from_iter(doubted.map(|(_, key)| key));
-        match needs.iter_mut().find(|need| need.server() == server) {
-            Some(need) if !doubted.is_empty() => need.doubt(doubted),
-            _ => return Refused::BadSignature(server),
+    match error {
+        SignatureError::Bad(server) if second_hand.iter().all(|(owner, _)| *owner != server) => {
+            Refused::BadSignature(server)
         }
+        SignatureError::Bad(server) => {
+            second_hand.retain(|(owner, _)| *owner == server);
+            refusal_for_now(event, second_hand)
+        }
+        _ => refusal_for_now(event, Vec::new()),
+    }
+}
+
+/// Asks for keys other than the `doubted` ones.
+fn refusal_for_now(event: Box<Unverified>, doubted: Vec<(OwnedServerName, [u8; 32])>) -> Refused {
+    let mut needs = Vec::from_iter(KeyNeed::of(&event));
+    for need in &mut needs {
+        let theirs = doubted.iter().filter(|(owner, _)| owner == need.server());
+        need.doubt(theirs.map(|&(_, key)| key).collect());
     }
     Refused::KeyUnavailable { event, needs }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
+use wade_graph::Unverified;
 use wade_rooms::{Room, Rooms};
 
 use crate::{
@@ -143,6 +144,14 @@ impl WayIn {
             let status = status.borrow();
             status.is_live() && !status.acl.allows(&self.origin)
         })
+    }
+
+    /// Whether `event` is taken without proof if no key verifies it (ruling 4). One that lacks a
+    /// signature altogether was never valid anywhere.
+    pub(crate) fn takes_unproven(&self, event: &Unverified) -> bool {
+        self.route.brings_state_at_join()
+            && event.claimed().state_key().is_some()
+            && event.required_signatures().iter().all(|by| by.key_ids().next().is_some())
     }
 
     pub(crate) fn asker(&self) -> Asker {

@@ -41,6 +41,7 @@ mod redactions;
 mod room;
 mod rooms;
 mod scratch;
+mod seal;
 mod send_gate;
 mod status;
 #[cfg(test)]

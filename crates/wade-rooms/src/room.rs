@@ -357,7 +357,13 @@ impl Room {
             StateIds::Whole(_) => self.status.borrow().reference_state,
             StateIds::Relative { base, .. } => base.state(),
         };
-        Ok(self.make_state(reference, state).await?.map(full))
+        let state = self.make_state(reference, state).await?;
+        let is_all_listed = self.status.borrow().unproven.unlisted().is_empty();
+        let (Ok(made), false) = (&state, is_all_listed) else {
+            return Ok(state.map(full));
+        };
+        let made = *made;
+        Ok(self.read(move |view| view.lacking_proof(made)).await?.map_or(Ok(full(made)), Err))
     }
 
     /// An [assembled](Self::assemble) state before `event`, with what another server's word proves it
@@ -473,6 +479,18 @@ impl Room {
             Ok(())
         };
         self.writer.call(list).await
+    }
+
+    /// Records that `server` has the same state as we have before our `join`.
+    pub async fn lift_seals_of(&self, server: OwnedServerName, join: EventIndex) -> Result<()> {
+        let lift = move |engine: &mut Engine| engine.lift_seals_if_latest(&server, join);
+        self.writer.call(lift).await
+    }
+
+    /// Rejects `events`, which [`View::contradicted_by`] gave, and has the next [join](Self::join)
+    /// begin a new participation.
+    pub async fn overturn_join(&self, events: Vec<EventIndex>) -> Result<()> {
+        self.writer.call(move |engine| engine.overturn_join(&events)).await
     }
 
     /// `state` less the events that were found to be forged, and all that rests on them.

@@ -75,6 +75,7 @@ pub struct Status {
     pub to_backfill: Vec<u32>,
     pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
+    pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
     /// `Some` exactly while the state is partial.
@@ -104,6 +105,11 @@ impl Status {
     /// us. Once we are out we still take what is pushed to us, since it may undo a ban.
     pub fn is_live(&self) -> bool {
         self.local_members > 0 || self.resync.is_some()
+    }
+
+    /// The servers of our earlier states that could confirm the present one, and so lift a seal.
+    pub fn sealed_servers(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.seals.0.iter().flat_map(|seal| &seal.servers)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

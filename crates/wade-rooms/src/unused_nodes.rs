@@ -26,6 +26,7 @@ impl UnusedNodes {
         let mut mark = |state: State| used.extend(state.0.map(|root| root.0.get()));
         view.store().visit_states(view.number(), view.id(), &mut mark)?;
         status.recent_ends.iter().for_each(|it| mark(it.state.known()));
+        status.seals.0.iter().for_each(|seal| mark(seal.state));
 
         let shown = status.horizon.shown_from..LogIndex::MAX;
         let first = view.store().log(view.number(), shown, Forward, Display::Hidden, 1)?.pop();

@@ -68,16 +68,26 @@ impl Memberships {
             _ => {}
         }
         // An invite reaches its target before it reaches the room, and only the room's can be cited.
-        let invite_is_ahead = record.is_some_and(|record| {
+        let is_invited = record.is_some_and(|record| {
             record.membership == Membership::Invite && record.outside.is_some()
         });
+        let invite_is_ahead = is_invited && self.remote.is_invite_ahead(id, user).await?;
+        if let Some(room) = &room {
+            via = self.remote.residents_among(room, via).await?;
+        }
         if let Some(room) = room.filter(|room| is_resident(room) && !invite_is_ahead) {
-            match vouch_for(&self.rooms, &room, user, user.server_name()).await {
-                Ok(word) => {
-                    content.extend(word);
-                    let join = Draft::membership(user, user, Membership::Join, content);
-                    return self.state_wait.send(&room, join, None).await.map(drop);
-                }
+            let join_here = async {
+                let mut content = content.clone();
+                content.extend(vouch_for(&self.rooms, &room, user, user.server_name()).await?);
+                let join = Draft::membership(user, user, Membership::Join, content);
+                self.state_wait.send(&room, join, None).await
+            };
+            let has_peers = room.status().destinations.servers().next().is_some();
+            match join_here.await {
+                Ok(_) => return Ok(()),
+                // The inviter may have joined a moment ago, and the room's other servers know it.
+                Err(refusal)
+                    if is_invited && has_peers && *refusal.errcode() == ErrorCode::Forbidden => {}
                 Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
                 Err(_) => via.extend(room.read(servers_with_power).await?),
             }

@@ -69,7 +69,7 @@ fn lacks_own_events(
     let peer = LaggingPeer { server, known: heads, join_boundary: JoinBoundary::default() };
     let Missed { events, has_more, .. } =
         view.missed_by(&peer, LogIndex::MIN..view.status().log_end, missed::MAX_EVENTS)?;
-    let lacks_own = events.iter().any(|event| event.sender().server_name() == server);
+    let lacks_own = events.iter().any(|event| event.author() == Some(server));
     // We also find nothing if we know none of its heads.
     Ok((lacks_own || !has_more && !events.is_empty()).then_some(lacks_own))
 }

@@ -55,9 +55,19 @@ pub(crate) async fn invite(
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());
     let size = size_of(&request.event, &preview);
-    store.read(move |store| check_quota(store, &user, &room, &origin, size)).await?;
+    let is_outsiders = rooms.get(&room).map(|room| room.status());
+    let is_outsiders =
+        is_outsiders.is_some_and(|it| it.local_members > 0 && !it.destinations.contains(&origin));
+    let check = move |store: &Store| -> wade_http::Result<_> {
+        check_quota(store, &user, &room, &origin, size)?;
+        Ok(store.membership(&user, &room)?.map(|record| record.membership))
+    };
+    let present = store.read(check).await?;
     let event = event.countersign(&identity)?.verify(&verifier, &way).await?;
-    rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
+    // An outsider's invite replaces nothing that the room has. If it is true, the room will get it.
+    if !is_outsiders || present.is_none_or(|present| present == Membership::Leave) {
+        rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
+    }
     Ok(invite::Response::new(handshake_event::json(&event).to_owned()))
 }
 

@@ -122,7 +122,12 @@ impl Remote {
     ) -> Result<Vec<OwnedServerName>> {
         let mut servers = via.to_vec();
         let outside = outside_event(&self.store, &wish.user, &wish.room).await?;
-        servers.extend(outside.map(|(_, event)| event.sender().server_name().to_owned()));
+        if let Some(inviter) = outside.map(|(_, event)| event.sender().server_name().to_owned())
+            && (wish.membership == Membership::Leave
+                || self.has_a_say(&wish.room, &inviter).await?)
+        {
+            servers.push(inviter);
+        }
         if let Some(status) = self.rooms.get(&wish.room).map(|room| room.status()) {
             servers.extend(status.resync.map(|resync| resync.resident));
             servers.extend(status.destinations.servers().take(MAX_SERVERS).cloned());

@@ -3,6 +3,7 @@
 mod confirmation;
 mod fast_join;
 mod feed;
+mod later;
 mod resume;
 mod server_list;
 mod sweep;
@@ -173,7 +174,7 @@ impl Remote {
         let (keys, feed) = prefetch.map(|Prefetch { keys, feed }| (keys, feed)).unzip();
         let enter = async {
             let way = way_in(&room, &resident, &answer, keys).await;
-            let (listed, members) = self.take_in(&room, &join, &answer, &way).await?;
+            let (listed, members) = self.take_in(&room, &join, &answer, &resident, &way).await?;
             self.peer_clients.source(&room, resident.clone()).hold_auth_chain_of(&join).await?;
             tracing::debug!(%resident, "the answer is held");
             let members = match members {
@@ -231,9 +232,14 @@ impl Remote {
         room: &Room,
         join: &Verified,
         answer: &Spooled,
+        resident: &ServerName,
         way: &WayIn,
     ) -> Result<(Vec<Listed>, Members)> {
         let mut listed = self.peer_clients.bulk.load(room, answer, way, Awaited::ByAUser).await?;
+        if self.overturn_false_join(room, join, &listed, resident).await? {
+            // Only now does the room take those of its events that are unproven.
+            self.peer_clients.bulk.load(room, answer, way, Awaited::ByAUser).await?;
+        }
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {

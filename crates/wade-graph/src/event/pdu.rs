@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, EventId, Int, MilliSecondsSinceUnixEpoch,
-    OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId, events::TimelineEventType,
+    OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UInt, UserId,
+    events::TimelineEventType,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
@@ -194,6 +195,12 @@ impl Pdu {
 
     pub(crate) fn content_object(&self) -> Object<'_> {
         Object::parse(self.content().get()).expect("it was canonical when it was checked")
+    }
+
+    /// The server whose signature a verified event bears. An invite by way of an identity server
+    /// needs none, so anybody may have written it, and its sender must not answer for it.
+    pub fn author(&self) -> Option<&ServerName> {
+        self.third_party_invite().is_none().then(|| self.sender().server_name())
     }
 
     /// The `third_party_invite` of an invitation that came by way of an identity server.

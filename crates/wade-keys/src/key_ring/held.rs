@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedRoomId, RoomId, UInt};
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedRoomId, RoomId, ServerName, UInt};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wade_graph::{Identity, VerifyKey};
@@ -90,6 +90,11 @@ impl HeldKeys {
         };
         let heard = testimony.into_iter().flat_map(Testimony::agreed).filter(|key| key.id == id);
         valid_at(first_hand.clone().chain(heard.map(|key| (Provenance::Witnesses, key))), at)
+    }
+
+    pub(super) fn is_corroborated(&self, room: &RoomId, id: &str, supplier: &ServerName) -> bool {
+        self.entries.is_empty()
+            && self.testimony.get(room).is_some_and(|heard| heard.is_listed_beside(id, supplier))
     }
 
     pub(super) fn has_any_for(&self, room: &RoomId) -> bool {

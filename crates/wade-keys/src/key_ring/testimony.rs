@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 
 use super::{document::MAX_KEYS, key::Key};
@@ -61,6 +61,11 @@ impl Testimony {
         };
         let keys = self.keys.iter().map(|(key, by)| size_of::<Key>() + key.id.len() + names(by));
         4 * NODE + names(&self.acquainted) + keys.sum::<usize>()
+    }
+
+    /// Whether another than this `witness` lists a key with that `id`.
+    pub(super) fn is_listed_beside(&self, id: &str, witness: &ServerName) -> bool {
+        self.keys.iter().any(|(key, by)| key.id == id && by.iter().any(|it| it != witness))
     }
 
     /// The keys that no witness contradicts.

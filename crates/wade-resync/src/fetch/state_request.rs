@@ -156,6 +156,9 @@ impl StateRequest {
                 {
                     (source, state) = listed;
                 }
+                if is_at_join {
+                    self.room.list_unproven(state).await?;
+                }
                 let supplied = state;
                 state = self.join_check.correct(&event, state, &source).await?;
                 // A corrected state is no one server's word, so its source is to be heard on it too.

@@ -98,7 +98,7 @@ impl PeerClient {
     }
 
     fn better_source(&self, copy: &Verified) -> Option<Self> {
-        let author = copy.sender().server_name();
+        let author = copy.author()?;
         (copy.body() == Body::Redacted && self.is_third_party_to(author))
             .then(|| self.clients.source(&self.room, author.into()).by(Route::BetterCopy))
     }

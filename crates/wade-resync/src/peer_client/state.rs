@@ -77,18 +77,19 @@ impl PeerClient {
         let is_on_its_word = is_at_join && self.is_witness().await?;
         let source = self.by(if is_on_its_word { Route::StateAtJoin } else { Route::State });
         let ids = source.state_ids(event, timeout).await?;
-        if is_at_join {
-            self.by(Route::StateAtJoin).check_unproven_again().await?;
-        }
         let short = precedent.shorten(&self.room, ids.clone()).await?;
         let mut state =
             source.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
+        if is_at_join && self.by(Route::StateAtJoin).check_unproven_again().await? {
+            // Another server may do better. If none does, the next attempt leaves that event out.
+            return Err(Failure::bad_answer(
+                &self.server,
+                "it lists an event that it signed wrongly",
+            ));
+        }
         let is_whole = state.is_ok();
         if let Err(Lacking::Few(lacking)) = state {
             state = source.assemble_without(short, lacking).await?;
-        }
-        if let (Ok(state), true) = (&state, is_at_join) {
-            self.room.list_unproven(*state).await?;
         }
         if let (&Ok(state), true) = (&state, is_whole) {
             *precedent.0.lock() = Some((ids, state));
@@ -109,9 +110,6 @@ impl PeerClient {
             Err(Lacking::Few(lacking)) => source.assemble_without(state.clone(), lacking).await?,
             state => state,
         };
-        if let (Ok(state), true) = (&state, self.is_at_join(event)) {
-            self.room.list_unproven(*state).await?;
-        }
         Ok(state)
     }
 

@@ -9,9 +9,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use http::StatusCode;
 use ruma::{api::federation::event::get_event, events::TimelineEventType};
 use serde_json::Value;
-use wade_graph::{Event, EventIndex, FullState, Graph, Membership, Unverified};
+use wade_graph::{Event, EventIndex, FullState, Graph, Membership, Slot, Unverified};
 use wade_keys::{
-    Refused, Route,
+    Route,
     verify::{parse, usable},
 };
 use wade_rooms::{Authenticity, StateIds, View};
@@ -22,37 +22,50 @@ use crate::failure::{Failure, Result};
 /// How many unproven events are checked again at a time.
 const BATCH: usize = 4096;
 
-/// How many doubtful events of the history one server is asked for.
+/// How many doubtful events one server is asked for.
 const MAX_ASKED_FOR: usize = 64;
 
 impl PeerClient {
     /// Checks the events that the join took without proof, now that their owners have had time to
-    /// answer. One with a wrong signature is rejected, unless this server has a better copy.
-    pub async fn check_unproven_again(&self) -> Result<()> {
+    /// answer. Where a signature is wrong, this server or a witness may have a better copy. Says
+    /// whether any was rejected.
+    pub async fn check_unproven_again(&self) -> Result<bool> {
         let (way, unproven) = (self.way_in(), self.room.status().unproven);
+        let (verifier, mut spoiled) = (&self.clients.verifier, Vec::new());
         for some in Vec::from_iter(unproven.unlisted().iter().copied()).chunks(BATCH) {
             let some = some.to_vec();
             let read = move |view: &View| -> Result<_> {
                 let events = some.into_iter().map(|index| view.event(index));
                 Ok(as_received(view, events.collect::<Result<_, _>>()?))
             };
-            let (events, copies): (Vec<_>, _) = self.room.read(read).await?.into_iter().unzip();
+            let (_, copies): (Vec<_>, Vec<_>) = self.room.read(read).await?.into_iter().unzip();
+            let outcomes = verifier.verify(&way, copies.clone()).await;
             let mut proven = Vec::new();
-            for (event, outcome) in
-                events.iter().zip(self.clients.verifier.verify(&way, copies).await)
-            {
+            for (copy, outcome) in copies.into_iter().zip(outcomes) {
                 match outcome {
-                    Ok(copy) => proven.extend(copy.is_proven().then_some(copy)),
-                    Err(Refused::BadSignature(_)) => match self.sighting(event.id()).await {
-                        Sighting::Proven(copy) => proven.push(*copy),
-                        _ => self.reject(event, "its signature is wrong").await?,
-                    },
-                    Err(_) => {}
+                    Ok(event) if event.is_proven() => proven.push(event),
+                    _ if spoiled.len() < MAX_ASKED_FOR
+                        && verifier.is_signed_wrongly(&way, &copy) =>
+                    {
+                        spoiled.push(copy);
+                    }
+                    _ => {}
                 }
             }
             self.room.store_outliers(proven).await?;
         }
-        Ok(())
+        let mut has_rejected = false;
+        for copy in spoiled {
+            if let Sighting::Proven(copy) = self.best_sighting(copy.id()).await? {
+                self.room.store_outliers(vec![*copy]).await?;
+            } else if copy.claimed_sender().server_name() == self.server
+                && let Some(event) = self.room.read(move |view| if_key_is_kept(view, &copy)).await?
+            {
+                self.reject(&event, "its own server serves it with a wrong signature").await?;
+                has_rejected = true;
+            }
+        }
+        Ok(has_rejected)
     }
 
     /// Clears the events that are or may be forged, if their keys can now be had first-hand. The
@@ -171,6 +184,16 @@ fn memberships_behind(view: &View, event: &Event) -> Result<Vec<EventIndex>> {
         line.extend((view.event(index)?.target() == Some(event.sender())).then_some(index));
     }
     Ok(line)
+}
+
+/// The stored `event`, if it still counts and its sender's membership is proven, so that no lost
+/// key can excuse it.
+fn if_key_is_kept(view: &View, event: &Unverified) -> Result<Option<Arc<Event>>> {
+    let (pdu, unproven) = (event.claimed(), &view.status().unproven);
+    let member = view.find_in_slot(pdu.auth_events(), Slot::member(pdu.sender()))?;
+    let is_kept =
+        member.is_some_and(|it| it.sender() == pdu.sender() && !unproven.contains(it.index));
+    Ok(view.find(event.id())?.filter(|it| is_kept && !view.status().forgeries.contains(&it.index)))
 }
 
 /// Each of `events` beside the copy that a peer would send of it.

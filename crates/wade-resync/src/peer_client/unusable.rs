@@ -117,7 +117,7 @@ impl PeerClient {
     }
 
     /// What this server has of an event, unless no key verifies that and a witness has a better copy.
-    async fn best_sighting(&self, id: &EventId) -> Result<Sighting> {
+    pub(super) async fn best_sighting(&self, id: &EventId) -> Result<Sighting> {
         let sighting = self.sighting(id).await;
         Ok(match sighting {
             Sighting::Unproven(_) | Sighting::BadSignature(..) => {

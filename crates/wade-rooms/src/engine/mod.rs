@@ -76,7 +76,9 @@ pub(crate) use self::{
         removals::{has_left_by_itself, is_public_in},
     },
 };
-use crate::{CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache};
+use crate::{
+    CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache, seal::Seals,
+};
 
 pub(crate) struct Engine {
     version: RoomVersion,
@@ -113,6 +115,7 @@ pub(crate) struct Engine {
     unconfirmed_auth: Saved<UnconfirmedAuth>,
     unproven: Saved<Arc<Unproven>>,
     forgeries: Saved<Forgeries>,
+    seals: Saved<Seals>,
 
     // Backfill.
     gaps: Gaps,
@@ -164,6 +167,7 @@ impl Engine {
             unconfirmed_auth: Saved::load(&cache, "unconfirmed auth events")?,
             unproven: Saved::load(&cache, "unproven")?,
             forgeries: Saved::load(&cache, "forgeries")?,
+            seals: Saved::load(&cache, "seals")?,
             gaps: Gaps::load(&cache, log.participation())?,
             announced: Announced::load(&cache, state, &identity.server_name)?,
             outbox,
@@ -197,13 +201,13 @@ impl Engine {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
-            bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
+            bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
-            bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
+            bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, shelf,
         ];
@@ -301,6 +305,7 @@ impl Engine {
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),
             unproven: Arc::clone(&self.unproven),
+            seals: self.seals.clone(),
             pending: self.pending.len(),
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),

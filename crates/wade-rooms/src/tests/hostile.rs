@@ -239,3 +239,32 @@ fn a_message_that_was_allowed_lets_in_no_other_senders_on_the_same_auth_events()
     let view = server.view();
     assert!(view.meta(view.find(&copy).unwrap().unwrap().index).unwrap().fails_auth_events);
 }
+
+/// An invite by way of an identity server needs no signature, so Mallory can write it in any name.
+#[test]
+fn nobody_is_charged_or_asked_for_unsigned_invites_in_their_name() {
+    let (mut server, mut model, _folder) = room();
+    let rogue = ruma::server_name!("rogue");
+    let (invite, message_of_hers) = (member(FOUNDER, "@x:y", "invite"), message(MALLORY, "look"));
+    let [invite, citing] =
+        [invite, message_of_hers].map(|it| model.sign_after(it, &model.heads(), &[]));
+    let mut have_us_fetch = |unsigned: wade_graph::Verified| {
+        let citing = reissued(VERSION, &citing, "prev_events", json!([unsigned.id()]));
+        for (event, arrival) in [(citing, Arrival::Pushed), (unsigned, Arrival::Fetched)] {
+            server.engine.receive(vec![event], rogue, arrival).ok();
+            server.run();
+        }
+    };
+    let unsigned = |junk: String| {
+        let content = json!({ "membership": "invite", "third_party_invite": true, "junk": junk });
+        reissued(VERSION, &invite, "content", content)
+    };
+    let nowhere = format!("${}", "A".repeat(43));
+    have_us_fetch(reissued(VERSION, &unsigned(String::new()), "auth_events", json!([nowhere])));
+    (0..320).for_each(|n| have_us_fetch(unsigned(format!("{n:60000}"))));
+
+    let missing = server.engine.status().missing;
+    assert!(!missing.is_empty() && missing.values().all(|it| it.author == rogue));
+    let next = model.add(message(FOUNDER, "still here"));
+    server.offer(model[&next].event.clone(), Arrival::Pushed).unwrap();
+}

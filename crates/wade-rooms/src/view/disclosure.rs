@@ -202,7 +202,8 @@ impl View {
             Access::Removed(removal) => at.is_some_and(|event| removal.covers(event)),
             Access::Denied | Access::Outsider => false,
         };
-        Ok(may_have.then(|| StateAccess(self.clone())))
+        let is_sealed = at.is_some_and(|event| self.is_sealed_against(server, event));
+        Ok((may_have && !is_sealed).then(|| StateAccess(self.clone())))
     }
 
     /// The right of a server whose `join` we have just accepted. It does not wait for the current
@@ -252,6 +253,9 @@ impl View {
 
     /// The check itself.
     fn share(&self, server: &ServerName, event: &Event) -> Result<Share> {
+        if self.is_sealed_against(server, event.index) && !is_about(server, event) {
+            return Ok(Share::Nothing);
+        }
         let meta = self.meta(event.index)?;
         let (may_have, was_there) = match self.standing(server)? {
             Access::Member => (true, true),
@@ -282,6 +286,10 @@ impl View {
         } else {
             Share::Nothing
         })
+    }
+
+    fn is_sealed_against(&self, server: &ServerName, event: EventIndex) -> bool {
+        self.status.seals.on(event).is_some_and(|seal| !seal.servers.contains(server))
     }
 
     /// Whether we take `event` for a forgery, or hold it on nobody's word. A server that has us for a
@@ -368,6 +376,6 @@ impl View {
 
 /// Whether one of the server's own users sent the event, or is its target.
 fn is_about(server: &ServerName, event: &Pdu) -> bool {
-    event.sender().server_name() == server
+    event.author() == Some(server)
         || event.target().is_some_and(|user| user.server_name() == server)
 }

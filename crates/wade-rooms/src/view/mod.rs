@@ -16,6 +16,7 @@ mod signers;
 mod standing;
 mod supplied;
 mod tips;
+mod unproven;
 mod visibility;
 
 use std::{ops::Range, sync::Arc};

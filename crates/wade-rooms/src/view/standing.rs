@@ -58,7 +58,7 @@ impl View {
         };
         Ok(is_listed
             || self.is_named(server)?
-            || event.sender().server_name() == server && self.cites_allowed_join(event)?
+            || event.author() == Some(server) && self.cites_allowed_join(event)?
             || self.recent_senders()?.iter().any(|sender| sender == server))
     }
 
@@ -68,7 +68,7 @@ impl View {
         let stay = LogIndex::start_of(end.participation())..end;
         let mut servers = Vec::<OwnedServerName>::new();
         for entry in self.log(stay, Direction::Backward, Display::Hidden, RECENT_EVENTS)? {
-            let server = entry.event.sender().server_name();
+            let Some(server) = entry.event.author() else { continue };
             if servers.iter().all(|other| other != server)
                 && (self.has_member_in(self.status.state.known(), server)?
                     || self.cites_allowed_join(&entry.event)?)

@@ -77,6 +77,15 @@ impl View {
         if !self.is_for_clients(event)? {
             return Ok(false);
         }
+        // A join since the seal was set opens nothing that is under it.
+        let mut joined_until = joined_until;
+        if let Some(seal) = self.status.seals.on(event.index) {
+            if seal.state.get(self, Slot::member(user))?.is_none() {
+                return Ok(false);
+            } else if joined_until > seal.log_end {
+                joined_until = LogIndex::MIN;
+            }
+        }
         let state = match self.state_when_sent(entry)? {
             WhenSent::State(state) => state,
             WhenSent::Unknown(readers) => return self.is_among(&readers, user, entry),
@@ -96,7 +105,8 @@ impl View {
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
     pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
         let WhenSent::State(state) = self.state_when_sent(entry)? else { return Ok(false) };
-        Ok(self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
+        let is_sealed = self.status.seals.on(entry.event.index).is_some();
+        Ok(!is_sealed && self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
     }
 
     /// Whether `user` is known to have been joined when a message was sent that is shown early.

@@ -81,6 +81,9 @@ impl Remote {
         let (mut pause, mut denied_since) = (self.first_pause(), None);
         loop {
             time::sleep(pause).await;
+            if let Err(failure) = self.have_rejoin_confirmed(room).await {
+                tracing::warn!(room = %room.id(), "what we held before our join stays sealed: {failure}");
+            }
             let is_partial = room.status().state.is_partial();
             let is_overdue = is_partial && began.elapsed() >= timeout;
             let test = if is_overdue { Test::KnowsTheState } else { Test::CountsIt };

@@ -70,8 +70,17 @@ impl Engine {
 
     /// `state` less the forgeries, and less every event that has one in its auth chain.
     pub(crate) fn without_forgeries(&mut self, state: State) -> Result<State> {
-        let mut unvisited = Vec::from_iter(self.forgeries.iter().map(|&index| (index, index)));
-        let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries), Edits::new());
+        self.without(BTreeSet::clone(&self.forgeries), state)
+    }
+
+    /// `state` less the `tainted` events, and less every event that has one in its auth chain.
+    pub(super) fn without(
+        &mut self,
+        mut tainted: BTreeSet<EventIndex>,
+        state: State,
+    ) -> Result<State> {
+        let mut unvisited = Vec::from_iter(tainted.iter().map(|&index| (index, index)));
+        let mut edits = Edits::new();
         while let Some((cited, after)) = unvisited.pop() {
             let citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));

@@ -8,7 +8,10 @@ use std::{
 use ruma::{EventId, OwnedServerName, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Draft, Event, EventIndex, Graph, Pdu, Slot, State, Verified};
-use wade_store::{Batch, rooms::Provenance};
+use wade_store::{
+    Batch,
+    rooms::{LogIndex, Provenance},
+};
 
 use crate::{
     Error, NeededAs, Result, Resync,
@@ -66,6 +69,8 @@ pub(crate) struct Join {
     via: Saved<Arc<[OwnedServerName]>>,
     /// `Some` exactly while the state is partial.
     partial: Saved<Option<PartialJoin>>,
+    /// Whether an earlier participation had full state.
+    had_full_state: Saved<bool>,
     /// What the status says of that.
     resync: Option<Resync>,
     /// Users for whom the resident has said that it has no member event. It is asked each time, so
@@ -76,7 +81,8 @@ pub(crate) struct Join {
 impl Join {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let (via, partial) = (Saved::load(cache, "via")?, Saved::load(cache, "partial join")?);
-        Ok(Self { via, partial, resync: None, strangers: BTreeSet::new() })
+        let had_full_state = Saved::load(cache, "had full state")?;
+        Ok(Self { via, partial, had_full_state, resync: None, strangers: BTreeSet::new() })
     }
 
     pub(crate) fn via(&self) -> Arc<[OwnedServerName]> {
@@ -126,6 +132,7 @@ impl Part for Join {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.via.save(cache, batch);
         self.partial.save(cache, batch);
+        self.had_full_state.save(cache, batch);
     }
 }
 
@@ -158,6 +165,8 @@ impl Engine {
         self.conclude_removals()?;
         self.record_last_sent()?;
         self.record_end(&join)?;
+        self.seal_what_we_hold(&join, &resident)?;
+        *self.join.had_full_state = self.has_had_full_state();
         let (was_refuted, was_partial) = (self.confirmation.is_refuted(), self.join.is_partial());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
@@ -181,6 +190,7 @@ impl Engine {
         self.add_to_graph(&join, Basis::firm(state), Arrival::Pushed)?;
         let listed = match members {
             Members::Included => {
+                self.list_unproven_behind(state)?;
                 self.supply_state(join.id(), state, &resident)?;
                 self.servers_in(state)?
             }
@@ -199,6 +209,10 @@ impl Engine {
         self.resume_resync()?;
         self.assume_state_at_last_events(state, &resident)?;
         self.announce()
+    }
+
+    pub(crate) fn has_had_full_state(&self) -> bool {
+        *self.join.had_full_state || self.log.end() != LogIndex::MIN && !self.join.is_partial()
     }
 
     /// See [`crate::Room::push_own_join`].
@@ -342,6 +356,7 @@ impl Engine {
             at_join.map_or((State::EMPTY, State::EMPTY), |it| (it.before, it.after));
         self.complete_destinations(after)?;
         self.check_for_lost_room(before)?;
+        self.lift_seals_that_lead_to(after)?;
         self.add_leftovers_to_tips(after)?;
         self.reconsider_never_admitted()?;
         let reauthorized = self.log.end().0 - self.log.floor().0;

@@ -9,6 +9,7 @@ mod known_parents;
 mod leftovers;
 pub(super) mod reauthorize;
 pub(super) mod recent_ends;
+mod sealing;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
 pub(super) mod unchecked_auth;

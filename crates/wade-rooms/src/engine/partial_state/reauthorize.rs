@@ -193,10 +193,16 @@ impl Engine {
             self.reauth.until = Some(reauth.next);
         }
         if reauth.next == self.log.end() && self.reauth.rewind.is_none() {
-            if reauth.history.is_empty() {
-                return self.conclude(reauth);
+            if !reauth.history.is_empty() {
+                reauth.history = self.reauthorize_history(reauth.history)?;
+            } else {
+                if self.join.is_partial() {
+                    self.drop_unlisted_from_states()?;
+                }
+                if self.reauth.rewind.is_none() {
+                    return self.conclude(reauth);
+                }
             }
-            reauth.history = self.reauthorize_history(reauth.history)?;
         }
         self.reauth.running = Some(reauth);
         Ok(())

@@ -66,6 +66,11 @@ impl SuppliedStates {
         self.at.insert(event);
     }
 
+    /// Whether the state before `event` was supplied for a participation that has ended.
+    pub(crate) fn is_earlier(&self, event: EventIndex) -> bool {
+        self.earlier.contains_key(&event)
+    }
+
     pub(crate) fn end_participation(&mut self, participation: u32) {
         self.at.iter().for_each(|&event| _ = self.earlier.entry(event).or_insert(participation));
     }
@@ -158,7 +163,7 @@ impl Engine {
         if source != self.identity.server_name {
             self.check_create(state)?;
         }
-        let state = self.without_forgeries(state)?;
+        let state = self.without_unlisted(index, state)?;
         let meta = self.buffer.meta(index)?;
         // A state that we derived, or were supplied before, changes only by `replace_supplied_state`.
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
@@ -249,7 +254,7 @@ impl Engine {
         if meta.supplied_state != Some(old) {
             return Ok(false);
         }
-        let new = self.without_forgeries(new)?;
+        let new = self.without_unlisted(supplied_at, new)?;
         self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
         if meta.under_full_state.is_some() {
             *self.supplied.was_corrected = true;

@@ -2,15 +2,26 @@
 //!
 //! Such an event counts only as a part of the state at our join, which witnesses check. Anybody
 //! could have written it, so it is never added to the graph. And if that state does not rest on
-//! it, as when it came in the answer to a join that failed, nothing else may rest on it either.
+//! it, as when it came in the answer to a join that failed, it is *unlisted*: no other state may
+//! hold it, and nothing may rest on it.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wade_graph::{Body, Event, EventIndex, Graph, Pdu, Unverified, Verified};
+use wade_graph::{Body, Event, EventIndex, Graph, Pdu, State, Unverified, Verified};
 
 use crate::{Authenticity, Result, engine::Engine};
 
 impl Engine {
+    /// Whether a peer may give us `event` without proof. Only a join that begins a participation has
+    /// use for that, and we can have lost a key of our own only together with the room.
+    pub(crate) fn takes_unproven(&self, event: &Pdu) -> bool {
+        let is_joining = self.join.is_partial()
+            || self.announced.local_members() == 0
+            || self.confirmation.is_refuted();
+        let is_in_our_name = event.sender().server_name() == self.identity.server_name;
+        is_joining && (!is_in_our_name || !self.has_had_full_state() || self.is_signed_by_us(event))
+    }
+
     pub(crate) fn note_unproven(&mut self, event: EventIndex) {
         let unproven = Arc::make_mut(&mut self.unproven);
         unproven.all.insert(event);
@@ -20,12 +31,14 @@ impl Engine {
     /// Whether we cannot tell that we signed `join`, which is in the name of one of our users. If it is
     /// unproven only for want of its authoriser's key, we can.
     pub(crate) fn may_not_be_ours(&self, join: &Event) -> bool {
+        self.unproven.contains(join.index) && !self.is_signed_by_us(join)
+    }
+
+    fn is_signed_by_us(&self, event: &Pdu) -> bool {
         let us = &self.identity;
-        let is_signed_by_us = |copy: Unverified| {
+        Unverified::of_stored(self.version, event).is_ok_and(|copy| {
             copy.is_signed_by(&us.server_name, |id| (id == us.key_id()).then(|| us.verify_key()))
-        };
-        self.unproven.contains(join.index)
-            && !Unverified::of_stored(self.version, join).is_ok_and(is_signed_by_us)
+        })
     }
 
     /// Replaces the stored, unproven event with a proven `copy`.
@@ -45,6 +58,79 @@ impl Engine {
     pub(crate) fn list_unproven(&mut self, events: &[EventIndex]) {
         let unproven = Arc::make_mut(&mut self.unproven);
         events.iter().for_each(|event| _ = unproven.unlisted.remove(event));
+    }
+
+    /// The same for a `state` at our join that no resync has brought. It takes time in proportion to
+    /// the unlisted events and to what cites them.
+    pub(crate) fn list_unproven_behind(&mut self, state: State) -> Result<()> {
+        let (mut listed, mut fruitless) = (Vec::new(), BTreeSet::new());
+        for &event in self.unproven.unlisted.iter().rev() {
+            let (mut unvisited, mut visited) = (vec![(event, event)], BTreeSet::from([event]));
+            let mut is_listed = self.is_in(state, event)?;
+            while !is_listed && let Some((cited, after)) = unvisited.pop() {
+                let citers = self.buffer.citers(cited, after)?;
+                unvisited.extend(citers.last().map(|&last| (cited, last)));
+                for citer in citers.into_iter().filter(|it| !fruitless.contains(it)) {
+                    if !is_listed && visited.insert(citer) {
+                        is_listed = self.is_in(state, citer)?;
+                        unvisited.push((citer, citer));
+                    }
+                }
+            }
+            if is_listed { listed.push(event) } else { fruitless.extend(visited) }
+        }
+        if !listed.is_empty() {
+            self.list_unproven(&listed);
+        }
+        Ok(())
+    }
+
+    fn is_in(&self, state: State, event: EventIndex) -> Result<bool> {
+        let Some(entry) = self.buffer.event(event)?.entry() else { return Ok(false) };
+        Ok(state.get(&self.buffer, entry.slot)? == Some(entry))
+    }
+
+    /// What a peer's `state` before `event` may have: no forgery, nothing unlisted, and nothing that
+    /// rests on either. Until the state at our join is known, only that itself can be judged so. An
+    /// earlier participation had its own list.
+    pub(crate) fn without_unlisted(&mut self, event: EventIndex, state: State) -> Result<State> {
+        let pdu = &self.buffer.event(event)?.pdu;
+        let is_at_join =
+            self.is_join_parent(pdu) || self.join.resync().is_some_and(|it| it.join == pdu.id());
+        let mut unfit = BTreeSet::clone(&self.forgeries);
+        if is_at_join || !self.join.is_partial() && !self.supplied.is_earlier(event) {
+            unfit.extend(&self.unproven.unlisted);
+        }
+        self.without(unfit, state)
+    }
+
+    /// Before the room turns full: takes the unlisted events out of the states that were supplied
+    /// meanwhile. Re-authorization begins again if there were any.
+    pub(crate) fn drop_unlisted_from_states(&mut self) -> Result<()> {
+        let join = self.buffer.log_row(self.log.start())?;
+        let Some(join) = join.filter(|_| !self.unproven.unlisted.is_empty()) else { return Ok(()) };
+        // After a short absence we have worked that state out ourselves.
+        if let Some(at_join) = self.buffer.meta(join.event)?.under_full_state {
+            self.list_unproven_behind(at_join.before)?;
+        }
+        for event in self.supplied.at().clone() {
+            if let Some(state) = self.buffer.meta(event)?.supplied_state
+                && !self.supplied.is_earlier(event)
+                && let fit = self.without(self.unproven.unlisted.clone(), state)?
+                && fit != state
+            {
+                self.replace_supplied_state(event, state, fit)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A later join has shown that `events`, on which our last one rests, are forgeries. The next
+    /// join begins a new participation, whoever of our users seems to be in the room.
+    pub(crate) fn overturn_join(&mut self, events: &[EventIndex]) -> Result<()> {
+        events.iter().try_for_each(|&event| self.authenticate(event, Authenticity::Forged))?;
+        self.confirmation.refute();
+        Ok(())
     }
 
     /// An earlier resident's word does not carry over to a new join.

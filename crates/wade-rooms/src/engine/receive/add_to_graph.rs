@@ -93,7 +93,7 @@ impl Engine {
             self.supersede_predecessors(event)?;
             self.current.invalidate();
         } else if self.pending.get(event.id()).is_some_and(|it| it.arrival == Arrival::Pushed)
-            && (is_accepted || self.is_known(event.sender().server_name())?)
+            && (is_accepted || self.has_known_author(event)?)
         {
             self.add_lasting_tip(event)?;
         }

@@ -290,7 +290,7 @@ impl Engine {
     /// own server can have it shown as news.
     pub(crate) fn arrival_of(&self, id: &EventId) -> Option<Arrival> {
         let Waiting { event, origin, arrival, .. } = self.pending.get(id)?;
-        let is_replay = self.is_boundary_event(event) && origin != event.sender().server_name();
+        let is_replay = self.is_boundary_event(event) && event.author() != Some(origin);
         Some(if is_replay { Arrival::Fetched } else { *arrival })
     }
 
@@ -355,7 +355,7 @@ impl Engine {
                 return Ok(());
             }
             let Some(state) = self.resolve_if_cheap(&parents.states)? else {
-                let payer = Payer::Server(event.sender().server_name().to_owned());
+                let payer = Payer::Server(event.author().unwrap_or(origin).to_owned());
                 let waiter = Waiter::Pending(event.id().to_owned());
                 self.merges.request(payer, parents.states, Some(waiter));
                 self.wait_for_state(event);
@@ -497,8 +497,8 @@ impl Engine {
         by: &Pdu,
         origin: &ServerName,
     ) -> MissingEvent {
-        let author = by.sender().server_name();
-        let author = if author == self.identity.server_name { origin } else { author }.to_owned();
+        let author = by.author().filter(|&it| it != self.identity.server_name);
+        let author = author.unwrap_or(origin).to_owned();
         MissingEvent { needed_as, cited_by: by.id().to_owned(), origin: origin.to_owned(), author }
     }
 }

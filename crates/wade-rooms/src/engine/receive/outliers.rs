@@ -29,7 +29,9 @@ impl Engine {
         events.sort_by_key(|event| std::cmp::Reverse(event.depth()));
         let mut waiting: HashMap<OwnedEventId, Vec<Verified>> = HashMap::new();
         while let Some(event) = events.pop() {
-            if self.stored_copy(&event)?.is_some() {
+            if self.stored_copy(&event)?.is_some()
+                || !event.is_proven() && !self.takes_unproven(&event)
+            {
                 continue;
             }
             match self.authorizers_or_stand_ins(&event)? {

@@ -120,7 +120,7 @@ impl Pending {
     pub(crate) fn is_childless(&self, event: &Pdu) -> bool {
         let waiters = self.waiters.get(event.id()).into_iter().flatten();
         let is_its_child = |Waiting { event: child, .. }: &Waiting| {
-            child.sender().server_name() == event.sender().server_name()
+            child.author() == event.author()
                 && child.prev_events().iter().any(|parent| parent == event.id())
         };
         let has_child = || waiters.filter_map(|id| self.get(id)).any(is_its_child);
@@ -155,7 +155,7 @@ impl Pending {
 
     /// Adds a tip that we fetched from `source`, if its author has room. Nothing else vouches for it.
     pub(super) fn add_tip(&mut self, tip: Verified, source: &ServerName, needed_as: NeededAs) {
-        let payer = tip.sender().server_name();
+        let payer = tip.author().unwrap_or(source);
         if self.quotas.check_rejected(payer, &tip).is_ok()
             && self.quotas.check_pushed(payer, weight(&tip)).is_ok()
         {

@@ -43,7 +43,7 @@ impl Charge {
 type Bearer = (OwnedServerName, bool);
 
 fn bearer(payer: &ServerName, event: &Pdu) -> Bearer {
-    (payer.to_owned(), event.sender().server_name() == payer)
+    (payer.to_owned(), event.author() == Some(payer))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +175,7 @@ impl Quotas {
         citer: Option<&'a Charge>,
         source: &'a ServerName,
     ) -> &'a ServerName {
-        let causes = [Some(event.sender().server_name()), citer.map(|charge| &*charge.payer)];
+        let causes = [event.author(), citer.map(|charge| &*charge.payer)];
         causes.into_iter().flatten().find(|it| self.in_room.contains(it)).unwrap_or(source)
     }
 

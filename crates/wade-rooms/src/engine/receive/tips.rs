@@ -105,26 +105,28 @@ impl Engine {
 
     /// Whose share of the list `event` takes. Names are free, so all strangers have one share.
     fn payer_of_tip<'a>(&mut self, event: &'a Pdu) -> Result<&'a ServerName> {
-        let server = event.sender().server_name();
         let is_in_log =
             self.buffer.find_meta(event.id())?.is_some_and(|(_, it)| it.log_index.is_some());
-        Ok(if is_in_log || self.is_known(server)? {
-            server
-        } else {
-            server_name!("strangers.invalid")
+        Ok(match event.author() {
+            Some(server) if is_in_log || self.is_known(server)? => server,
+            _ => server_name!("strangers.invalid"),
         })
     }
 
     /// Whether an event that has no verdict yet is worth spreading. The join of its sender may be
     /// lost or cut off, so it is enough that its auth events allow it, or that anybody may join.
     pub(super) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
-        if self.is_known(event.sender().server_name())? {
+        if self.has_known_author(event)? {
             return Ok(true);
         }
         match self.buffer.find_meta(event.id())? {
             Some((_, meta)) => Ok(!meta.fails_auth_events),
             None => self.is_public_in(self.current.state()),
         }
+    }
+
+    pub(crate) fn has_known_author(&self, event: &Pdu) -> Result<bool> {
+        event.author().map_or(Ok(false), |server| self.is_known(server))
     }
 
     /// Whether the room knows `server`. Anybody can sign an event that is rejected, so those are

@@ -31,6 +31,10 @@ impl JoinConfirmation {
         *self = Self { unconfirmed: Some(join), is_refuted: false };
     }
 
+    pub(crate) fn refute(&mut self) {
+        self.is_refuted = true;
+    }
+
     /// `event` too rests on events that the others may lack.
     pub(crate) fn extend_to(&mut self, event: EventIndex) {
         self.unconfirmed = Some(event);

@@ -119,3 +119,32 @@ async fn an_owner_cannot_unsay_its_events_by_publishing_another_key_under_the_sa
 
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
 }
+
+/// As after a fresh install with a fixed key ID. In the second story our join itself rests on its events.
+#[tokio::test]
+async fn a_server_with_a_new_key_under_its_old_id_neither_fails_a_join_nor_keeps_the_room_partial()
+{
+    for is_moderator in [false, true] {
+        let world = World::new();
+        let (hub, (fickle, gate), newcomer) =
+            tokio::join!(world.wade(), world.gated_wade(), world.wade());
+        let ((ada, room), bob, dan) =
+            tokio::join!(public_room(&hub), newcomer.user("bob"), fickle.user("dan"));
+        dan.join(&room, hub.name()).await;
+        if is_moderator {
+            let mut levels = json!({ "users": { &dan.id: 100 } });
+            dan.sees(&room, &ada.set_state(&room, "m.room.power_levels", levels.clone()).await)
+                .await;
+            converge(&dan, &ada, &room).await;
+            levels["ban"] = 60.into();
+            ada.sees(&room, &dan.set_state(&room, "m.room.power_levels", levels).await).await;
+        }
+        ada.say(&room, "Welcome").await;
+        let document = key_document(&double_of(&fickle));
+        gate.falsify("/key/v2/server", move |answer| *answer = document.clone());
+
+        bob.join(&room, hub.name()).await;
+
+        converge(&bob, &ada, &room).await;
+    }
+}

@@ -7,6 +7,7 @@ mod costly_forks;
 mod credentials;
 mod early_messages;
 mod ended_sessions;
+mod false_joins;
 mod false_witnesses;
 mod floods;
 mod framing;

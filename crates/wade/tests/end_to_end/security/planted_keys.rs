@@ -166,6 +166,37 @@ async fn what_came_without_proof_in_a_failed_join_can_be_cited_to_no_effect() {
     bob.event(room, &escape(levels.id().as_str())).await.refused(404, "M_NOT_FOUND");
 }
 
+/// The same leftovers, in the state that the liar gives for an event of its own.
+#[tokio::test]
+async fn nor_can_it_be_listed_in_a_later_state() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, ada, liar, lies, mallory, levels, .. } = &scene;
+    let forged = pdu(levels);
+    lies.falsify("/send_join/", move |answer| {
+        answer["auth_chain"].as_array_mut().unwrap().push(forged.clone());
+    });
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    bob.join(room, liar.name()).await;
+    converge(&bob, ada, room).await;
+    let (identity, honest) = (liar.identity(), ada.state(room).await);
+    let pen = Pen::forging(&identity, &mallory.id, ada, room).await;
+    let citing = pen.clone().under_levels(levels).message("Under my levels", levels.id().as_str());
+    let mut state = honest.clone();
+    state.insert(("m.room.power_levels".into(), String::new()), levels.id().to_string());
+    let listed = Vec::from_iter(state.into_values());
+    lies.invent(&in_query("event_id", &citing), json!({ "pdu_ids": listed, "auth_chain_ids": [] }));
+    let copy = json!({ "origin": liar.name(), "origin_server_ts": 0, "pdus": [pdu(levels)] });
+    lies.invent(&format!("/event/{}", &levels.id().as_str().replace('$', "%24")), copy.clone());
+    lies.invent(&format!("/event/{}", levels.id()), copy);
+
+    push(&Puppet::in_place_of(world, liar), &newcomer, &[pdu(&citing)]).await.ok();
+
+    newcomer.logs(&format!("added an event to the graph id={}", citing.id())).await;
+    bob.say(room, "A merge").await;
+    assert_eq!(bob.state(room).await, honest);
+}
+
 /// How a request's query names `event`.
 fn in_query(parameter: &str, event: &Verified) -> String {
     format!("{parameter}={}", event.id().as_str().replace('$', "%24"))
@@ -257,6 +288,25 @@ async fn a_resident_cannot_put_an_event_into_the_state_by_signing_it_with_a_key_
     converge(&bob, ada, room).await;
 }
 
+#[tokio::test]
+async fn nor_by_signing_it_wrongly_under_the_id_of_a_true_key() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, hub, ada, liar, lies, levels, .. } = &scene;
+    let version = hub.identity().key_pair.version().to_owned();
+    let key = Identity::from_seed(hub.name().parse().unwrap(), version, &[9; 32]);
+    let (pen, topic) = (Pen::forging(&key, &ada.id, ada, room).await, json!({ "topic": "Forged" }));
+    let forged = pen.event("m.room.topic", Some(""), topic, levels.prev_events()[0].as_str());
+    list_in_state(lies, &forged);
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+
+    bob.join(room, liar.name()).await;
+
+    assert!(!bob.state(room).await.contains_key(&("m.room.topic".into(), String::new())));
+    converge(&bob, ada, room).await;
+    bob.event(room, &escape(forged.id().as_str())).await.refused(404, "M_NOT_FOUND");
+}
+
 /// Whoever has us for a witness would take it on our word, if its supposed sender's server were dead.
 #[tokio::test]
 async fn a_forgery_that_we_hold_is_not_passed_on() {
@@ -298,6 +348,9 @@ async fn an_event_that_was_taken_while_its_owner_was_slow_is_checked_when_the_ke
         .create_room(json!({ "preset": "public_chat", "power_level_content_override": levels }))
         .await;
     sam.join(&room, hub.name()).await;
+    // A wrong signature may be that of a lost key, so it takes a witness to strike the event out.
+    sam.sees(&room, &promote(&ada, &room, &sam.id).await).await;
+    converge(&sam, &ada, &room).await;
     let version = slow.identity().key_pair.version().to_owned();
     let key = Identity::from_seed(slow.name().parse().unwrap(), version, &[9; 32]);
     let (pen, parent) =

@@ -160,6 +160,17 @@ impl Stage {
         eventually(&line, outcome).await;
     }
 
+    /// In the state at a join, a wrong signature is no proof and no verdict either: the server may have
+    /// had another key under that ID. Witnesses then decide, which `planted_keys` tests.
+    async fn is_refused_or_unproven(&self, route: Route, marked: &Marked) {
+        match self.flaw {
+            Flaw::BannedServer => self.is_refused(route, marked).await,
+            Flaw::WrongSignature => {
+                self.victim.server.logs(&format!("{route:?} has no proof of {}", marked.id)).await;
+            }
+        }
+    }
+
     async fn shows_no_mark(&self, marked: &Marked) {
         let (user, room) = (&self.victim.user, &self.room);
         let shown = [user.event(room, &escape(&marked.id)).await.body, user.sync(None).await];
@@ -315,14 +326,16 @@ async fn join_answer(flaw: Flaw, route: Route) {
     let (bob, room, hub) = (stage.victim.server.user("bob").await, &stage.room, stage.hub.name());
     let story = async {
         stage.answer("/send_join/").await;
-        stage.is_refused(route, &marked).await;
+        stage.is_refused_or_unproven(route, &marked).await;
     };
     let join = async {
         drop(bob.try_join(room, hub).await);
         std::future::pending().await
     };
     tokio::select! { () = story => {}, () = join => {} }
-    assert_ne!(bob.content(room, "m.room.topic").await.status, 200);
+    if flaw == Flaw::BannedServer {
+        assert_ne!(bob.content(room, "m.room.topic").await.status, 200);
+    }
 }
 
 async fn join_feed(flaw: Flaw, route: Route) {
@@ -362,7 +375,7 @@ async fn state_at_join(flaw: Flaw, route: Route) {
     }
     stage.join().await;
     stage.answer("/state/").await;
-    stage.is_refused(route, &marked).await;
+    stage.is_refused_or_unproven(route, &marked).await;
     let member = stage
         .victim
         .user
@@ -417,7 +430,7 @@ async fn snapshot(flaw: Flaw, route: Route) {
         }
     };
     answer(&stage.hub.gate, ".chunk/", ban).await;
-    stage.is_refused(route, &marked).await;
+    stage.is_refused_or_unproven(route, &marked).await;
 }
 
 /// The victim joins through a server that hides a member, and the hub, as a witness, lists it.

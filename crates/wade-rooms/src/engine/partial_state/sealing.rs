@@ -1,0 +1,97 @@
+//! Setting and lifting [seals](crate::seal).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use ruma::ServerName;
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Prefix, RoomState, State};
+use wade_store::rooms::LogIndex;
+
+use crate::{Result, engine::Engine, full_state::full, seal::Seal};
+
+/// After more changes of state than this, only a server of the earlier state lifts its seal.
+const MAX_REPLAYED: usize = 20_000;
+
+impl Engine {
+    /// The present participation, if there is one, is about to give way to that of `join`. A public
+    /// room has no past to keep from those who join it.
+    pub(crate) fn seal_what_we_hold(&mut self, join: &Event, resident: &ServerName) -> Result<()> {
+        let state = self.join.confirmed_state().unwrap_or(self.current.state());
+        if self.log.end() != LogIndex::MIN && !self.is_public_in(state)? {
+            let mut depth = 0;
+            for head in self.heads.indexes() {
+                depth = depth.max(self.buffer.event(head)?.depth());
+            }
+            let servers = self.outbox.destinations().servers().cloned().collect();
+            let seal = Seal { until: join.index, state, servers, log_end: self.log.end(), depth };
+            Arc::make_mut(&mut self.seals.0).push(seal);
+        }
+        self.lift_seals_of(resident);
+        Ok(())
+    }
+
+    /// See [`crate::Room::lift_seals_of`].
+    pub(crate) fn lift_seals_if_latest(
+        &mut self,
+        server: &ServerName,
+        join: EventIndex,
+    ) -> Result<()> {
+        if self.buffer.log_row(self.log.start())?.is_some_and(|row| row.event == join) {
+            self.lift_seals_of(server);
+        }
+        Ok(())
+    }
+
+    /// `server` has confirmed the state at our join. It could itself pass on whatever it was given.
+    fn lift_seals_of(&mut self, server: &ServerName) {
+        if self.seals.0.iter().any(|seal| seal.servers.contains(server)) {
+            Arc::make_mut(&mut self.seals.0).retain(|seal| !seal.servers.contains(server));
+        }
+    }
+
+    /// `state` is the full state after our join.
+    pub(crate) fn lift_seals_that_lead_to(&mut self, state: State) -> Result<()> {
+        for seal in self.seals.0.clone().iter() {
+            if state != State::EMPTY && self.leads_to(seal, state)? {
+                Arc::make_mut(&mut self.seals.0).retain(|it| it.until != seal.until);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether proven events, each allowed by what came before it, turn the sealed state into one that
+    /// has all of `new`. Only later events are played, or an old join rule could be brought back.
+    fn leads_to(&mut self, seal: &Seal, new: State) -> Result<bool> {
+        let changes = seal.state.diff(&self.buffer, new, Prefix::ALL)?;
+        let entries = Vec::from_iter(changes.iter().filter_map(|change| change.new));
+        let mut unvisited = BTreeSet::from_iter(entries.iter().map(|entry| entry.event));
+        let mut later = BTreeMap::new();
+        while let Some(index) = unvisited.pop_last() {
+            let event = self.buffer.event(index)?;
+            if later.len() == MAX_REPLAYED {
+                return Ok(false);
+            } else if event.depth() > seal.depth && !self.unproven.contains(index) {
+                unvisited.extend(&event.auth);
+                later.insert((event.depth(), index), event);
+            }
+        }
+        let (mut state, none) = (seal.state, AuthEvents::default());
+        for event in later.into_values() {
+            if let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(self.version))
+                && let rules =
+                    AuthEvents::select(&self.buffer, RoomState::Full(full(state)), &slots, &none)?
+                && rules.check(self.version, &event).is_ok()
+            {
+                state = state.with(&mut self.buffer, entry)?;
+            }
+        }
+        for entry in entries {
+            if state.get(&self.buffer, entry.slot)? != Some(entry) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,293 @@
+//! A server that was never in a room answers a join with a past of its own making, in which the
+//! room's creator made it public. It signs that with a key that the creator's server never had.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, RoomVersionId,
+    api::federation::{event::get_event, membership::create_invite::v2 as invite},
+};
+use serde_json::{Value, json};
+use wade_graph::{Citations, Draft, Identity, RoomVersion, Verified};
+
+use super::{
+    attacker::event,
+    planted_keys::{invented_for, vouch_for},
+};
+use crate::{
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
+    joining::{converge, has_membership, pdu, push, scroll_back},
+};
+
+/// Bob's private room. Ada and Mallory are at home, and the rogue server is Mallory's.
+struct Scene {
+    world: World,
+    room: String,
+    hub: Server,
+    bob: User,
+    home: Server,
+    ada: User,
+    mallory: User,
+    rogue: Server,
+    lies: Gate,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let (hub, home, (rogue, lies)) =
+            tokio::join!(world.wade(), world.wade(), world.gated(Speaks::PlainMatrix));
+        let (bob, ada, mallory) =
+            tokio::join!(hub.user("bob"), home.user("ada"), home.user("mallory"));
+        let room = private_room(&bob).await;
+        Self { world, room, hub, bob, home, ada, mallory, rogue, lies }
+    }
+
+    fn as_rogue(&self) -> Puppet {
+        Puppet::in_place_of(&self.world, &self.rogue)
+    }
+
+    fn sign(
+        &self,
+        key: &Identity,
+        draft: Draft,
+        earlier: &[Verified],
+        cited: &[Verified],
+    ) -> Verified {
+        let create = self.room.replace('!', "$").parse().unwrap();
+        let citations = Citations {
+            prev_events: vec![earlier.last().map_or(create, |last| last.id().to_owned())],
+            auth_events: cited.iter().map(|event| event.id().to_owned()).collect(),
+            depth: earlier.len() as u64 + 2,
+            origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+        };
+        let room = self.room.as_str().try_into().unwrap();
+        draft.sign(RoomVersion::V12, Some(room), &citations, key).unwrap()
+    }
+
+    /// Has the rogue server let Mallory in on a past in the name of the `creator` on `server`.
+    async fn make_up_a_past(&self, server: &Server, creator: &User) -> Vec<Verified> {
+        let (key, mut past) = (invented_for(server), Vec::new());
+        for (kind, state_key, content) in [
+            ("m.room.member", &*creator.id, json!({ "membership": "join" })),
+            ("m.room.power_levels", "", json!({ "users": { &self.mallory.id: 100 } })),
+            ("m.room.join_rules", "", json!({ "join_rule": "public" })),
+        ] {
+            past.push(self.sign(&key, draft(&creator.id, kind, state_key, content), &past, &past));
+        }
+        let ids = Vec::from_iter(past.iter().map(|event| event.id().to_string()));
+        let template = json!({
+            "type": "m.room.member", "room_id": self.room, "sender": self.mallory.id,
+            "state_key": self.mallory.id, "content": { "membership": "join" },
+            "prev_events": ids[2..], "auth_events": ids[1..], "depth": 5,
+        });
+        let create = self.room.replace('!', "$");
+        let state = Vec::from_iter(past.iter().map(pdu).chain([create_event(creator, self).await]));
+        let (lies, rogue) = (&self.lies, self.rogue.name());
+        lies.invent("/make_join/", json!({ "room_version": "12", "event": template }));
+        lies.invent("/send_join/", json!({ "origin": rogue, "state": state, "auth_chain": [] }));
+        let listed = [ids, vec![create]].concat();
+        lies.invent("/state_ids/", json!({ "pdu_ids": listed, "auth_chain_ids": [] }));
+        past
+    }
+
+    async fn rogue_invites(&self, user: &User) {
+        let (rogue, content) = (self.as_rogue(), json!({ "membership": "invite" }));
+        let fields = json!({ "type": "m.room.member", "state_key": user.id, "content": content });
+        let (id, pdu) = event(&rogue, &self.room, fields);
+        let (room, id) = (self.room.parse().unwrap(), id.parse().unwrap());
+        let request = invite::Request::new(room, id, RoomVersionId::V12, pdu, Vec::new());
+        rogue.ask(self.home.name(), request).await.ok();
+    }
+
+    async fn admit_ada(&self) {
+        self.bob.act(&self.room, "invite", &self.ada).await.ok();
+        self.ada.join(&self.room, self.hub.name()).await;
+        converge(&self.ada, &self.bob, &self.room).await;
+    }
+
+    async fn is_kept_secret(&self, secret: &str) {
+        let request = get_event::v1::Request::new(secret.parse().unwrap());
+        let answer = self.as_rogue().ask(self.home.name(), request).await;
+        assert!(!answer.body.to_string().contains("Secret"), "the rogue server reads it");
+        let answer = self.mallory.event(&self.room, &escape(secret)).await;
+        assert_ne!(answer.status, 200, "Mallory reads it");
+    }
+}
+
+async fn private_room(creator: &User) -> String {
+    creator
+        .create_room(json!({ "preset": "private_chat", "name": "Secret", "room_version": "12" }))
+        .await
+}
+
+/// The create event is no secret: any invite shows it. Here a member's server gives it away.
+async fn create_event(creator: &User, scene: &Scene) -> Value {
+    let (server, room) = (creator.id.split_once(':').unwrap().1, &scene.room);
+    let other = scene.world.wade().await;
+    let guest = other.user("guest").await;
+    creator.act(room, "invite", &guest).await.ok();
+    guest.join(room, server).await;
+    let request = get_event::v1::Request::new(room.replace('!', "$").parse().unwrap());
+    let create = Puppet::in_place_of(&scene.world, &other).ask(server, request).await.ok();
+    guest.leave(room).await;
+    has_membership(creator, room, &guest, "leave").await;
+    create["pdus"][0].clone()
+}
+
+fn draft(sender: &str, kind: &str, state_key: &str, content: Value) -> Draft {
+    Draft {
+        sender: sender.parse().unwrap(),
+        kind: kind.into(),
+        state_key: Some(state_key.to_owned()),
+        content: serde_json::from_value(content).unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_strangers_invite_neither_opens_a_room_that_lives_here_nor_chooses_its_resident() {
+    let mut scene = Scene::new().await;
+    scene.room = private_room(&scene.ada).await;
+    let Scene { room, home, ada, mallory, rogue, lies, .. } = &scene;
+    let (secret, cleo) = (ada.say(room, "Secret").await, home.user("cleo").await);
+    ada.act(room, "invite", &cleo).await.ok();
+    scene.make_up_a_past(home, ada).await;
+    scene.rogue_invites(mallory).await;
+    scene.rogue_invites(&cleo).await;
+
+    let summary = mallory.get(&format!("/_matrix/client/v1/room_summary/{}", escape(room))).await;
+    summary.refused(404, "M_NOT_FOUND");
+    mallory.try_join(room, rogue.name()).await.refused(403, "M_FORBIDDEN");
+    cleo.join(room, rogue.name()).await;
+
+    assert!(lies.requests().iter().all(|line| !line.contains("/make_join/")));
+    scene.is_kept_secret(&secret).await;
+}
+
+/// The rogue server is a member, so it may be joined through, and may be asked for a state.
+#[tokio::test]
+async fn a_later_join_adds_no_unproven_event_to_a_room_whose_state_we_have() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, bob, home, ada, mallory, rogue, .. } = &scene;
+    let accomplice = rogue.user("eve").await;
+    bob.act(room, "invite", &accomplice).await.ok();
+    accomplice.join(room, hub.name()).await;
+    scene.admit_ada().await;
+    let past = scene.make_up_a_past(hub, bob).await;
+    scene.rogue_invites(mallory).await;
+
+    assert_ne!(mallory.try_join(room, rogue.name()).await.status, 200);
+    let joiner = format!("@mallory:{}", rogue.name());
+    let join = draft(&joiner, "m.room.member", &joiner, json!({ "membership": "join" }));
+    push(&scene.as_rogue(), home, &[pdu(&scene.sign(&rogue.identity(), join, &past, &past[1..]))])
+        .await
+        .ok();
+
+    let secret = ada.say(room, "Secret").await;
+    converge(ada, bob, room).await;
+    assert_ne!(mallory.event(room, &escape(&secret)).await.status, 200);
+    assert_eq!(mallory.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+}
+
+#[tokio::test]
+async fn a_made_up_state_opens_nothing_of_a_room_that_we_have_left() {
+    for vouches_for_the_key in [false, true] {
+        let mut scene = Scene::new().await;
+        scene.make_up_a_past(&scene.hub, &scene.bob).await;
+        scene.admit_ada().await;
+        let Scene { room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
+        let secret = bob.say(room, "Secret").await;
+        ada.sees(room, &secret).await;
+        ada.leave(room).await;
+        if vouches_for_the_key {
+            vouch_for(lies, &[&invented_for(hub)]);
+        }
+
+        mallory.join(room, rogue.name()).await;
+        mallory.state(room).await;
+
+        scene.is_kept_secret(&secret).await;
+        scene.home.crash_and_restart().await;
+        scene.is_kept_secret(&secret).await;
+        scene.ada.event(&scene.room, &escape(&secret)).await.ok();
+    }
+}
+
+/// The resident was not in the room when we left, so only the events between can show that it is the same.
+#[tokio::test]
+async fn a_true_rejoin_through_a_new_server_opens_what_we_held() {
+    let mut scene = Scene::new().await;
+    scene.admit_ada().await;
+    let Scene { room, hub, bob, ada, mallory, rogue, .. } = &mut scene;
+    let secret = bob.say(room, "Secret").await;
+    ada.sees(room, &secret).await;
+    ada.leave(room).await;
+    has_membership(bob, room, ada, "leave").await;
+    let rex = rogue.user("rex").await;
+    bob.act(room, "invite", &rex).await.ok();
+    rex.join(room, hub.name()).await;
+    converge(&rex, bob, room).await;
+    hub.kill();
+    rex.act(room, "invite", mallory).await.ok();
+
+    mallory.join(room, rogue.name()).await;
+
+    converge(mallory, &rex, room).await;
+    mallory.event(room, &escape(&secret)).await.ok();
+}
+
+/// Dan's join is unproven, so it takes the word of a server that was in the room when we left.
+#[tokio::test]
+async fn so_does_one_that_an_earlier_server_confirms() {
+    let scene = Scene::new().await;
+    scene.admit_ada().await;
+    let Scene { world, room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
+    let secret = bob.say(room, "Secret").await;
+    ada.sees(room, &secret).await;
+    ada.leave(room).await;
+    has_membership(bob, room, ada, "leave").await;
+    let mut doomed = world.wade().await;
+    let (rex, dan) = (rogue.user("rex").await, doomed.user("dan").await);
+    for user in [&dan, &rex] {
+        bob.act(room, "invite", user).await.ok();
+        user.join(room, hub.name()).await;
+    }
+    converge(&rex, bob, room).await;
+    doomed.kill();
+    vouch_for(lies, &[]);
+    rex.act(room, "invite", mallory).await.ok();
+
+    mallory.join(room, rogue.name()).await;
+
+    let reads = async || (mallory.event(room, &escape(&secret)).await.status == 200).then_some(());
+    eventually("the earlier history opens", reads).await;
+}
+
+#[tokio::test]
+async fn a_true_join_overturns_a_false_one_that_came_first() {
+    for (is_partial, leaves) in [(false, false), (true, false), (false, true)] {
+        let scene = Scene::new().await;
+        let Scene { room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
+        scene.make_up_a_past(hub, bob).await;
+        if is_partial {
+            lies.hold("/state_ids/");
+        }
+        mallory.join(room, rogue.name()).await;
+        if !is_partial {
+            mallory.state(room).await;
+        }
+        if leaves {
+            mallory.leave(room).await;
+        }
+
+        scene.admit_ada().await;
+
+        let secret = bob.say(room, "Secret").await;
+        ada.sees(room, &secret).await;
+        scene.is_kept_secret(&secret).await;
+        let is_out = async || {
+            (mallory.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(())
+        };
+        eventually("Mallory is out", is_out).await;
+        bob.sees(room, &ada.say(room, "Hello").await).await;
+        assert!(scroll_back(ada, room).await.contains(&"Secret".to_owned()));
+    }
+}
