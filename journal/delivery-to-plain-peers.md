@@ -113,7 +113,7 @@ These rules hold for every push:
 
 - **A back-off is an eighth of the outage so far**, from half a second to an hour. Doubling can make a
   healed partition last twice as long. This adds an eighth, and still tries a dead server only about
-  a hundred times in its first day. A request from the peer ends the back-off.
+  a hundred times in its first day. A request from the peer ends the back-off, and so does one of ours that it grants.
 - **Cursors are saved once a second.** A crash repeats a little, and a repeat is harmless.
 - **A transaction's ID is a hash of its events and a nonce.** A counter would have to be durable. Only the repeat of a
   failed request keeps its nonce, or a peer [would answer from its cache](bugs/a-repeated-push-was-answered-from-memory.md).

@@ -86,6 +86,8 @@ impl Delivery {
             parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
+        let delivery = Self(inputs.clone());
+        transport.on_answer(move |peer| delivery.heard_from(peer));
         let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
         spawn_service(
             "new events to deliver",

@@ -124,7 +124,7 @@ impl Connector {
             driver.await.ok();
             drop(socket);
         });
-        Ok(Connection { sender, authority })
+        Ok(Connection { sender, authority, is_reusable: true })
     }
 
     /// Every connection is opened here, so the policy sees the very address that is dialled.
@@ -151,11 +151,18 @@ impl Connector {
 pub(crate) struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
     authority: HeaderValue,
+    is_reusable: bool,
 }
 
 impl Connection {
+    /// Whether it can take another request.
     pub(crate) fn is_open(&self) -> bool {
-        !self.sender.is_closed()
+        self.is_reusable && !self.sender.is_closed()
+    }
+
+    /// For one that may turn out to lead to the wrong place.
+    pub(crate) fn for_one_request(self) -> Self {
+        Self { is_reusable: false, ..self }
     }
 
     pub(crate) async fn send(

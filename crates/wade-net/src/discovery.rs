@@ -7,7 +7,7 @@ use ruma::{OwnedServerName, ServerName};
 
 use crate::{
     Error,
-    connect::{Connector, Route},
+    connect::{Connection, Connector, Route},
     dns::ip_literal,
     well_known::WellKnown,
 };
@@ -40,6 +40,22 @@ impl Discovery {
         Self { hosts, connector, well_known, default_port: ports.federation }
     }
 
+    /// A server that has no website may drop whatever comes to that port, so a slow look-up is not
+    /// waited for if the server is to be found without it.
+    pub(crate) async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {
+        let by_look_up = async { self.connector.connect(self.route(server).await?).await };
+        let by_guess = async {
+            let guess = self.well_known.guess_if_slow(server).await;
+            self.connector.connect(self.route_by(server, guess).await?).await
+        };
+        let connection = tokio::select! {
+            biased;
+            connection = by_look_up => connection,
+            Ok(connection) = by_guess => Ok(connection.for_one_request()),
+        };
+        connection.inspect_err(|_| self.well_known.note_unreachable(server))
+    }
+
     pub(crate) async fn route(&self, server: &ServerName) -> Result<Route, Error> {
         if let Some(&address) = self.hosts.get(server) {
             return Ok(route_to(server, vec![address]));
@@ -48,6 +64,14 @@ impl Discovery {
             Some(_) => None,
             None => self.well_known.delegate(server).await,
         };
+        self.route_by(server, delegate).await
+    }
+
+    async fn route_by(
+        &self,
+        server: &ServerName,
+        delegate: Option<OwnedServerName>,
+    ) -> Result<Route, Error> {
         // A delegate is resolved like any name, except that it cannot delegate in turn.
         let name = delegate.as_deref().unwrap_or(server);
         let addresses = match self.fixed_port(name) {

@@ -2,7 +2,13 @@
 
 mod download;
 
-use std::{fs::File, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    mem,
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::BoxFuture};
@@ -113,7 +119,10 @@ struct Shared {
     network: Option<Arc<dyn Network>>,
     pool: Pool,
     arriving: Leases<OwnedServerName>,
+    on_answer: OnceLock<Listener>,
 }
+
+type Listener = Box<dyn Fn(&ServerName) + Send + Sync>;
 
 /// A successful answer whose body is still to be read, and what it occupies until then.
 struct Exchange {
@@ -181,9 +190,27 @@ impl Transport {
         let (network, pool) = (settings.network, Pool::new());
         let arriving = Leases::new(members::ARRIVING_ANSWER_BYTES);
         Ok(Self(
-            Arc::new(Shared { identity, connector, discovery, network, pool, arriving }),
+            Arc::new(Shared {
+                identity,
+                connector,
+                discovery,
+                network,
+                pool,
+                arriving,
+                on_answer: OnceLock::new(),
+            }),
             Afterwards::Keep,
         ))
+    }
+
+    /// Has `listener` told of each server that grants a request, other than one that is
+    /// [put](Self::put_canonical). There can be only one.
+    pub fn on_answer(&self, listener: impl Fn(&ServerName) + Send + Sync + 'static) {
+        assert!(self.0.on_answer.set(Box::new(listener)).is_ok(), "there are two listeners");
+    }
+
+    fn has_answered(&self, server: &ServerName) {
+        self.0.on_answer.get().inspect(|listener| listener(server));
     }
 
     /// Where a request to `server` would go.
@@ -233,7 +260,8 @@ impl Transport {
         request: impl FederationRequest,
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
-        self.ask(server, self.encode(server, request)?, limits).await
+        let answer = self.ask(server, self.encode(server, request)?, limits).await;
+        answer.inspect(|_| self.has_answered(server))
     }
 
     /// A signed `PUT` of a body that is canonical JSON already, which spares parsing it for each
@@ -296,6 +324,7 @@ impl Transport {
         let exchange = self.exchange(server, self.encode(server, request)?, Length::Spooled);
         let exchange =
             time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
+        self.has_answered(server);
         Ok(Begun { transport: self.clone(), exchange, limits })
     }
 
@@ -393,7 +422,7 @@ impl Transport {
         let Shared { connector, discovery, network, .. } = &*self.0;
         match network {
             Some(network) => connector.connect_over(&**network, server).await,
-            None => connector.connect(discovery.route(server).await?).await,
+            None => discovery.connect(server).await,
         }
     }
 }

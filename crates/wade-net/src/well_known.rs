@@ -1,15 +1,16 @@
 //! Fetching and remembering `/.well-known/matrix/server`.
 
-use std::{sync::Arc, time::Duration};
+use std::{future, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderMap, Request, Response, StatusCode, header};
 use hyper::body::Incoming;
+use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{OwnedServerName, ServerName};
 use serde::Deserialize;
 use tokio::{
-    sync::Mutex,
+    sync::watch,
     time::{self, Instant},
 };
 use url::{Position, Url};
@@ -30,17 +31,34 @@ const MIN_LIFETIME: Duration = Duration::from_mins(1);
 const MAX_LIFETIME: Duration = Duration::from_hours(48);
 const ERROR_LIFETIME: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(1));
 
+/// How soon a look-up that has failed is made again, if the server was not to be found without it.
+const LIFETIME_IF_UNREACHABLE: Duration = Duration::from_secs(2);
+
+/// How long a look-up has before the last answer, or the name itself, is tried beside it.
+const HEAD_START: Duration = Duration::from_secs(1);
+
 pub(crate) struct WellKnown {
     connector: Arc<Connector>,
     https_port: u16,
-    answers: parking_lot::Mutex<Cache<OwnedServerName, Arc<Mutex<Answer>>>>,
+    answers: Mutex<Cache<OwnedServerName, watch::Sender<Answer>>>,
 }
 
 #[derive(Default)]
 struct Answer {
     delegate: Option<OwnedServerName>,
+    /// While the website is down we try its last delegate and the name itself by turns. This is
+    /// the last delegate, when it is the name's turn.
+    spare: Option<OwnedServerName>,
     expires: Option<Instant>,
     failures: u32,
+    /// When the look-up began, if one is under way.
+    asked: Option<Instant>,
+}
+
+/// What a website says of its delegate.
+enum Said {
+    Delegate(OwnedServerName, Duration),
+    HasNone,
 }
 
 impl WellKnown {
@@ -50,43 +68,80 @@ impl WellKnown {
 
     /// The name that `server` has delegated its federation traffic to, if any.
     pub(crate) async fn delegate(&self, server: &ServerName) -> Option<OwnedServerName> {
-        let mut answer = self.answer(server).lock_owned().await;
-        if answer.expires.is_some_and(|expiry| Instant::now() < expiry) {
-            return answer.delegate.clone();
-        }
-        let url = format!("https://{server}:{}/.well-known/matrix/server", self.https_port);
-        let connector = self.connector.clone();
-        // A task of its own, so that a slow outcome is remembered even if every caller gives up.
-        let refresh = spawn(async move {
-            let outcome = time::timeout(FETCH_TIMEOUT, fetch(&connector, &url)).await;
-            answer.record(outcome.unwrap_or(Err(Error::TimedOut)));
-            answer.delegate.clone()
+        let (answer, now) = (self.answer(server), Instant::now());
+        let is_ours_to_ask = answer.send_if_modified(|answer| {
+            let is_due = answer.asked.is_none() && answer.expires.is_none_or(|it| it <= now);
+            answer.asked = answer.asked.or(is_due.then_some(now));
+            is_due
         });
-        refresh.await.ok().flatten()
+        if is_ours_to_ask {
+            let url = format!("https://{server}:{}/.well-known/matrix/server", self.https_port);
+            let (connector, answer) = (self.connector.clone(), answer.clone());
+            // A task of its own, so that a slow outcome is remembered even if every caller gives up.
+            spawn(async move {
+                let outcome = time::timeout(FETCH_TIMEOUT, fetch(&connector, &url)).await;
+                answer.send_modify(|it| it.record(outcome.unwrap_or(Err(Error::TimedOut))));
+            });
+        }
+        answer.subscribe().wait_for(|answer| answer.asked.is_none()).await.ok()?.delegate.clone()
     }
 
-    fn answer(&self, server: &ServerName) -> Arc<Mutex<Answer>> {
+    /// Our best guess at the delegate, once a look-up that is under way has had its head start.
+    /// Otherwise it never ends.
+    pub(crate) async fn guess_if_slow(&self, server: &ServerName) -> Option<OwnedServerName> {
+        let answer = self.answers.lock().get(server).cloned();
+        if let Some(answer) = answer {
+            let asked = answer.borrow().asked;
+            if let Some(asked) = asked {
+                time::sleep_until(asked + HEAD_START).await;
+                if answer.borrow().asked.is_some() {
+                    return answer.borrow().delegate.clone();
+                }
+            }
+        }
+        future::pending().await
+    }
+
+    /// No connection to `server` could be made. If its website has failed too, they may be one
+    /// machine, and that failure must not be remembered once it is back.
+    pub(crate) fn note_unreachable(&self, server: &ServerName) {
+        let Some(answer) = self.answers.lock().get(server).cloned() else { return };
+        answer.send_modify(|answer| {
+            if answer.failures > 0 {
+                mem::swap(&mut answer.delegate, &mut answer.spare);
+                answer.expires = answer.expires.min(Some(Instant::now() + LIFETIME_IF_UNREACHABLE));
+                answer.failures = 1;
+            }
+        });
+    }
+
+    fn answer(&self, server: &ServerName) -> watch::Sender<Answer> {
         let mut answers = self.answers.lock();
         let answer = answers.get(server).cloned().unwrap_or_default();
-        answers.insert(server.to_owned(), Arc::clone(&answer));
+        answers.insert(server.to_owned(), answer.clone());
         answer
     }
 }
 
 impl Answer {
-    fn record(&mut self, outcome: Result<(OwnedServerName, Duration), Error>) {
-        let (delegate, lifetime, failures) = match outcome {
-            Ok((delegate, lifetime)) => (Some(delegate), lifetime, 0),
+    fn record(&mut self, outcome: Result<Said, Error>) {
+        let (now, failures) = (Instant::now(), self.failures);
+        let expires = Some(now + ERROR_LIFETIME.nth(failures));
+        let nothing = Self { expires, failures: failures.saturating_add(1), ..Self::default() };
+        *self = match outcome {
+            Ok(Said::Delegate(name, lifetime)) => {
+                Self { delegate: Some(name), expires: Some(now + lifetime), ..Self::default() }
+            }
+            Ok(Said::HasNone) => nothing,
             Err(error) => {
                 tracing::debug!(%error, "no delegation found");
-                (None, ERROR_LIFETIME.nth(self.failures), self.failures + 1)
+                Self { delegate: self.delegate.take(), spare: self.spare.take(), ..nothing }
             }
         };
-        *self = Self { delegate, expires: Some(Instant::now() + lifetime), failures };
     }
 }
 
-async fn fetch(connector: &Connector, url: &str) -> Result<(OwnedServerName, Duration), Error> {
+async fn fetch(connector: &Connector, url: &str) -> Result<Said, Error> {
     #[derive(Deserialize)]
     struct Document {
         #[serde(rename = "m.server")]
@@ -103,11 +158,12 @@ async fn fetch(connector: &Connector, url: &str) -> Result<(OwnedServerName, Dur
                 let body = body::read(response, MAX_BYTES, |_| {}).await?.into_body();
                 let document: Document =
                     serde_json::from_slice(&body).map_err(Error::bad_answer)?;
-                return Ok((document.server, lifetime));
+                return Ok(Said::Delegate(document.server, lifetime));
             }
             (status, Some(location)) if status.is_redirection() => {
                 url = url.join(location).map_err(Error::bad_answer)?;
             }
+            (StatusCode::NOT_FOUND, _) => return Ok(Said::HasNone),
             (status, _) => return Err(Error::bad_answer(status)),
         }
     }

@@ -68,7 +68,7 @@ pub(super) struct Link {
     failing_since: Option<Instant>,
     /// When it was last owed something in a small room.
     conversed: Option<Instant>,
-    /// Whether the peer has made a request of us since our last attempt began.
+    /// Whether the peer has made or granted another request since our last attempt began.
     is_alive: bool,
 }
 

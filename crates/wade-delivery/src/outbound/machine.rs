@@ -42,7 +42,7 @@ pub(super) enum Input {
     Edus(BTreeSet<OwnedServerName>),
     /// The transaction that was in flight to a peer has ended.
     Ended(OwnedServerName, Outcome),
-    /// A peer made an authenticated request of us.
+    /// A peer made an authenticated request of us, or granted one of ours.
     Alive(OwnedServerName),
     Saved(OwnedRoomId),
     /// Push a load that we have taken on as a delegate.

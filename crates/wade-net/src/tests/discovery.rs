@@ -1,7 +1,16 @@
-use std::net::Ipv4Addr;
+use std::{
+    net::Ipv4Addr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use axum::{Json, Router, response::Redirect, routing::get};
+use http::StatusCode;
 use serde_json::json;
+use tokio::time;
 
 use super::world::{World, host_header};
 use crate::{Error, testing::Site};
@@ -144,4 +153,71 @@ async fn a_redirect_cannot_lead_to_a_private_address() {
 
     assert!(host_header(&world.transport(), "peer.example").await.is_err());
     assert!(inside.accept().is_err(), "nobody connected");
+}
+
+/// Moves the clock on, and lets it run again for the sake of real sockets.
+async fn pass(time: Duration) {
+    time::pause();
+    time::advance(time).await;
+    time::resume();
+}
+
+/// A website that delegates to a homeserver while the flag is set, and otherwise answers 502.
+async fn flaky_website(world: &mut World) -> Arc<AtomicBool> {
+    world.address_record("matrix.example", HOME);
+    let delegate = format!("matrix.example:{}", world.homeserver("matrix.example").await.port());
+    let is_up = Arc::new(AtomicBool::new(false));
+    let flag = is_up.clone();
+    let answer = async move || match flag.load(SeqCst) {
+        true => Ok(Json(json!({ "m.server": delegate }))),
+        false => Err(StatusCode::BAD_GATEWAY),
+    };
+    website(world, Router::new().route(WELL_KNOWN, get(answer))).await;
+    is_up
+}
+
+#[tokio::test]
+async fn a_server_is_found_within_seconds_of_the_end_of_a_long_outage() {
+    let mut world = World::new().await;
+    let (is_up, transport) = (flaky_website(&mut world).await, world.transport());
+    for _ in 0..10 {
+        pass(Duration::from_hours(2)).await;
+        assert!(host_header(&transport, "peer.example").await.is_err());
+    }
+    is_up.store(true, SeqCst);
+    pass(Duration::from_secs(3)).await;
+    host_header(&transport, "peer.example").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_delegate_is_kept_while_the_website_is_down() {
+    let mut world = World::new().await;
+    let (is_up, transport) = (flaky_website(&mut world).await, world.transport().in_passing());
+    for is_up_now in [true, false, false] {
+        is_up.store(is_up_now, SeqCst);
+        host_header(&transport, "peer.example").await.unwrap();
+        pass(Duration::from_hours(72)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_silent_website_is_not_waited_for_and_its_late_answer_still_counts() {
+    let mut world = World::new().await;
+    world.address_record("matrix.example", HOME);
+    let delegate = format!("matrix.example:{}", world.homeserver("matrix.example").await.port());
+    let gate = Arc::new(tokio::sync::Notify::new());
+    let (opened, name) = (gate.clone(), delegate.clone());
+    let answer = async move || {
+        opened.notified().await;
+        Json(json!({ "m.server": name }))
+    };
+    website(&mut world, Router::new().route(WELL_KNOWN, get(answer))).await;
+    world.ports.federation = world.homeserver("peer.example").await.port();
+    let transport = world.transport();
+
+    assert_eq!(host_header(&transport, "peer.example").await.unwrap(), "peer.example");
+    gate.notify_one();
+    let found = transport.locate("peer.example".try_into().unwrap()).await.unwrap();
+    assert_eq!(found.name, delegate);
+    assert_eq!(host_header(&transport, "peer.example").await.unwrap(), delegate);
 }

@@ -271,8 +271,14 @@ impl Puppet {
     }
 
     pub(crate) async fn refuses_a_transaction(&self) {
+        self.refuses_transactions(1).await;
+    }
+
+    pub(crate) async fn refuses_transactions(&self, count: usize) {
         let mut inbox = self.inbox.subscribe();
-        in_time("a transaction comes", inbox.wait_for(|inbox| inbox.refused > 0)).await.unwrap();
+        in_time("a transaction comes", inbox.wait_for(|inbox| inbox.refused >= count))
+            .await
+            .unwrap();
     }
 
     /// Waits for an event that is `wanted`, and returns all that were pushed so far.

@@ -1,8 +1,11 @@
+use std::time::Duration;
+
+use axum::{Router, routing::get};
 use ruma::TransactionId;
 use serde_json::{Value, json};
 
 use super::{Scene, strings_at};
-use crate::harness::{Puppet, User};
+use crate::harness::{Puppet, User, World};
 
 fn saying(text: &str) -> impl Fn(&Value) -> bool {
     move |event| event["content"]["body"] == text
@@ -153,4 +156,22 @@ async fn a_room_that_a_peer_is_too_busy_for_holds_up_no_other_and_stays_in_order
     peer.come_back();
     let pushed = json!(peer.is_pushed(saying("2")).await);
     assert_eq!(strings_at(&pushed, "/content/body"), ["elsewhere", "1", "2"]);
+}
+
+#[tokio::test]
+async fn a_peer_that_has_just_granted_a_request_is_tried_again_at_once() {
+    let world = World::new();
+    let profile = Router::new().route("/_matrix/federation/v1/query/profile", get("{}"));
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::serving(&world, profile));
+    let ada = hub.user("ada").await;
+    peer.go_down();
+    send_to_device(&ada, &peer, "a room key").await;
+    // Its rest grows by half with each failure, and is over 14 s after these.
+    peer.refuses_transactions(11).await;
+    peer.come_back();
+
+    ada.get(&format!("/profile/{}", peer.user())).await.ok();
+
+    let sent = tokio::time::timeout(Duration::from_secs(10), peer.is_sent_edu_with("a room key"));
+    assert!(sent.await.is_ok(), "the peer's rest goes on");
 }
