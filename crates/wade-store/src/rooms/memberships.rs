@@ -150,6 +150,18 @@ impl Batch {
         event: Option<&EventId>,
         departure: Option<Mark>,
     ) {
+        // An invite is no longer open once the room has it, or the user has joined by it.
+        self.push(
+            "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2 AND event_id = ?3",
+            params![user, room, event],
+        );
+        if membership == Membership::Join {
+            self.push(
+                "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2 AND event_id IN
+                    (SELECT event_id FROM memberships WHERE user_id = ?1 AND room_id = ?2)",
+                params![user, room],
+            );
+        }
         self.push_at_position(
             "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
@@ -162,6 +174,26 @@ impl Batch {
             params![user, room, Packed(membership), event, departure.map(Packed)],
         );
         self.touch(user, Kind::Memberships);
+    }
+
+    /// Lets an open invite or knock take the place of `exit`, which has just been
+    /// [set](Self::set_membership), if it cites that or is deeper than `depth`.
+    pub fn prefer_early_invite(
+        &mut self,
+        user: &UserId,
+        room: &RoomId,
+        exit: &EventId,
+        depth: Option<u64>,
+    ) {
+        self.push(
+            "UPDATE memberships
+             SET membership = early.membership, event_id = early.event_id, outside = early.outside
+             FROM early_invites AS early
+             WHERE memberships.user_id = ?1 AND memberships.room_id = ?2
+                AND memberships.event_id = ?3 AND early.user_id = ?1 AND early.room_id = ?2
+                AND (early.outside LIKE ?4 OR early.depth > ?5)",
+            params![user, room, exit, format!("%{exit}%").as_str(), depth],
+        );
     }
 
     pub fn forget_membership(&mut self, user: &UserId, room: &RoomId, position: StreamPosition) {
@@ -180,7 +212,8 @@ impl Batch {
         self.touch(user, Kind::Memberships);
     }
 
-    /// Nobody outside the room's graph can end a join.
+    /// Nobody outside the room's graph can end a join. An invite or knock that follows the end of one
+    /// [waits](Self::prefer_early_invite) for that.
     pub fn set_outside_membership(
         &mut self,
         user: &UserId,
@@ -189,6 +222,16 @@ impl Batch {
         event: &EventId,
         outside: Outside,
     ) {
+        let sql = "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2";
+        self.push(sql, params![user, room]);
+        if matches!(membership, Membership::Invite | Membership::Knock) {
+            let depth = Raw::<()>::from_json(outside.pdu.clone()).get_field::<u64>("depth");
+            let depth = depth.ok().flatten().unwrap_or_default();
+            self.push(
+                "INSERT INTO early_invites VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
+                params![user, room, Packed(membership), event, outside.clone(), depth],
+            );
+        }
         self.push_at_position(
             "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7, NULL, NULL, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET

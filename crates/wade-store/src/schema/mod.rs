@@ -46,6 +46,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("purged_departures.sql"),
     include_str!("claimed_keys.sql"),
     include_str!("edu_senders.sql"),
+    include_str!("early_invites.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

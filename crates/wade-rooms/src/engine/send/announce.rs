@@ -86,6 +86,12 @@ impl Engine {
         let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
         let (room, id) = (&self.buffer.cache.id, change.new.map(|_| event.id()));
         self.buffer.batch.set_membership(user, room, membership, id, departure);
+        if let Some(exit) = id.filter(|_| matches!(membership, Membership::Leave | Membership::Ban))
+        {
+            // We may now be out, and never hear of the unban that an invite cites.
+            let depth = was_joined.then(|| event.depth());
+            self.buffer.batch.prefer_early_invite(user, room, exit, depth);
+        }
         Ok(())
     }
 }

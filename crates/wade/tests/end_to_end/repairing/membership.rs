@@ -467,6 +467,37 @@ async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_b
     }
 }
 
+/// An invite goes straight to the user's server, while the events before it wait in a queue.
+#[tokio::test]
+async fn an_invite_that_overtakes_a_kick_or_a_ban_and_its_end_is_shown() {
+    for actions in [&["kick"][..], &["ban", "unban"]] {
+        let world = World::new();
+        let (hub, home) = tokio::join!(
+            Member::new(&world, Speaks::PlainMatrix),
+            Member::new(&world, Speaks::PlainMatrix)
+        );
+        let room = &hub.user.create_room(json!({ "preset": "private_chat" })).await;
+        let is_invited = async || {
+            home.user
+                .sync_until("the invite shows", |it| it["rooms"]["invite"].get(room).cloned())
+                .await
+        };
+        hub.user.act(room, "invite", &home.user).await.ok();
+        home.user.join(room, hub.name()).await;
+        converge(&home.user, &hub.user, room).await;
+        home.gate.hold("/send/");
+        for action in actions.iter().chain(&["invite"]) {
+            hub.user.act(room, action, &home.user).await.ok();
+        }
+
+        home.gate.release();
+
+        is_invited().await;
+        home.user.join(room, hub.name()).await;
+        hub.gets(room, &home.user.say(room, "I am back").await).await;
+    }
+}
+
 /// Each side of the partition has put the other out, so neither has a reason to talk to it.
 #[tokio::test]
 async fn a_user_banned_by_a_moderator_who_was_banned_meanwhile_is_back_and_the_moderator_is_out() {
