@@ -16,5 +16,5 @@ nobody confirms it for `rejoin_after_s`. A server that refuses our transactions 
 **The tests.** `a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_before_it`, and against real Synapse
 `a_ban_or_a_kick_whose_parent_synapse_never_gives_us_counts` and `a_user_whom_synapse_has_banned_without_telling_us_leaves`.
 
-**The cost.** The ban counts only once the search for its parent has failed, which takes about half a minute. A witness that denies
+**The cost.** The ban counts only once the search for its parent has failed, which takes about a minute. A witness that denies
 our join can make our users leave, if no other server that we ask can be reached for four minutes.
