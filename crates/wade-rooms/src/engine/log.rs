@@ -3,14 +3,14 @@
 //! Each participation, from our join until we join again, has a stretch of its own.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu, RoomState};
+use wade_graph::{Event, EventIndex, Pdu, RoomState};
 use wade_store::{
     Batch, StreamPosition,
     rooms::{Display, LogIndex, LogRow, Mark},
 };
 
 use super::{
-    Engine, is_dummy,
+    Engine,
     saved::{Part, Saved},
 };
 use crate::{JoinBoundary, Result, cache::ReadCache};
@@ -149,36 +149,5 @@ impl Engine {
         let meta = self.buffer.meta(event)?;
         let log_index = meta.log_index.or(meta.shown_early);
         Ok(log_index.map(|log_index| self.buffer.log_row(log_index)).transpose()?.flatten())
-    }
-
-    /// Hides an event that clients were shown, and sends them a notice.
-    pub(crate) fn withdraw(&mut self, event: EventIndex) -> Result<()> {
-        if let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
-            self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
-            let (room, event) = (self.cache().number, self.buffer.event(event)?);
-            self.buffer.batch.add_withdrawal(room, event.id());
-            self.log.count_correction();
-        }
-        Ok(())
-    }
-
-    /// Shows a hidden event after all. Its successors have been shown, so it stays out of syncs.
-    pub(crate) fn reinstate(&mut self, event: EventIndex) -> Result<()> {
-        if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
-            && let event = self.buffer.event(event)?
-            && !is_dummy(&event)
-            && !self.is_refused_by_policy(event.id())?
-        {
-            let is_history = row.log_index < LogIndex::start_of(row.log_index.participation())
-                || row.log_index >= self.log.start() && self.is_boundary_event(&event);
-            let display = if is_history { Display::Quiet } else { Display::Late };
-            self.buffer.set_log_row(LogRow { display, ..row });
-            self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
-            self.log.count_correction();
-            self.gap_notices.owe(row.log_index);
-            let withdrawn = self.buffer.meta(event.index)?.shown_early;
-            self.order_new_row(&event, withdrawn)?;
-        }
-        Ok(())
     }
 }

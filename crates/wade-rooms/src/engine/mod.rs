@@ -10,6 +10,7 @@
 mod backfill;
 mod buffer;
 mod copying;
+mod display;
 mod expiry;
 mod gap_notices;
 mod history_order;

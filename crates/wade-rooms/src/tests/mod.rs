@@ -8,6 +8,7 @@ mod backfill_auth;
 mod cases;
 mod copy;
 mod disclosure;
+mod display;
 mod early_messages;
 mod expiry;
 mod false_states;

@@ -13,10 +13,13 @@ use ruma::{OwnedEventId, api::Direction};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, Slot, State};
 use wade_store::rooms::{Display, LogIndex, LogRow, Verdict};
 
-use super::{lineage::Lineage, states::Derived};
+use super::{
+    lineage::Lineage,
+    states::{Derived, MOST_DERIVED},
+};
 use crate::{
     Result,
-    engine::{Engine, receive::authorize::AuthMode},
+    engine::{Engine, display::Finding, receive::authorize::AuthMode},
     full_state::full,
 };
 
@@ -50,6 +53,14 @@ pub(crate) struct BackfillAuth<'a> {
 impl BackfillAuth<'_> {
     pub(crate) fn state_before(&self, event: EventIndex) -> Option<State> {
         self.states.get(&event)?.as_ref().ok().copied()
+    }
+
+    /// What a verdict on `event` is worth.
+    pub(super) fn finding(&self, event: &Event, is_allowed: bool) -> Finding {
+        match self.state_before(event.index) {
+            Some(_) => Finding::Exact { is_allowed },
+            None => Finding::Estimate { is_allowed },
+        }
     }
 
     pub(super) fn is_disowned(&self, event: &Event) -> bool {
@@ -190,41 +201,71 @@ impl Engine {
         let (cache, all) = (self.cache(), Display::Hidden);
         let limit = cache.tuning.backfill_reauth_rows;
         let some = cache.store.log(cache.number, rows.clone(), Direction::Backward, all, limit)?;
+        self.reauthorize_rows_of_history(&some)?;
+        Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))
+    }
+
+    /// Backfill has met the room's creation or an earlier participation. So the states can now be
+    /// worked out that the pages before only estimated, which added the `rows`.
+    pub(super) fn replace_estimates(&mut self, rows: Range<LogIndex>) -> Result<()> {
+        let cache = self.cache();
+        let all =
+            cache.store.log(cache.number, rows, Direction::Forward, Display::Hidden, MOST_DERIVED);
+        let is_estimate =
+            |row: &LogRow| row.state.is_partial() && !self.unproven.contains(row.event);
+        let estimates = Vec::from_iter(all?.into_iter().filter(is_estimate));
+        self.reauthorize_rows_of_history(&estimates)
+    }
+
+    fn reauthorize_rows_of_history(&mut self, rows: &[LogRow]) -> Result<()> {
+        let is_backfilled = |row: LogIndex| row < LogIndex::start_of(row.participation());
         let (mut doubtful, mut events) = (Vec::new(), Vec::new());
-        for &row in &some {
-            if self.buffer.meta(row.event)?.under_full_state.is_none() {
-                doubtful.push(row);
+        for row in rows {
+            let verdict = self.buffer.meta(row.event)?.under_full_state.map(|it| it.verdict);
+            // A full verdict settles it, unless the event is accepted and only backfill has hidden it.
+            let is_doubtful = match (verdict, row.display) {
+                (None, _) => true,
+                (Some(Verdict::Accepted), Display::Hidden) => is_backfilled(row.log_index),
+                (Some(verdict), _) => {
+                    verdict == Verdict::Rejected && row.display != Display::Hidden
+                }
+            };
+            if is_doubtful {
+                doubtful.push((row.log_index, verdict));
                 events.push(self.buffer.event(row.event)?);
             }
         }
         let mut auth = self.backfill_auth(self.log.participation(), &[])?;
         self.derive_page(&mut auth, events.clone(), &HashMap::new())?;
         let varies_below = self.visibility_varies_below(&mut auth, &events)?;
-        for (row, event) in doubtful.into_iter().zip(events) {
-            if event.depth() < varies_below {
-                self.ask_for_assumed_state(&event, row.log_index)?;
+        for ((log_index, verdict), event) in doubtful.into_iter().zip(events) {
+            let Some(row) = self.buffer.log_row(log_index)? else { continue };
+            if verdict.is_none() && event.depth() < varies_below {
+                self.ask_for_assumed_state(&event, log_index)?;
             }
             let before = auth.state_before(row.event);
-            if before.is_none() && !row.state.is_partial() {
+            match before.map(|before| RoomState::Full(full(before))) {
+                Some(state) if is_backfilled(log_index) => {
+                    self.buffer.set_log_row(LogRow { state, ..row });
+                }
+                Some(state) => self.place_early_message(row.event, state)?,
                 // It was authorized by a state that a peer gave us for the purpose.
-                continue;
+                None if !row.state.is_partial() => continue,
+                None => {}
             }
-            let is_backfilled = row.log_index < LogIndex::start_of(row.log_index.participation());
-            if let Some(before) = before.filter(|_| is_backfilled) {
-                self.buffer.set_log_row(LogRow { state: RoomState::Full(full(before)), ..row });
-            }
+            let is_allowed = self.authorize_backfilled(&mut auth, &event)? == BackfillVerdict::Good;
             let provisional = self.buffer.meta(row.event)?.provisional;
-            if self.authorize_backfilled(&mut auth, &event)? != BackfillVerdict::Good {
-                self.withdraw(row.event)?;
-            } else if provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected)
-                || is_backfilled
-                    && (before.is_some() || self.supplied.was_corrected())
+            // A peer may have disowned it, and the same estimate as before does not overrule that.
+            let is_better = provisional
+                .is_some_and(|it| it.auth_result.verdict == Verdict::Rejected)
+                || (before.is_some() || self.supplied.was_corrected())
                     && !self.unproven.unlisted.contains(&row.event)
-            {
-                // Otherwise it may be hidden because a peer disowned it.
-                self.reinstate(row.event)?;
+                    && (is_backfilled(log_index)
+                        || self.came_as_news(&event, log_index.participation())?);
+            if !is_allowed || is_better {
+                self.reconcile(&event, auth.finding(&event, is_allowed))?;
             }
         }
-        Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))
+        Ok(())
     }
 }

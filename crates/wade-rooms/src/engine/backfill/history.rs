@@ -218,6 +218,7 @@ impl Engine {
         }
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
+        let earlier_pages = gap.oldest..LogIndex::start_of(participation);
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
@@ -249,9 +250,9 @@ impl Engine {
                         break;
                     }
                 };
-                let display = match self.authorize_backfilled(&mut backfill_auth, &event)? {
-                    BackfillVerdict::Good => Display::Quiet,
-                    BackfillVerdict::Bad => Display::Hidden,
+                let is_allowed = match self.authorize_backfilled(&mut backfill_auth, &event)? {
+                    BackfillVerdict::Good => true,
+                    BackfillVerdict::Bad => false,
                     BackfillVerdict::Unconfirmed(cited) => {
                         let cited = self.buffer.event(cited)?.id().to_owned();
                         outcome.needs_state = Some((cited, Stop::UnconfirmedAuth));
@@ -262,10 +263,19 @@ impl Engine {
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
-                if self.row_of(event.index)?.is_none_or(|row| row.display == Display::Hidden) {
+                let finding = backfill_auth.finding(&event, is_allowed);
+                if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
+                    self.place_early_message(event.index, state)?;
+                    // An estimate is no better than whatever had it shown.
+                    if !state.is_partial() {
+                        self.reconcile(&event, finding)?;
+                    }
+                } else {
+                    let is_shown = self.is_to_be_shown(&event, finding)?;
+                    let display = if is_shown { Display::Quiet } else { Display::Hidden };
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
-                    if display != Display::Hidden && self.is_owed_unasked(&gap, &event) {
+                    if is_shown && self.is_owed_unasked(&gap, &event) {
                         self.gap_notices.owe(self.log.end());
                     }
                 }
@@ -283,8 +293,13 @@ impl Engine {
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
         gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
+        let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
+        // The end of a resync does the same.
+        if is_whole && !self.join.is_partial() {
+            self.replace_estimates(earlier_pages)?;
+        }
         // A user is waiting to read the page, so its order is not left to later turns.
         self.move_rows(MOST_UNASKED as usize)?;
         Ok(outcome)
@@ -339,7 +354,7 @@ impl Engine {
     }
 
     /// A boundary event can cite anything. Backfill must not revise an event that came as news.
-    fn came_as_news(&mut self, event: &Event, participation: u32) -> Result<bool> {
+    pub(super) fn came_as_news(&mut self, event: &Event, participation: u32) -> Result<bool> {
         let (meta, start) = (self.buffer.meta(event.index)?, LogIndex::start_of(participation));
         Ok(!meta.below_join
             && meta.log_index.is_some_and(|log_index| log_index >= start)
@@ -370,9 +385,9 @@ impl Engine {
         self.history_order.put_parents_before(event, log_index);
         let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
         tracing::debug!(%id, shown, has_state, "added an event to history");
-        if display != Display::Hidden {
-            self.record_reliance(event, log_index)?;
-        } else if self.buffer.meta(event.index)?.log_index.is_some() {
+        // A hidden one too, since it may be hidden for what it cites.
+        self.record_reliance(event, log_index)?;
+        if display == Display::Hidden && self.buffer.meta(event.index)?.log_index.is_some() {
             return Ok(());
         }
         self.buffer.amend(event.index, |meta| meta.log_index = Some(log_index))

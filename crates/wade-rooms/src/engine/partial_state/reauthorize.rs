@@ -20,6 +20,7 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
+        display::Finding,
         receive::{
             authorize::{AuthMode, Basis},
             heads::{Author, Behind, Heads, Predecessors},
@@ -288,9 +289,8 @@ impl Engine {
         // The current state that it soft-failed against may have been a wrong one.
         if is_accepted && row.display == Display::Hidden && !row.state.is_partial() {
             let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
-            if !self.soft_fails_against(&event, current)? {
-                self.reinstate(row.event)?;
-            }
+            let is_allowed = !self.soft_fails_against(&event, current)?;
+            self.reconcile(&event, Finding::CurrentState { is_allowed })?;
         }
         let counts = is_accepted && !meta.below_join;
         let is_behind = reauth.behind.contains(&event.hash());
@@ -335,8 +335,7 @@ impl Engine {
         Ok(state)
     }
 
-    /// Authorizes `event` by the full state before it. If that changes its verdict, it is withdrawn
-    /// or reinstated.
+    /// Authorizes `event` by the full state before it, and has it shown or hidden accordingly.
     fn reauthorize_event(
         &mut self,
         event: &Event,
@@ -352,17 +351,14 @@ impl Engine {
             self.cascade(event.index)?;
         }
         let auth_result = self.authorize(AuthMode::Full, event, Basis::firm(before), log_index)?;
-        match earlier.filter(|earlier| earlier.verdict != auth_result.verdict).map(|e| e.verdict) {
-            Some(Verdict::Accepted) => {
-                self.withdraw(event.index)?;
-                // It is no longer a head, and what follows it may well be rejected too.
-                let server = Prefix::server(event.sender().server_name());
-                if before.tally(&self.buffer, server)?.entries > 0 {
-                    self.add_lasting_tip(event)?;
-                }
+        let (verdict, earlier) = (auth_result.verdict, earlier.map(|it| it.verdict));
+        self.reconcile(event, Finding::Verdict { verdict, earlier })?;
+        if (earlier, verdict) == (Some(Verdict::Accepted), Verdict::Rejected) {
+            // It is no longer a head, and what follows it may well be rejected too.
+            let server = Prefix::server(event.sender().server_name());
+            if before.tally(&self.buffer, server)?.entries > 0 {
+                self.add_lasting_tip(event)?;
             }
-            Some(Verdict::Rejected) => self.reinstate(event.index)?,
-            None => {}
         }
         Ok(Ok(auth_result))
     }

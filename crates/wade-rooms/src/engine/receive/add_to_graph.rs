@@ -1,7 +1,7 @@
 //! Adding an event to the graph: it is authorized, gets a row in the log, and may become a head.
 
 use wade_graph::{Event, Membership};
-use wade_store::rooms::{AuthResult, Display, LogIndex, Verdict};
+use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Result,
-    engine::{Engine, is_dummy},
+    engine::{Engine, display::Finding, is_dummy},
 };
 
 impl Engine {
@@ -26,16 +26,20 @@ impl Engine {
         }
         let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
         let auth_result = self.authorize(mode, event, basis, log_index)?;
-        if auth_result.verdict == Verdict::Rejected && self.early_row(event.index)?.is_some() {
-            self.withdraw(event.index)?;
+        let verdict = auth_result.verdict;
+        let soft_fails = verdict == Verdict::Accepted && self.soft_fails(event, auth_result)?;
+        let finding = match soft_fails {
+            true => Finding::CurrentState { is_allowed: false },
+            false => Finding::Verdict { verdict, earlier },
+        };
+        // One that was set aside and hidden counts from its new row, so that is the one to show it.
+        let is_replaced =
+            |row: LogRow, start| row.display == Display::Hidden && row.log_index >= start;
+        if !self.row_of(event.index)?.is_some_and(|row| is_replaced(row, self.log.start())) {
+            self.reconcile(event, finding)?;
         }
         self.stop_limiting_readers(event.index, auth_result.before)?;
-        let is_shown =
-            auth_result.verdict == Verdict::Accepted && !self.soft_fails(event, auth_result)?;
-        if is_shown && earlier == Some(Verdict::Rejected) {
-            // That was in a participation that ended before its state was full.
-            self.reinstate(event.index)?;
-        }
+        let is_shown = verdict == Verdict::Accepted && !soft_fails;
         let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event, display)?;
         if display == Display::Live {

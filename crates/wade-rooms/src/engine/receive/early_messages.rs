@@ -29,7 +29,7 @@ use wade_store::rooms::Display;
 use super::{authorize::AuthMode, early_order::Unshown, early_readers::EarlyReaders};
 use crate::{
     Result,
-    engine::{Engine, may_be_secret_below},
+    engine::{Engine, display::Finding, may_be_secret_below},
 };
 
 /// Between Wade servers a state nearly always comes within this time. It leaves the rest of a
@@ -127,15 +127,17 @@ impl Engine {
     /// For an event that was accepted under partial state, and whose full state nobody supplies.
     pub(crate) fn keep_as_shown_early_or_withdraw(&mut self, event: EventIndex) -> Result<()> {
         let stored = self.buffer.event(event)?;
-        match self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
-            Some(row) if self.may_be_shown_early(&stored)? && !self.may_be_secret(&stored)? => {
-                self.buffer.amend(event, |meta| {
-                    meta.was_set_aside |= meta.shown_early.is_none();
-                    meta.shown_early.get_or_insert(row.log_index);
-                })
-            }
-            _ => self.withdraw(event),
+        let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) else {
+            return Ok(());
+        };
+        let is_allowed = self.may_be_shown_early(&stored)? && !self.may_be_secret(&stored)?;
+        if is_allowed {
+            self.buffer.amend(event, |meta| {
+                meta.was_set_aside |= meta.shown_early.is_none();
+                meta.shown_early.get_or_insert(row.log_index);
+            })?;
         }
+        self.reconcile(&stored, Finding::CurrentState { is_allowed })
     }
 
     /// Partial state may have omitted a ban, and the state before an early message may never come.
@@ -143,10 +145,11 @@ impl Engine {
         for id in self.pending.ids() {
             let Some((index, meta)) = self.buffer.find_meta(&id)? else { continue };
             if meta.shown_early.is_some() && meta.log_index.is_none() {
-                let sender = Slot::member(self.buffer.event(index)?.sender());
-                let member = self.current.state().get(&self.buffer, sender)?;
+                let event = self.buffer.event(index)?;
+                let member =
+                    self.current.state().get(&self.buffer, Slot::member(event.sender()))?;
                 if member.is_some_and(|it| it.membership == Some(Membership::Ban)) {
-                    self.withdraw(index)?;
+                    self.reconcile(&event, Finding::CurrentState { is_allowed: false })?;
                 }
             }
         }

@@ -12,7 +12,8 @@ use std::{
 
 use ruma::events::{StateEventType, TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership, Slot, State};
+use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership, RoomState, Slot, State};
+use wade_store::rooms::LogRow;
 
 use crate::{
     Result,
@@ -133,6 +134,27 @@ impl Engine {
     fn states_after(&mut self, events: &[EventIndex]) -> Result<Vec<State>> {
         let after = |&index: &_| self.buffer.meta(index).map(|meta| meta.state_after());
         events.iter().map(after).filter_map(Result::transpose).collect()
+    }
+
+    /// Backfill has reached `message`, which will not be added to the graph if it is only shown early.
+    /// `state` is as in the rows that backfill adds.
+    pub(crate) fn place_early_message(
+        &mut self,
+        message: EventIndex,
+        state: RoomState,
+    ) -> Result<()> {
+        let Some(row) = self.early_row(message)? else { return Ok(()) };
+        if self.buffer.meta(message)?.state_before().is_some() {
+            return Ok(());
+        } else if !state.is_partial() {
+            self.buffer.set_log_row(LogRow { state, ..row });
+        }
+        let (room, field) = (self.cache().number, readers_field(message));
+        if self.cache().store.room_field::<Readers>(room, &field)?.is_some() {
+            self.buffer.batch.remove_room_field(room, &field);
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
     }
 
     /// The state `before` a message is now known, and decides who may read it. If we may have kept

@@ -4,6 +4,7 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, ServerName};
 use wade_graph::{Body, Event, Graph, Membership, Pdu, Verified};
+use wade_store::rooms::Verdict;
 
 use super::{
     authorize::{AuthMode, Basis},
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     MissingEvent, NeededAs, Result,
-    engine::{Demand, Engine, backfill::history::MOST_UNASKED},
+    engine::{Demand, Engine, backfill::history::MOST_UNASKED, display::Finding},
 };
 
 /// After a restart or a resync, every pending event is ready at once.
@@ -334,8 +335,8 @@ impl Engine {
             self.tips.remove_waiting(event.hash());
             return Ok(());
         }
-        if meta.fails_auth_events && meta.shown_early.is_some() {
-            self.withdraw(event.index)?;
+        if meta.fails_auth_events {
+            self.reconcile(event, Finding::Verdict { verdict: Verdict::Rejected, earlier: None })?;
         }
         // Anyone can send an event that fails its own auth events. It gets no work done for it
         // until one that passes them descends from it.

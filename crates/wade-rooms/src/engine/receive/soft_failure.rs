@@ -25,6 +25,7 @@ use crate::{
     engine::{
         Engine,
         buffer::WriteBuffer,
+        display::Finding,
         saved::{Part, Saved},
     },
 };
@@ -140,7 +141,7 @@ impl Engine {
                     .check_at(AuthMode::Full, &message, &message.auth, self.current.state())?
                     .is_ok()
             {
-                self.reinstate(message.index)?;
+                self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
             }
         }
         Ok(())
@@ -178,7 +179,7 @@ impl Engine {
                 && let Some(state) = then.state.full()
                 && !self.soft_fails_against(&message, state.state())?
             {
-                self.reinstate(message.index)?;
+                self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
             }
         }
         Ok(())

@@ -1,0 +1,103 @@
+//! Whether an event is shown. That is decided here, and nothing else withdraws or reinstates one.
+//!
+//! Several things are found out about an event, in any order and any number of times. Whoever finds
+//! one [reconciles](Engine::reconcile) the event, whether or not it is news. The best evidence
+//! counts: a verdict under full state, then the exact state before an event of the past, and only then
+//! a provisional verdict, an estimate or the current state.
+
+use wade_graph::{Event, Graph};
+use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow, Verdict};
+
+use super::{Engine, is_dummy};
+use crate::Result;
+
+/// What has just been found out about an event, beside what its record says.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Finding {
+    /// Its auth events, or they and the state before it, have given a verdict.
+    Verdict { verdict: Verdict, earlier: Option<Verdict> },
+    /// It is history, and was checked against the state before it.
+    Exact { is_allowed: bool },
+    /// It is history, and was checked against what was probably in force.
+    Estimate { is_allowed: bool },
+    /// It was checked against a current state, as for a soft failure.
+    CurrentState { is_allowed: bool },
+}
+
+impl Engine {
+    /// Whether clients are to be shown `event`, by the best that is known of it.
+    pub(crate) fn is_to_be_shown(&mut self, event: &Event, finding: Finding) -> Result<bool> {
+        let (meta, row) = (self.buffer.meta(event.index)?, self.row_of(event.index)?);
+        let is_shown = row.is_some_and(|row| row.display != Display::Hidden);
+        let full_verdict = meta.under_full_state.map(|it| it.verdict);
+        Ok(match (full_verdict, finding) {
+            (Some(Verdict::Rejected), _) => false,
+            // That has looked at its auth events anew, which may have been cleared since it failed them.
+            (None, Finding::Exact { is_allowed }) => is_allowed,
+            _ if meta.fails_auth_events => false,
+            (Some(Verdict::Accepted), _) if is_shown => true,
+            (
+                _,
+                Finding::Exact { is_allowed }
+                | Finding::Estimate { is_allowed }
+                | Finding::CurrentState { is_allowed },
+            ) => is_allowed,
+            // One partial state does not overrule another, but it does overrule the current state.
+            (_, Finding::Verdict { verdict: Verdict::Rejected, .. }) => {
+                is_shown && self.early_row(event.index)?.is_none()
+            }
+            (_, Finding::Verdict { earlier, .. })
+                if is_shown || earlier == Some(Verdict::Rejected) =>
+            {
+                true
+            }
+            // Nothing soft-fails under partial state, so such a row was hidden on weaker evidence.
+            (_, Finding::Verdict { .. }) => {
+                full_verdict.is_some()
+                    && row.is_some_and(|row| row.state.is_partial())
+                    && !self.is_left_to_backfill(event, &meta)?
+                    && !self.has_expired(event)?
+            }
+        })
+    }
+
+    /// Withdraws or reinstates `event`, if it has a row that says otherwise than it should.
+    pub(crate) fn reconcile(&mut self, event: &Event, finding: Finding) -> Result<()> {
+        let Some(row) = self.row_of(event.index)? else { return Ok(()) };
+        match (row.display != Display::Hidden, self.is_to_be_shown(event, finding)?) {
+            (true, false) => self.withdraw(event, row),
+            (false, true) if !is_dummy(event) && !self.is_refused_by_policy(event.id())? => {
+                self.reinstate(event, row)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether it came with a join's answer, or is a parent of that join.
+    fn is_left_to_backfill(&self, event: &Event, meta: &EventMeta) -> Result<bool> {
+        let Some(join) = meta.provisional.map(|it| it.join) else { return Ok(false) };
+        let is_parent = self.buffer.event(join)?.prev_events().iter().any(|id| id == event.id());
+        Ok(is_parent || event.index < join && (event.state_key().is_some() || meta.below_join))
+    }
+
+    /// Hides an event that clients were shown, and sends them a notice.
+    fn withdraw(&mut self, event: &Event, row: LogRow) {
+        self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
+        self.buffer.batch.add_withdrawal(self.buffer.cache.number, event.id());
+        self.log.count_correction();
+    }
+
+    /// Shows a hidden event after all. Its successors have been shown, so it goes into no timeline.
+    fn reinstate(&mut self, event: &Event, row: LogRow) -> Result<()> {
+        let is_history = row.log_index < LogIndex::start_of(row.log_index.participation())
+            || row.log_index >= self.log.start() && self.is_boundary_event(event);
+        let display = if is_history { Display::Quiet } else { Display::Late };
+        self.buffer.set_log_row(LogRow { display, ..row });
+        self.buffer.batch.add_reinstatement(self.buffer.cache.number, row.log_index);
+        self.log.count_correction();
+        self.gap_notices.owe(row.log_index);
+        let withdrawn = self.buffer.meta(event.index)?.shown_early;
+        self.order_new_row(event, withdrawn)
+    }
+}

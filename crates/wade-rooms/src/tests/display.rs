@@ -1,0 +1,122 @@
+//! What is shown follows the best that is known, in whatever order that is found out.
+
+use std::time::Duration;
+
+use ruma::OwnedEventId;
+use serde_json::json;
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    model::{FOUNDER, Model, draft, member, message},
+    server::Server,
+};
+use crate::{Display, History, LogIndex};
+
+const BO: &str = "@bo:far";
+
+/// Ada leaves, misses some talk, and joins again.
+fn rejoin(server: &mut Server, model: &mut Model) {
+    server.send(model, member(ADA, ADA, "leave")).unwrap();
+    chatter(model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(model, &join);
+}
+
+/// Has `id` shown early, with a reply, and then found by backfill after a rejoin.
+fn show_early_and_rejoin(server: &mut Server, model: &mut Model, id: &OwnedEventId) {
+    let reply = model.add_after(message(FOUNDER, "quite"), std::slice::from_ref(id), &[]);
+    [id, &reply].into_iter().for_each(|id| server.push(model, id));
+    server.wait_for(Duration::from_secs(5));
+    assert!(server.shown(Display::Live).contains(id));
+    rejoin(server, model);
+    server.resync(model);
+    server.store_outliers(model, model.order.clone());
+    server.engine.backfill(2, &model.history()).unwrap();
+    server.run();
+}
+
+#[test]
+fn a_message_that_was_shown_early_is_withdrawn_when_backfill_finds_its_senders_ban() {
+    let mut model = room();
+    let her_join = model.order[model.order.len() - 2].clone();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    let spam = model.add_after(message(MALLORY, "Spam"), &[ban], &[her_join]);
+
+    show_early_and_rejoin(&mut server, &mut model, &spam);
+
+    assert!(!server.shown(Display::Quiet).contains(&spam));
+}
+
+#[test]
+fn the_state_that_backfill_finds_decides_who_may_read_it() {
+    for is_kicked in [false, true] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let content = json!({"history_visibility": "joined"});
+        model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), content));
+        if is_kicked {
+            model.add(member(FOUNDER, ADA, "leave"));
+        }
+        model.add(message(FOUNDER, "Unheard"));
+        let secret = model.add(message(MALLORY, "Between us"));
+
+        show_early_and_rejoin(&mut server, &mut model, &secret);
+
+        let view = server.view();
+        let entry = view.log_entry(view.find(&secret).unwrap().unwrap().index).unwrap().unwrap();
+        let may_see = view.user_may_see(ADA.try_into().unwrap(), LogIndex::MAX, &entry);
+        assert_eq!(may_see.unwrap(), !is_kicked);
+    }
+}
+
+#[test]
+fn what_an_estimate_has_hidden_is_shown_once_backfill_reaches_the_creation() {
+    let mut model = room();
+    let invite = model.add(member(FOUNDER, BO, "invite"));
+    chatter(&mut model);
+    model.add(member(BO, BO, "join"));
+    let hello = model.add(message(BO, "Hello"));
+    // A change of profile that cites the invite makes it look as if he had only then joined.
+    model.add_after(member(BO, BO, "join"), &model.heads(), &[invite]);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let events = model.order[model.number(&hello)..].to_vec();
+    server.store_outliers(&model, events.clone());
+    server.engine.backfill(1, &History { events, ..History::default() }).unwrap();
+    server.run();
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+    let since = server.engine.status().position;
+
+    scroll_back(&mut server, &model);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+    assert!(server.view().noticed_from(since).unwrap().is_some());
+}
+
+#[test]
+fn a_message_that_a_lie_had_withdrawn_after_a_rejoin_comes_back_with_the_truth() {
+    let mut model = room();
+    let his_join = model.add(member(BO, BO, "join"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    let hello = model.add(message(BO, "Hello"));
+    follow(&mut server, &model, model.number(&hello));
+    rejoin(&mut server, &mut model);
+    server.fetch_all(&model);
+    let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+    let mut lie = model[&parent].before.clone();
+    lie.retain(|_, id| *id != his_join);
+    server.supply_state_as(&model, &parent, &lie);
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+
+    let (view, truth) = (server.view(), server.make_state(&model, &model[&parent].before));
+    let parent = view.find(&parent).unwrap().unwrap().index;
+    let lie = view.meta(parent).unwrap().supplied_state.unwrap();
+    assert!(server.engine.replace_supplied_state(parent, lie, truth).unwrap());
+    server.run();
+
+    assert!(server.shown(Display::Late).contains(&hello));
+}
