@@ -37,6 +37,17 @@ To be allowed again is not enough. Otherwise what was planted in a closed room w
 
 Under partial state a cited join is believed only of a server that the resident has listed. Re-authorization applies the test again, to the full state as it was at each row.
 
+## What failed
+
+**Testing one head at a time.** An outsider's second join passes where the first has lost, so a chain of three stood on the server that got it before the closing, and on
+no other. That made 7 of 6,000 honest histories in the model end in disagreement. Now all the last events that another head does not let in are also tested together, and none of the 6,000 does.
+
+**Merging away what changes nothing** did not lessen the disagreements by itself. It stays because it keeps the tips few, and gives a removed server an event that is deep enough for it to count.
+
+**Settling the rest by power,** in the order of a replay, let four more attacks through and cured nothing more. Not built.
+
 ## Whether it still stands
 
-Yes.
+Yes, with one defect. If two servers put each other out during a partition, and no third that is in both states counts both sides, each sets the other's events aside for good.
+`servers_agree_after_each_has_put_the_other_out_during_a_partition` shows it. No rule can mend that and keep outsiders out, since each of the two is given just the events
+that an attacker would give it.

@@ -37,7 +37,7 @@ const CROWD: usize = 128;
 /// With this many, no more heads of any kind are taken in unasked.
 const MAX_HEADS: usize = 1024;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Heads {
     states: BTreeMap<EventIndex, (State, Provenance)>,
     /// Citing these makes an event descend from every earlier event of our own users.
@@ -203,12 +203,7 @@ impl Heads {
     }
 
     pub(crate) fn merge(&self) -> Merge {
-        self.merge_of(self.states())
-    }
-
-    /// For other `states` of the same kind as the heads'.
-    pub(crate) fn merge_of(&self, states: impl Iterator<Item = State>) -> Merge {
-        Merge::from_iter(states).partial_since(self.partial_since)
+        Merge::from_iter(self.states()).partial_since(self.partial_since)
     }
 
     pub(crate) fn are_tested(&self) -> bool {

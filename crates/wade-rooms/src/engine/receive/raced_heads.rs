@@ -3,6 +3,9 @@
 //! Had they come after it, they would have been [set aside](super::outsiders). So among several
 //! heads, one that fails that test against the state without it is set aside too, the newest first,
 //! and its parents are tested likewise (ruling 3).
+//!
+//! Events from outside can vouch for each other: a second join passes where the first has lost. So all
+//! the last events that another head does not let in are also tested together.
 
 use std::{
     cmp::Reverse,
@@ -25,6 +28,9 @@ use crate::{Result, engine::Engine};
 /// a head goes on counting, and a merge then has it count on every server.
 const MAX_TRACED: usize = 8192;
 
+/// Each head that others are tested against together may cost a resolution.
+const MAX_RIVALS: usize = 8;
+
 /// Whose heads are tested.
 #[derive(Clone, Copy)]
 pub(crate) enum Pass {
@@ -45,11 +51,17 @@ struct Succession {
     successors: Vec<EventIndex>,
 }
 
+/// The heads as they would be without some `events`.
+struct Without {
+    events: Vec<Arc<Event>>,
+    heads: Heads,
+}
+
 enum Finding {
-    Counts,
-    /// The state without it is being resolved in the background.
+    AllCount,
+    /// A state that the test needs is being resolved in the background.
     Awaited,
-    HasLost(Succession),
+    HaveLost(Without),
 }
 
 impl Engine {
@@ -69,60 +81,117 @@ impl Engine {
     pub(crate) fn set_aside_raced(&mut self, heads: &mut Heads, pass: Pass) -> Result<bool> {
         let (mut have_changed, mut reads) = (false, MAX_TRACED);
         // The test costs the square of the number of heads, and a crowd is merged away in any case.
-        'changed: while !heads.are_tested() && heads.vacancies() > 0 {
-            for head in self.doubtful_heads(heads, pass)? {
-                match self.test_head(heads, &head, pass, &mut reads)? {
-                    Finding::Counts => {}
-                    Finding::Awaited => return Ok(have_changed),
-                    Finding::HasLost(Succession { parents, successors }) => {
-                        heads.retract(head.index, self.author(&head), &parents, &successors);
-                        self.keep_outside(&head)?;
-                        have_changed = true;
-                        continue 'changed;
-                    }
+        while !heads.are_tested() && heads.vacancies() > 0 {
+            match self.find_losers(heads, pass, &mut reads)? {
+                Finding::AllCount => break,
+                Finding::Awaited => return Ok(have_changed),
+                Finding::HaveLost(without) => {
+                    without.events.iter().rev().try_for_each(|event| self.keep_outside(event))?;
+                    (*heads, have_changed) = (without.heads, true);
                 }
             }
-            break;
         }
         heads.mark_tested();
         Ok(have_changed)
     }
 
-    /// The heads that the state after some other head does not let in, the newest first.
-    fn doubtful_heads(&mut self, heads: &Heads, pass: Pass) -> Result<Vec<Arc<Event>>> {
-        let (mode, mut doubtful) = (self.mode_of(pass), Vec::new());
-        let states = BTreeSet::from_iter(heads.states());
-        for (head, own) in heads.indexes().zip(heads.states()).filter(|_| states.len() > 1) {
-            let head = self.buffer.event(head)?;
-            for &state in states.iter().filter(|&&state| state != own) {
-                if !self.lets_in(mode, state, &head)? {
-                    doubtful.push(head);
-                    break;
+    fn find_losers(&mut self, heads: &Heads, pass: Pass, reads: &mut usize) -> Result<Finding> {
+        let (doubtful, mut rivals) = (self.doubtful_heads(heads, pass)?, Vec::new());
+        for (head, doubters) in doubtful {
+            let mut without = Without { events: Vec::new(), heads: heads.clone() };
+            self.take_away(&mut without, head, pass, reads)?;
+            match self.test(without, pass)? {
+                Finding::AllCount => {}
+                finding => return Ok(finding),
+            }
+            for state in doubters {
+                if rivals.len() < MAX_RIVALS && !rivals.contains(&state) {
+                    rivals.push(state);
                 }
             }
         }
-        doubtful.sort_by_key(|head| Reverse((head.origin_server_ts(), head.hash())));
+        for rival in rivals {
+            let without = self.without_those_outside(heads, rival, pass, reads)?;
+            match self.test(without, pass)? {
+                Finding::AllCount => {}
+                finding => return Ok(finding),
+            }
+        }
+        Ok(Finding::AllCount)
+    }
+
+    /// The heads that the states after other heads do not let in, with those states, the newest first.
+    fn doubtful_heads(
+        &mut self,
+        heads: &Heads,
+        pass: Pass,
+    ) -> Result<Vec<(Arc<Event>, Vec<State>)>> {
+        let (mode, mut doubtful) = (self.mode_of(pass), Vec::new());
+        let states = BTreeSet::from_iter(heads.states());
+        for (head, own) in heads.indexes().zip(heads.states()).filter(|_| states.len() > 1) {
+            let (head, mut doubters) = (self.buffer.event(head)?, Vec::new());
+            for &state in states.iter().filter(|&&state| state != own) {
+                doubters.extend((!self.lets_in(mode, state, &head)?).then_some(state));
+            }
+            doubtful.extend((!doubters.is_empty()).then_some((head, doubters)));
+        }
+        doubtful.sort_by_key(|(head, _)| Reverse((head.origin_server_ts(), head.hash())));
         Ok(doubtful)
     }
 
-    fn test_head(
+    /// Takes heads away for as long as there is one that the state `rival` does not let in.
+    fn without_those_outside(
         &mut self,
         heads: &Heads,
-        head: &Event,
+        rival: State,
         pass: Pass,
         reads: &mut usize,
-    ) -> Result<Finding> {
-        let Some(succession) = self.succession(heads, head, pass, reads)? else {
-            return Ok(Finding::Counts);
+    ) -> Result<Without> {
+        let mut without = Without { events: Vec::new(), heads: heads.clone() };
+        let with_states = heads.indexes().zip(heads.states());
+        let mut staying =
+            BTreeSet::from_iter(with_states.filter_map(|(at, it)| (it == rival).then_some(at)));
+        loop {
+            let Some(head) = without.heads.indexes().find(|it| !staying.contains(it)) else {
+                return Ok(without);
+            };
+            staying.insert(head);
+            let head = self.buffer.event(head)?;
+            if !self.lets_in(self.mode_of(pass), rival, &head)? {
+                self.take_away(&mut without, head, pass, reads)?;
+            }
+        }
+    }
+
+    /// Does nothing if we cannot tell what the heads would be then.
+    fn take_away(
+        &mut self,
+        without: &mut Without,
+        head: Arc<Event>,
+        pass: Pass,
+        reads: &mut usize,
+    ) -> Result<()> {
+        if let Some(Succession { parents, successors }) =
+            self.succession(&without.heads, &head, pass, reads)?
+        {
+            without.heads.retract(head.index, self.author(&head), &parents, &successors);
+            without.events.push(head);
+        }
+        Ok(())
+    }
+
+    /// The events have lost if the state without them lets none of them in.
+    fn test(&mut self, without: Without, pass: Pass) -> Result<Finding> {
+        let Some(first) = without.events.first() else { return Ok(Finding::AllCount) };
+        let Some(state) = self.resolve_without(first, without.heads.merge(), pass)? else {
+            return Ok(Finding::Awaited);
         };
-        let others = heads.indexes().zip(heads.states()).filter(|&(other, _)| other != head.index);
-        let parents = succession.parents.iter().map(|(_, after)| after.state);
-        let without = heads.merge_of(others.map(|(_, state)| state).chain(parents));
-        Ok(match self.resolve_without(head, without, pass)? {
-            None => Finding::Awaited,
-            Some(state) if self.lets_in(self.mode_of(pass), state, head)? => Finding::Counts,
-            Some(_) => Finding::HasLost(succession),
-        })
+        for event in without.events.iter().rev() {
+            if self.lets_in(self.mode_of(pass), state, event)? {
+                return Ok(Finding::AllCount);
+            }
+        }
+        Ok(Finding::HaveLost(without))
     }
 
     fn resolve_without(&mut self, head: &Event, merge: Merge, pass: Pass) -> Result<Option<State>> {

@@ -45,9 +45,17 @@ fn has_state_after(server: &Server, model: &Model, id: &OwnedEventId) -> bool {
 /// attack must leave no trace in its state, nor in the state that others work out for that message.
 #[track_caller]
 fn assert_withstood(play: impl Fn(&mut Story) -> (Server, &'static str)) {
+    assert_withstood_except(&[], play);
+}
+
+#[track_caller]
+fn assert_withstood_except(except: &[&str], play: impl Fn(&mut Story) -> (Server, &'static str)) {
     let mut broken = Vec::new();
     for (version, (name, tell)) in VERSIONS.iter().flat_map(|v| ATTACKS.iter().map(move |a| (v, a)))
     {
+        if except.contains(name) {
+            continue;
+        }
         let mut story = Story::new(*version);
         tell(&mut story);
         let (mut server, user) = play(&mut story);
@@ -136,6 +144,23 @@ fn nor_through_a_latecomer_to_which_the_attack_is_a_branch_below_its_join() {
 }
 
 #[test]
+fn nor_through_a_server_that_lags_behind_if_it_catches_up_before_it_speaks() {
+    // In these the attacker is a member when the attack comes, and it puts out whoever says otherwise.
+    let by_a_member = [
+        "a moderator who has left bans and leaves again",
+        "a banned user would put out the banner",
+        "a departed admin writes a second history",
+    ];
+    assert_withstood_except(&by_a_member, |story| {
+        let (mut server, model) = (adas(story), &story.model);
+        // It fetches only those honest events that the attack descends from.
+        push(&mut server, model, &story.attack);
+        push(&mut server, model, &story.honest);
+        (server, ADA)
+    });
+}
+
+#[test]
 fn what_was_planted_does_not_count_when_the_room_is_opened_again() {
     assert_withstood(|story| {
         let mut server = adas(story);
@@ -152,7 +177,7 @@ fn heads_that_came_before_the_closing_are_set_aside_when_it_comes() {
     for (version, is_partial) in VERSIONS.into_iter().flat_map(|v| [(v, false), (v, true)]) {
         let mut story = Story::new(version);
         let old = story.close([]);
-        story.fork(&[&old], [join(OUT), join(OUT)]);
+        story.fork(&[&old], [join(OUT), join(OUT), say(OUT)]);
         let mut server = joined_by(&story.model, &story.adas_join);
         if !is_partial {
             server.resync(&story.model);
@@ -232,4 +257,30 @@ fn a_join_across_a_gap_in_which_the_room_was_opened_counts_once_the_gap_is_fille
     push(&mut server, &story.model, &story.honest);
 
     server.assert_agrees(&story.model);
+}
+
+/// Bob closes the room while Ada, who outranks him, joins through a resident that then dies, and bans
+/// him. Each server sees just what it would if the other were citing old parents on purpose.
+#[test]
+#[should_panic(expected = "known issue: two servers that put each other out never agree again")]
+fn servers_agree_after_each_has_put_the_other_out_during_a_partition() {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(model.levels(FOUNDER, serde_json::json!({ADA: 75, BOB: 50})));
+    let [bobs_join, adas_join] = [BOB, ADA].map(|user| model.add(join(user)));
+    let mut servers = [bobs_join, adas_join].map(|join| joined_by(&model, &join));
+    servers.iter_mut().for_each(|server| server.resync(&model));
+    servers[0].send(&mut model, rule(BOB, "invite")).unwrap();
+    servers[1].send(&mut model, member(ADA, BOB, "ban")).unwrap();
+
+    for _ in 0..3 {
+        for server in &mut servers {
+            let all = model.order[6..].to_vec();
+            push(server, &model, &all);
+            server.resync(&model);
+            server.merge_any_fork(&mut model);
+        }
+    }
+
+    let [bobs, adas] = servers.map(|it| it.whole(&model, it.engine.status().state.known()));
+    assert_eq!(bobs, adas, "known issue: two servers that put each other out never agree again");
 }
