@@ -83,9 +83,12 @@ impl ServerAcl {
         self.patterns.as_ref().is_none_or(|acl| acl.allow.iter().any(|glob| glob == "*"))
     }
 
+    /// No ACL allows a name with an empty label. With a final dot it is a second name for the same
+    /// host and certificate, and Synapse takes no such name at all.
     pub fn allows(&self, server: &ServerName) -> bool {
         self.patterns.as_ref().is_none_or(|patterns| {
-            !self.denied_hosts.contains(&server.host().to_ascii_lowercase())
+            !server.host().split('.').any(str::is_empty)
+                && !self.denied_hosts.contains(&server.host().to_ascii_lowercase())
                 && patterns.is_allowed(server)
         })
     }

@@ -117,3 +117,40 @@ fn no_client_is_given_a_redaction_that_names_its_target_in_the_wrong_place() {
         assert!(!view.is_for_clients(&view.find(&id).unwrap().unwrap()).unwrap());
     }
 }
+
+/// The answer to a join lists the room's servers, and that to a knock has its name and topic.
+#[test]
+fn a_banned_user_cannot_repeat_an_old_join_or_knock() {
+    for (rule, membership) in [("public", "join"), ("knock", "knock")] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let rules = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
+        let rules = model.add(rules);
+        server.push(&model, &rules);
+        let entry = model.add(member(LATE, LATE, membership));
+        for _ in 0..2 {
+            server.engine.admit(model[&entry].event.clone()).unwrap();
+            server.run();
+        }
+
+        let ban = model.add(member(FOUNDER, LATE, "ban"));
+        server.push(&model, &ban);
+
+        let repeat = server.engine.admit(model[&entry].event.clone());
+        assert!(matches!(repeat, Err(crate::Error::Unauthorized(_))));
+    }
+}
+
+#[test]
+fn a_final_dot_does_not_get_a_server_past_the_acl() {
+    let mut model = room();
+    let acl = json!({"allow": ["*"], "deny": ["evil.test", "*.evil.test"]});
+    let acl = model.add(draft(FOUNDER, "m.room.server_acl", Some(""), acl));
+    let acl = wade_graph::ServerAcl::set_by(&model[&acl].event);
+
+    assert!(acl.allows(server_name!("good.test")) && acl.allows(server_name!("[::1]:8448")));
+    for name in ["evil.test.", "m.evil.test.", "m.evil.test.:8448", "evil..test", ".evil.test"] {
+        assert!(!acl.allows(name.try_into().unwrap()), "{name}");
+    }
+}

@@ -8,8 +8,8 @@ use ruma::{
 };
 use tokio::sync::oneshot;
 use wade_graph::{
-    AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, RoomState,
-    RoomVersion, Slot, State, Verified,
+    AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, Membership,
+    RoomState, RoomVersion, Slot, State, Verified,
 };
 use wade_store::{Batch, rooms::ClientTransaction};
 
@@ -293,7 +293,12 @@ impl Engine {
             && mode.auth_result(&meta).is_some()
             && !mode.rejects(&meta)
         {
-            return self.buffer.event(index);
+            // The answer to a join or a knock tells of the room as it is now.
+            let stored = self.buffer.event(index)?;
+            if matches!(stored.membership(), Some(Membership::Join | Membership::Knock)) {
+                self.check_at(mode, &stored, &stored.auth, self.current.state())??;
+            }
+            return Ok(stored);
         }
         if self.join.is_partial() && event.sender().server_name() != self.identity.server_name {
             return Err(Error::PartialState);
