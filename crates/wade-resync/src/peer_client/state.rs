@@ -88,7 +88,7 @@ impl PeerClient {
             ));
         }
         let is_whole = state.is_ok();
-        if let Err(Lacking::Few(lacking)) = state {
+        if let Err(lacking) = state {
             state = source.assemble_without(short, lacking).await?;
         }
         if let (&Ok(state), true) = (&state, is_whole) {
@@ -107,7 +107,7 @@ impl PeerClient {
         let source = self.by(Route::State);
         let assemble = || self.room.assemble(state.clone());
         let state = match source.supply(event, state, timeout, assemble).await? {
-            Err(Lacking::Few(lacking)) => source.assemble_without(state.clone(), lacking).await?,
+            Err(lacking) => source.assemble_without(state.clone(), lacking).await?,
             state => state,
         };
         Ok(state)

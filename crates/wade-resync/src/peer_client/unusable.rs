@@ -20,14 +20,14 @@ use super::{PeerClient, Sighting};
 use crate::failure::Result;
 
 /// How many of a state's events, and of their auth events, are looked into.
-const MAX_LOOKED_AT: usize = 2000;
+const MAX_LOOKED_AT: usize = 16_000;
 const REQUESTS_AT_ONCE: usize = 8;
 /// How many witnesses are asked for a better copy of an event.
 const WITNESSES_ASKED: usize = 3;
 
 /// For this long an event's server may just be restarting. Messages are shown meanwhile.
 const PATIENCE: Duration = Duration::from_secs(20);
-const MAX_REMEMBERED: usize = 16_384;
+const MAX_REMEMBERED: usize = 4 * MAX_LOOKED_AT;
 
 /// When each event was first found to have no key that verifies it. Clones share it.
 #[derive(Clone, Default)]
@@ -53,21 +53,28 @@ struct Causes {
 }
 
 impl PeerClient {
-    /// The state `ids`, of which the room could not be given the `lacking` events, with our own entries
+    /// The state `ids`, some of whose events the room could not be given, with our own entries
     /// in their place. It is still lacking if the server merely fails to serve one of them.
     pub(super) async fn assemble_without(
         &self,
         ids: Arc<StateIds>,
-        lacking: Vec<EventHash>,
+        why: Lacking,
     ) -> Result<Result<FullState, Lacking>> {
+        let (listed, is_partial) = (ids.clone(), self.room.status().state.is_partial());
+        let lacking = match &why {
+            Lacking::Few(few) => few.clone(),
+            Lacking::Many if is_partial => return Ok(Err(why)),
+            Lacking::Many => self.room.read(move |view| view.not_held(&listed)).await?,
+        };
         let Some(Causes { sound, mut keyless }) = self.causes(&lacking).await? else {
-            return Ok(Err(Lacking::Few(lacking)));
+            return Ok(Err(why));
         };
         self.room.go_on_without(keyless.clone()).await?;
         let unstored = self.room.store_outliers(sound).await?;
         keyless.extend(unstored.iter().filter_map(|event| {
             Some(Listed { hash: event.hash(), slot: event.slot()?, membership: event.membership() })
         }));
+        let lacking = BTreeSet::from_iter(lacking);
         keyless.retain(|event| lacking.contains(&event.hash));
         let ids = self.room.read(move |view| view.with_stand_ins(&ids, &keyless)).await?;
         Ok(self.room.assemble(ids.into()).await?)

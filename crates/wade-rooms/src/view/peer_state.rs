@@ -41,6 +41,16 @@ impl StateIds {
 }
 
 impl View {
+    /// The events that `ids` name and that are not stored.
+    pub fn not_held(&self, ids: &StateIds) -> Result<Vec<EventHash>> {
+        let (StateIds::Whole(events) | StateIds::Relative { added: events, .. }) = ids;
+        Ok(self.cache.store.find_events(
+            self.cache.number,
+            events.iter().copied().collect(),
+            |_| {},
+        )?)
+    }
+
     /// `ids` with our present entries in the place of the `unusable` events.
     pub fn with_stand_ins(&self, ids: &StateIds, unusable: &[Listed]) -> Result<StateIds> {
         let mut ids = ids.without(&Vec::from_iter(unusable.iter().map(|event| event.hash)));

@@ -68,6 +68,10 @@ impl<'a> Pen<'a> {
         self
     }
 
+    pub(crate) fn of_user(self, sender: &str) -> Self {
+        Self { sender: sender.to_owned(), ..self }
+    }
+
     pub(crate) fn also_citing(mut self, event: &Verified) -> Self {
         self.auth_events.push(event.id().to_string());
         self

@@ -378,6 +378,37 @@ async fn the_room_goes_on_without_a_member_whose_key_neither_we_nor_a_witness_ha
     }
 }
 
+/// There are so many that the whole state is fetched, and not each by itself.
+#[tokio::test]
+async fn the_room_goes_on_without_hundreds_of_members_whose_key_nobody_has() {
+    let Scene { world, room, hub, other, home } = &mut Scene::new(Speaks::Wade).await;
+    hub.server.stop().await;
+    home.user.join(room, other.name()).await;
+    let (identity, bridge) = (home.server.identity(), Puppet::in_place_of(world, &home.server));
+    let pen = Pen::forging(&identity, "@nobody:here", &other.user, room).await;
+    let pen = pen.citing_join_rules(&other.user).await;
+    let mut parent = other.user.say(room, "Welcome").await;
+    let joins = Vec::from_iter((0..520).map(|number| {
+        let user = format!("@guest{number}:{}", home.name());
+        let pen = pen.clone().of_user(&user).at_depth(1000 + number);
+        let join =
+            pen.event("m.room.member", Some(&user), json!({ "membership": "join" }), &parent);
+        parent = join.id().to_string();
+        pdu(&join)
+    }));
+    for some in joins.chunks(50) {
+        push(&bridge, &other.server, some).await.ok();
+    }
+    other.gets(room, &parent).await;
+    home.server.kill();
+    let bob = other.server.user("bob").await;
+    bob.join(room, other.name()).await;
+
+    hub.server.start().await;
+
+    has_membership(&hub.user, room, &bob, "join").await;
+}
+
 /// Every later event cites the moderator's power levels, which the hub cannot verify.
 #[tokio::test]
 async fn the_room_goes_on_without_the_levels_of_a_moderator_whom_we_cannot_reach() {

@@ -291,3 +291,46 @@ async fn a_true_join_overturns_a_false_one_that_came_first() {
         assert!(scroll_back(ada, room).await.contains(&"Secret".to_owned()));
     }
 }
+
+/// Before room version 12 a room's ID does not name its create event, so that can be made up too.
+#[tokio::test]
+#[should_panic(expected = "known issue: a false create event keeps our users out of the true room")]
+async fn a_true_join_overturns_a_false_create_event() {
+    let Scene { world: _world, hub, bob, home: _home, ada, mallory, rogue, lies, .. } =
+        Scene::new().await;
+    let room = bob.create_room(json!({ "preset": "private_chat", "room_version": "11" })).await;
+    let (key, mut past) = (invented_for(&hub), Vec::<Verified>::new());
+    let ids = |events: &[Verified]| Vec::from_iter(events.iter().map(|it| it.id().to_owned()));
+    for (kind, state_key, content) in [
+        ("m.room.create", "", json!({ "room_version": "11" })),
+        ("m.room.member", &*bob.id, json!({ "membership": "join" })),
+        ("m.room.join_rules", "", json!({ "join_rule": "public" })),
+    ] {
+        let citations = Citations {
+            prev_events: ids(&past[past.len().saturating_sub(1)..]),
+            auth_events: ids(&past),
+            depth: past.len() as u64 + 1,
+            origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+        };
+        let (draft, room) = (draft(&bob.id, kind, state_key, content), room.as_str().try_into());
+        past.push(draft.sign(RoomVersion::V11, room.ok(), &citations, &key).unwrap());
+    }
+    let template = json!({
+        "type": "m.room.member", "room_id": room, "sender": mallory.id, "state_key": mallory.id,
+        "content": { "membership": "join" }, "depth": 4,
+        "prev_events": [past[2].id()], "auth_events": [past[0].id(), past[2].id()],
+    });
+    let state = Vec::from_iter(past.iter().map(pdu));
+    lies.invent("/make_join/", json!({ "room_version": "11", "event": template }));
+    lies.invent("/send_join/", json!({ "origin": rogue.name(), "state": state, "auth_chain": [] }));
+    mallory.join(&room, rogue.name()).await;
+    bob.act(&room, "invite", &ada).await.ok();
+
+    let answer = ada.try_join(&room, hub.name()).await;
+
+    assert!(
+        answer.status == 200
+            && mallory.get("/joined_rooms").await.ok()["joined_rooms"] == json!([]),
+        "known issue: a false create event keeps our users out of the true room"
+    );
+}
