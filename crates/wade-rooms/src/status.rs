@@ -48,7 +48,7 @@ pub struct Status {
     /// Our join, until others have [shown](crate::Room::confirm_join) that they count it.
     pub unconfirmed: Option<EventIndex>,
     /// Where the participations ended that this one has followed closely.
-    pub recent_ends: Vec<Mark>,
+    pub(crate) recent_ends: Vec<Mark>,
 
     /// `Some` while the room has lost events, and so signs none.
     pub catching_up: Option<CatchingUp>,

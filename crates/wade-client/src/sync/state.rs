@@ -120,7 +120,8 @@ impl<'w> Plan<'w> {
     /// Puts right what a client may have that the difference from its token's state does not cover.
     fn correct(&mut self, at_since: Mark) -> Result<()> {
         let Window { ask, start, .. } = self.window;
-        let (followed, ends) = (start.followed(), &self.view.status().recent_ends);
+        let (followed, ends) =
+            (start.followed(), &self.view.recent_ends_for(&ask.session.user_id)?);
         if self.end.is_partial() {
             // Its members are brought to the end of the participation that it followed. That is
             // what they are corrected against when the new one has full state.

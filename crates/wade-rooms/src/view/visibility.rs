@@ -9,7 +9,7 @@ use ruma::{
 use wade_graph::{
     Entry, Event, EventIndex, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot,
 };
-use wade_store::rooms::{LogIndex, MembershipRecord};
+use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 
 use crate::{
     LogEntry, Result, View,
@@ -59,6 +59,18 @@ impl View {
             Some(record) if record.membership == Membership::Join => LogIndex::MAX,
             record => record.and_then(|r| r.departure).map_or(LogIndex::MIN, |mark| mark.log_end),
         })
+    }
+
+    /// Where the participations ended that this one has followed closely. Corrections against one name
+    /// its members, so those under a seal are only for the users whom the room had then.
+    pub fn recent_ends_for(&self, user: &UserId) -> Result<Vec<Mark>> {
+        let mut ends = Vec::new();
+        for &end in &self.status.recent_ends {
+            let seal = self.status.seals.0.iter().find(|seal| end.log_end <= seal.log_end);
+            let entry = seal.map(|seal| seal.state.get(self, Slot::member(user))).transpose()?;
+            ends.extend(entry.is_none_or(|entry| entry.is_some()).then_some(end));
+        }
+        Ok(ends)
     }
 
     /// False for what no client is shown, whoever its user is.

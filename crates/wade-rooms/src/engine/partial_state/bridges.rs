@@ -56,14 +56,14 @@ impl Engine {
             return Ok(());
         };
         let child = self.buffer.event(child)?;
-        self.seek_holes(&child, child.sender().server_name())
+        self.seek_holes(&child, &self.author_or_us(&child))
     }
 
     pub(crate) fn resume_seeking_holes(&mut self) -> Result<()> {
         let children = BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child));
         for child in children {
             let child = self.buffer.event(child)?;
-            self.seek_holes(&child, child.sender().server_name())?;
+            self.seek_holes(&child, &self.author_or_us(&child))?;
         }
         Ok(())
     }

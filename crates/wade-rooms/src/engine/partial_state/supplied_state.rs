@@ -231,7 +231,7 @@ impl Engine {
     }
 
     fn ask_for_state_before(&mut self, event: &Event) {
-        let origin = event.sender().server_name().to_owned();
+        let origin = self.author_or_us(event);
         self.pending.boundary_events.insert(event.id().to_owned(), origin);
     }
 

@@ -492,6 +492,11 @@ impl Engine {
         Ok((!self.unproven.contains(index)).then(|| Verified::from_storage(pdu, body)))
     }
 
+    /// Who answers for an event whose origin is no longer known.
+    pub(crate) fn author_or_us(&self, event: &Pdu) -> ruma::OwnedServerName {
+        event.author().unwrap_or(&self.identity.server_name).to_owned()
+    }
+
     pub(crate) fn request(
         &self,
         needed_as: NeededAs,

@@ -204,7 +204,7 @@ impl Engine {
         }
         self.shelf.events.remove(parent.index.0);
         let origin = self.pending.get(parent.id()).map(|waiting| waiting.origin.clone());
-        let origin = origin.unwrap_or_else(|| parent.sender().server_name().to_owned());
+        let origin = origin.unwrap_or_else(|| self.author_or_us(parent));
         let range = (parent.index, EventIndex(0))..=(parent.index, EventIndex(u32::MAX));
         let page = self.shelf.page_of(parent.index, &mut self.buffer)?;
         let children = Vec::from_iter(page.extract_if(range, |_| true));

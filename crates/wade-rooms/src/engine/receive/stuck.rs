@@ -68,8 +68,8 @@ impl Engine {
         for event in self.pending.count_review(PATIENCE) {
             if self.may_be_bridge(event.hash())? {
                 let (server, its) =
-                    (event.sender().server_name(), (event.depth(), event.id().to_owned()));
-                let known = first.entry(server.to_owned()).or_insert_with(|| its.clone());
+                    (self.author_or_us(&event), (event.depth(), event.id().to_owned()));
+                let known = first.entry(server).or_insert_with(|| its.clone());
                 *known = its.min(known.clone());
             }
         }

@@ -202,8 +202,13 @@ async fn a_made_up_state_opens_nothing_of_a_room_that_we_have_left() {
         }
 
         mallory.join(room, rogue.name()).await;
+        let since = mallory.token_now().await;
         mallory.state(room).await;
 
+        assert!(
+            !mallory.sync(Some(&since)).await.to_string().contains(&ada.id),
+            "she is told who was there"
+        );
         scene.is_kept_secret(&secret).await;
         scene.home.crash_and_restart().await;
         scene.is_kept_secret(&secret).await;
