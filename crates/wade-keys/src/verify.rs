@@ -5,6 +5,8 @@
 //! [`Verifier::check`] checks the ACL and the signatures, and gives a [`Verified`]. Everything else
 //! here finds the keys for it, and chooses the thread that it runs on.
 
+mod fit;
+
 use std::{
     cell::{Cell, RefCell},
     num::NonZeroUsize,
@@ -24,6 +26,7 @@ use wade_limits::sizes;
 use wade_rooms::Room;
 use wade_tasks::spawn;
 
+use self::fit::FittingKeys;
 use crate::{
     KeyNeed, KeyRing, Route, WayIn, Witnesses,
     key_ring::{Asker, KeyUse, Provenance},
@@ -80,6 +83,7 @@ pub enum Awaited {
 #[derive(Clone)]
 pub struct Verifier {
     keys: KeyRing,
+    fitting: FittingKeys,
     background: Background,
     bulk_threads: Arc<Semaphore>,
     /// Thousands of servers may push at once, and a thread for each would starve the room's writer.
@@ -90,7 +94,13 @@ impl Verifier {
     pub fn new(keys: KeyRing) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_THREADS);
         let [bulk_threads, live_threads] = [cores, 2 * cores].map(|it| Semaphore::new(it).into());
-        Self { keys, background: Background::new(cores), bulk_threads, live_threads }
+        Self {
+            keys,
+            fitting: FittingKeys::new(),
+            background: Background::new(cores),
+            bulk_threads,
+            live_threads,
+        }
     }
 
     /// The one way in. It uses the keys at hand and never waits. The outcomes are in order.
@@ -112,7 +122,12 @@ impl Verifier {
         }
         let (key_use, asker) = (way.route.key_use(), way.asker());
         let key = |event: &Unverified, server: &ServerName, id: &str| {
-            self.keys.event_key(&way.room_id, server, id, event.origin_server_ts(), key_use, asker)
+            let at = event.origin_server_ts();
+            self.keys.event_key(&way.room_id, server, id, at, key_use, asker).filter(
+                |&(key, by)| {
+                    by > Provenance::Witnesses || self.fitting.allow(way, event, server, key)
+                },
+            )
         };
         let proves = |event: &Unverified, server: &ServerName, id: &str, provenance| {
             if provenance > Provenance::Witnesses || event.claimed().state_key().is_none() {
@@ -247,6 +262,7 @@ impl Verifier {
                 break;
             }
             self.find_keys(way, needs).await;
+            self.find_fitting_keys(way, &outcomes).await;
             let (verifier, way) = (self.clone(), way.clone());
             let check = move |outcome| match outcome {
                 Err(Refused::KeyUnavailable { event, .. }) => {

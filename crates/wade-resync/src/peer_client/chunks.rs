@@ -32,7 +32,7 @@ pub(super) struct Download<'a> {
     source: &'a PeerClient,
     snapshot: u32,
     key: VerifyKey,
-    timeout: Duration,
+    pub(super) timeout: Duration,
     /// When the state source last gave us a chunk.
     heard: Mutex<Instant>,
     seeders: Mutex<Seeders>,

@@ -40,6 +40,12 @@ const AWAITING_KEYS_AT_ONCE: usize = 256;
 const MANY_CHUNKS: usize = 32;
 const FIRST_MESSAGE: Duration = Duration::from_secs(1);
 
+/// A source must not hold the state back by giving it slowly. After a while it is judged by its
+/// pace, and gives way if all the chunks would take longer than so many of its timeouts, which is
+/// four minutes at first. The timeouts grow, so a download that is honestly slow ends too.
+const JUDGED_AFTER: Duration = Duration::from_secs(45);
+const TIMEOUTS_FOR_ALL: u32 = 27;
+
 impl PeerClient {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
     pub(super) async fn gather(&self, manifest: Manifest, timeout: Duration) -> Result<StateIds> {
@@ -97,6 +103,11 @@ impl PeerClient {
                 };
                 Ok::<_, Failure>((chunk, needs?, place))
             };
+            let (began, total) = (time::Instant::now(), wanted.len() as u32);
+            let is_too_slow = |done: u32| {
+                let (spent, allowed) = (began.elapsed(), TIMEOUTS_FOR_ALL * download.timeout);
+                spent > JUDGED_AFTER && done < total && spent * total > allowed * done
+            };
             let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(window::WIDEST);
             let mut searches = JoinSet::new();
             loop {
@@ -114,6 +125,9 @@ impl PeerClient {
                     stages.reach(Stage::Keyed);
                     ready.send(chunk).await.ok();
                 });
+                if is_too_slow(searches.len() as u32) {
+                    break (searches, Err(Failure::at(&self.server)(wade_net::Error::TimedOut)));
+                }
             }
         };
         let loading = stream::poll_fn(|context| readied.poll_recv(context))

@@ -23,7 +23,7 @@ impl View {
             resync.join == event.id() || resync.join_parents.iter().any(|id| id == event.id())
         });
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
-        let ours = self.status.state.full().map(|it| it.state()).or(self.state_at_join()?);
+        let ours = self.latest_full_state()?;
         if is_in_resync || (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)? {
             return Ok(Some(Edits::new()));
         }
@@ -72,6 +72,11 @@ impl View {
     /// What has expired is as good as older than our join.
     fn row_of_join(&self) -> LogIndex {
         LogIndex::start_of(self.status.log_end.participation()).max(self.status.horizon.kept_from)
+    }
+
+    /// The current state if it is full, and otherwise the state at our join, once that is known.
+    pub fn latest_full_state(&self) -> Result<Option<State>> {
+        self.status.state.full().map_or_else(|| self.state_at_join(), |it| Ok(Some(it.state())))
     }
 
     /// The full state just after our join, once that is known, or the oldest that has not expired.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use wade_graph::Identity;
 
 use super::attacker::event;
 use crate::{
-    harness::{Gate, Puppet, Server, Speaks, User, World, eventually},
-    joining::{converge, public_room},
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually, key_document},
+    joining::{Pen, converge, pdu, promote, public_room, push},
 };
 
 const UNPROVED: &str = "a witness differs from us";
@@ -173,4 +174,65 @@ async fn a_members_list_does_not_make_the_room_full_while_a_witness_can_give_one
     resident.release();
 
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+#[tokio::test]
+async fn a_witness_cannot_use_a_dead_moderators_power_by_inventing_its_key() {
+    let world = World::new();
+    let ((hub, resident), mut dead, (rogue, liar), newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), dan, mallory, bob) = tokio::join!(
+        public_room(&hub),
+        dead.user("dan"),
+        rogue.user("mallory"),
+        newcomer.user("bob")
+    );
+    for user in [&mallory, &dan] {
+        user.join(&room, hub.name()).await;
+    }
+    promote(&ada, &room, &dan.id).await;
+    dead.kill();
+    mallory.sees(&room, &ada.say(&room, "Welcome").await).await;
+    let invented = Identity::from_seed(dead.name().parse().unwrap(), "other".into(), &[9; 32]);
+    resident.invent("/key/v2/query", json!({ "server_keys": [] }));
+    liar.invent("/key/v2/query", json!({ "server_keys": [key_document(&invented)] }));
+    bob.join(&room, &format!("{}&via={}", hub.name(), rogue.name())).await;
+    converge(&bob, &ada, &room).await;
+    let pen = Pen::forging(&invented, &dan.id, &ada, &room).await;
+    let hello = bob.say(&room, "Hello").await;
+    let forged = pen.event("m.room.topic", Some(""), json!({ "topic": "Forged" }), &hello);
+
+    let pusher = Puppet::in_place_of(&world, &rogue);
+    for _ in 0..5 {
+        push(&pusher, &newcomer, &[pdu(&forged)]).await.ok();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+
+    bob.event(&room, &escape(forged.id().as_str())).await.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
+async fn a_source_that_drips_its_chunks_gives_way_to_another() {
+    let world = World::new();
+    let ((hub, gate, room), honest, newcomer) =
+        tokio::join!(world.hub_of_a_large_room(), world.wade(), world.wade());
+    let (ada, cleo, bob) = tokio::join!(hub.user("ada"), honest.user("cleo"), newcomer.user("bob"));
+    for user in [&ada, &cleo] {
+        user.join(&room, hub.name()).await;
+    }
+    converge(&cleo, &ada, &room).await;
+    cleo.sees(&room, &ada.say(&room, "Welcome").await).await;
+    gate.falsify("/state_ids/", |answer| {
+        let manifest = &mut answer["org.riverbendcommons.checkpoint"];
+        let digest = manifest["chunks"][0][1].clone();
+        manifest["chunks"] = (0..4096).map(|n| json!([format!("{n:03x}"), digest])).collect();
+        manifest["relays"] = json!([]);
+    });
+    // The gate runs on the test's one thread, so this gives one chunk after another.
+    gate.tamper("/org.riverbendcommons.chunk/", |_| std::thread::sleep(Duration::from_millis(200)));
+
+    bob.join(&room, &format!("{}&via={}", hub.name(), honest.name())).await;
+
+    newcomer.logs("the room has full state").await;
+    converge(&bob, &cleo, &room).await;
 }

@@ -1,0 +1,13 @@
+# A dripping source kept a room partial
+
+**How it showed.** A resident listed 4,096 chunks and gave one every two seconds. An honest witness was never asked.
+
+**The cause.** Each chunk renewed the timeout, and there was no total.
+
+**The fix.** After 45 s a source is judged by its pace, and gives way if the whole would take over four minutes. That allowance grows with
+each timeout.
+
+**The test.** `a_source_that_drips_its_chunks_gives_way_to_another`.
+
+**The cost.** An honest download that is as slow is interrupted. It goes on from the chunks that it has, and plain servers may be asked
+meanwhile.
