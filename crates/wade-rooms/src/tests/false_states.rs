@@ -141,7 +141,7 @@ fn a_state_across_a_gap_brings_only_what_our_own_allows() {
         let mut lie = truth.clone();
         lie.extend(scene.model.oracle.state_of(forged));
 
-        scene.lie(&[missed], None, &lie);
+        scene.lie(&[missed, head[0].clone()], None, &lie);
 
         assert_eq!(scene.state(), truth);
     });
