@@ -52,10 +52,15 @@ impl Applications {
 
     /// Keeps `request` under `session`, or under a new one. A client never chooses the name, which
     /// another could then guess.
-    pub(super) fn keep(&self, session: Option<String>, mut request: Request) -> String {
+    pub(super) fn keep(&self, session: Option<String>, request: Request) -> String {
+        // Only what is weighed is kept, whatever else a request may have.
+        let mut kept = Request::new();
+        (kept.username, kept.password) = (request.username, request.password);
+        kept.device_id = request.device_id;
+        kept.initial_device_display_name = request.initial_device_display_name;
+        (kept.inhibit_login, kept.refresh_token) = (request.inhibit_login, request.refresh_token);
         let session = session.unwrap_or_else(random_word);
-        (request.auth, request.login_type) = (None, None);
-        self.0.lock().insert(session.clone(), (Instant::now(), request));
+        self.0.lock().insert(session.clone(), (Instant::now(), kept));
         session
     }
 

@@ -229,3 +229,14 @@ async fn a_registration_in_two_steps_makes_the_account_that_the_first_named() {
     server.crash_and_restart().await;
     client.post("/register", bob).await.refused(400, "M_INVALID_PARAM");
 }
+
+#[tokio::test]
+async fn registrations_that_are_never_finished_take_little_memory() {
+    let server = World::new().wade().await;
+    let (client, before) = (server.client(), server.memory_mib());
+    let body = json!({ "guest_access_token": "x".repeat(60_000) });
+    for _ in 0..1500 {
+        assert_eq!(client.post("/register", body.clone()).await.status, 401);
+    }
+    assert!(server.memory_mib() < before + 45);
+}
