@@ -210,7 +210,7 @@ impl Sender {
             };
             match (caution, error.refusal().filter(|refusal| says_busy(refusal))) {
                 (None, _) => Err(failure(peer, &error)),
-                (Some(Caution { believes_busy: true, .. }), Some(busy)) => {
+                (Some(caution), Some(busy)) if caution.waits_for(busy.status) => {
                     Err(Outcome::Deferred { retry_after: busy.retry_after.unwrap_or(DEFERRAL) })
                 }
                 (Some(_), _) if count > 1 => Err(Outcome::Indigestible { count }),

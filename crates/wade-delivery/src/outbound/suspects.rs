@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use http::StatusCode;
 use ruma::OwnedRoomId;
 use wade_edus::MAX_EDUS;
 
@@ -32,7 +33,15 @@ pub(super) enum Line {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Caution {
     pub(super) most: u32,
-    pub(super) believes_busy: bool,
+    believes_busy: bool,
+}
+
+impl Caution {
+    /// Whether to repeat later, in the same order, what a peer has refused as busy with `status`.
+    /// A full disk is no fault of what was sent, however long it lasts.
+    pub(super) fn waits_for(self, status: StatusCode) -> bool {
+        self.believes_busy || status == StatusCode::INSUFFICIENT_STORAGE
+    }
 }
 
 /// The lines to one peer that have failed lately.
@@ -77,5 +86,22 @@ impl Suspects {
             Outcome::Taken if record.most < most => record.most = most.min(2 * record.most),
             Outcome::Taken => _ = self.0.remove(line),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_loses_its_place_because_a_peers_disk_stays_full() {
+        let (mut suspects, now) = (Suspects::default(), Instant::now());
+        for _ in 0..FAILURES {
+            suspects.note(now, &Line::Edus, Outcome::Failed { retry_after: None });
+        }
+        suspects.note(now, &Line::Edus, Outcome::Deferred { retry_after: Duration::ZERO });
+        let caution = suspects.caution(now + 100 * PATIENCE, &Line::Edus).unwrap();
+        assert!(caution.waits_for(StatusCode::INSUFFICIENT_STORAGE));
+        assert!(!caution.waits_for(StatusCode::TOO_MANY_REQUESTS));
     }
 }
