@@ -29,7 +29,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
 use tokio::sync::watch;
@@ -79,6 +79,8 @@ struct Shared {
     queries: Queries,
     fruitless: Fruitless,
     as_notary: Notary,
+    /// Anybody can claim one, so the operator is told only of the first.
+    unknown_own_key: Once,
 }
 
 impl KeyRing {
@@ -102,6 +104,7 @@ impl KeyRing {
             owners: Owners::new(),
             fruitless: Fruitless::new(),
             as_notary: Notary::new(),
+            unknown_own_key: Once::new(),
         })))
     }
 

@@ -109,6 +109,9 @@ fn copy(
         let (secret, kept) = (from.join(name), to.path().join(name));
         if secret.try_exists()? && !kept.try_exists()? {
             to.create(name, |draft| Ok(fs::copy(&secret, draft).map(drop)?))?;
+        } else if purpose == Purpose::Backup && secret.try_exists()? {
+            let is_same = fs::read(&secret)? == fs::read(&kept)?;
+            ensure!(is_same, "{} is not this server's, and is not overwritten", kept.display());
         }
     }
     if purpose == Purpose::Restore {

@@ -1,20 +1,25 @@
 //! The operator's say in whether a stopped server will sign events before it has caught up.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use ruma::OwnedRoomId;
 
 use crate::{
     data_dir::{DataDir, RESTORED_FILE},
     home::Home,
+    rotate_key::reconcile_keys,
     settings::Settings,
     storage::Storage,
 };
 
-/// `wade restored`, which is also the last step of `wade restore`.
-pub(crate) async fn restored(settings: &Settings) -> Result<()> {
+/// `wade restored`, which is also the last step of `wade restore` from a `backup`.
+pub(crate) async fn restored(settings: &Settings, backup: Option<&Path>) -> Result<()> {
     let storage = existing_storage(settings)?;
     storage.folder.create(RESTORED_FILE, |_| Ok(()))?;
-    Home::open(storage, &settings.server_name).await?.open_rooms().await?;
+    let home = Home::open(storage, &settings.server_name).await?;
+    reconcile_keys(&home, backup).await?;
+    home.open_rooms().await?;
     println!("No event will be signed in a shared room until it has caught up with other servers");
     println!(
         "Other rooms wait for `federation.restored_wait_s`, in case a server has joined since"

@@ -124,8 +124,8 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
         Configured::ImportSynapse(import) => import.run(&settings, &runtime),
         Configured::Backup(backup) => backup::backup(&settings, backup),
         Configured::Restore { folder } => backup::restore(&settings, &folder)
-            .and_then(|()| runtime.block_on(catching_up::restored(&settings))),
-        Configured::Restored => runtime.block_on(catching_up::restored(&settings)),
+            .and_then(|()| runtime.block_on(catching_up::restored(&settings, Some(&folder)))),
+        Configured::Restored => runtime.block_on(catching_up::restored(&settings, None)),
         Configured::SignAnyway { room } => {
             runtime.block_on(catching_up::sign_anyway(&settings, room))
         }

@@ -1,9 +1,16 @@
-//! `wade rotate-key`: gives a stopped server a new signing key.
+//! `wade rotate-key`, which gives a stopped server a new signing key, and restoring from before it.
 
-use anyhow::{Result, ensure};
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use ruma::{MilliSecondsSinceUnixEpoch, ServerName, serde::Base64};
+use wade_graph::Identity;
+use wade_keys::ImportedKeys;
+use wade_store::Batch;
 
 use crate::{
     data_dir::{DataDir, SIGNING_KEY_FILE},
+    home::Home,
     secrets::new_signing_key,
     settings::Settings,
     storage::Storage,
@@ -14,8 +21,48 @@ use crate::{
 pub(crate) fn rotate_key(settings: &Settings) -> Result<()> {
     let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
     ensure!(storage.has_run()?, "no server has run on {storage}, so it has no key to retire");
-    storage.replace_secret(SIGNING_KEY_FILE, &new_signing_key())?;
+    let key = new_signing_key();
+    storage.replace_secret(SIGNING_KEY_FILE, &key)?;
+    let new = Identity::parse(&settings.server_name, &key).context("the new key is malformed")?;
+    let (id, public) = (new.key_id(), <Base64>::new(new.verify_key().as_bytes().to_vec()));
     println!("Made a new signing key. The old one is retired at the next start.");
     println!("Make a new backup, since the earlier ones have the old key.");
+    println!("Should you ever restore one of those, rotate the key again, and set:");
+    println!(r#"    federation.old_keys = {{ "{id}" = "{public}" }}"#);
     Ok(())
+}
+
+/// After a restore there may be two keys: the backup's, and one in the data folder. The latter signs
+/// from now on, since the former may have been replaced because it was stolen. The other is retired,
+/// so that all that it signed still verifies.
+pub(crate) async fn reconcile_keys(home: &Home, backup: Option<&Path>) -> Result<()> {
+    let Home { identity: in_use, store, storage } = home;
+    // On SQLite the data folder's key is in use, and on PostgreSQL the database's.
+    let folder = backup.unwrap_or(storage.folder.path());
+    let other = key_in(folder, &in_use.server_name);
+    let Some((other, text)) = other.filter(|(it, _)| it.key_id() != in_use.key_id()) else {
+        return Ok(());
+    };
+    let mut known = ImportedKeys::stored(&in_use.server_name, store)?;
+    let (new, old) = match backup {
+        Some(_) => (&**in_use, &other),
+        // It is a standby's copy of a key that was replaced before the backup.
+        None if known.has(&other.key_id()) => return Ok(()),
+        None => (&other, &**in_use),
+    };
+    let mut batch = Batch::default();
+    known.add_retired(old.key_id(), old.verify_key(), MilliSecondsSinceUnixEpoch::now());
+    known.save(&mut batch);
+    store.commit(batch).await?;
+    if backup.is_none() {
+        storage.replace_secret(SIGNING_KEY_FILE, text.trim())?;
+    }
+    let (new, old) = (new.key_id(), old.key_id());
+    println!("The data folder's signing key {new} is kept, and the backup's {old} is retired");
+    Ok(())
+}
+
+fn key_in(folder: &Path, server_name: &ServerName) -> Option<(Identity, String)> {
+    let text = fs::read_to_string(folder.join(SIGNING_KEY_FILE)).ok()?;
+    Some((Identity::parse(server_name, text.trim())?, text))
 }

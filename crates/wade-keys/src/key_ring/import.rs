@@ -3,7 +3,7 @@
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, ServerName};
 use serde_json::value::RawValue;
 use wade_graph::VerifyKey;
-use wade_store::Batch;
+use wade_store::{Batch, Error, Result, Store};
 
 use super::{
     document::Document,
@@ -19,6 +19,18 @@ pub struct ImportedKeys<'a> {
 impl<'a> ImportedKeys<'a> {
     pub fn of(server: &'a ServerName) -> Self {
         Self { server, held: HeldKeys::default() }
+    }
+
+    /// What `store` has already. This blocks.
+    pub fn stored(server: &'a ServerName, store: &Store) -> Result<Self> {
+        let stored = store.server_keys()?.into_iter().find(|(name, _)| name == server);
+        let held = stored.map(|(_, json)| serde_json::from_str(&json)).transpose();
+        Ok(Self { server, held: held.map_err(Error::damaged)?.unwrap_or_default() })
+    }
+
+    /// Whether the server itself has had a key with that ID.
+    pub fn has(&self, id: &str) -> bool {
+        self.held.owners_keys().any(|key| key.id == id)
     }
 
     /// Takes a document that was `fetched` from `source`, which is the server itself or a notary that

@@ -117,7 +117,16 @@ impl KeyRing {
     ) {
         let is_unmet = |need: &KeyNeed| !self.meets(need, &witnesses.room, key_use);
         let is_fruitless = |need: &KeyNeed| self.0.fruitless.includes(need, witnesses, key_use);
-        needs.retain(|need| need.server != self.0.identity.server_name && is_unmet(need));
+        needs.retain(is_unmet);
+        needs.extract_if(.., |need| need.server == self.0.identity.server_name).for_each(|need| {
+            self.0.unknown_own_key.call_once(|| {
+                tracing::warn!(
+                    key_ids = ?need.key_ids,
+                    "an event in our name has a key that we do not know; if this server has had that \
+                     key, as after a restore from before `wade rotate-key`, put it in `federation.old_keys`"
+                );
+            });
+        });
         let if_asked_lately = match key_use {
             KeyUse::OldEvents => {
                 needs.retain(|need| !is_fruitless(need));

@@ -1,7 +1,22 @@
-use ruma::serde::Base64;
-use serde_json::json;
+use std::{fs, path::Path};
 
-use crate::harness::World;
+use ruma::serde::Base64;
+use serde_json::{Value, json};
+
+use super::complaint;
+use crate::harness::{Server, World};
+
+/// What a command prints that succeeds.
+fn run(server: &Server, subcommand: &str, arguments: &[&Path]) -> String {
+    let output = server.command(subcommand).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn key_document(server: &mut Server) -> Value {
+    server.set("client.serve_federation", true).start().await;
+    server.client().get("/_matrix/key/v2/server").await.ok()
+}
 
 #[tokio::test]
 async fn a_lost_signing_key_is_replaced_and_what_it_signed_still_verifies() {
@@ -46,4 +61,80 @@ async fn a_server_that_lost_its_key_with_its_disk_takes_its_operators_word_for_i
     bob.sees(&room, &ada.say(&room, "New key").await).await;
     assert_eq!(ada.state(&room).await, bob.state(&room).await);
     assert_eq!(ada.history(&room).await, ["Old key", "New key"]);
+}
+
+#[tokio::test]
+async fn a_restore_beside_another_key_says_so_and_retires_that_of_the_backup() {
+    let world = World::on_sqlite();
+    let (mut home, backup) = (world.wade().await, world.folder("backup"));
+    home.stop().await;
+    // The database learns of the new key only at the next start, so the backup's does not have it.
+    run(&home, "rotate-key", &[]);
+    run(&home, "backup", &[&backup]);
+    let backed_up = home.identity();
+
+    home.lose_everything();
+    fs::create_dir(home.data_dir()).unwrap();
+    fs::write(home.data_dir().join("signing.key"), format!("ed25519 new {}", "A".repeat(43)))
+        .unwrap();
+    let said = run(&home, "restore", &[&backup]);
+    let document = key_document(&mut home).await;
+    assert!(document["verify_keys"]["ed25519:new"].is_object(), "{document}");
+    assert!(document["old_verify_keys"][backed_up.key_id()].is_object(), "{document}");
+    assert!(said.contains(&backed_up.key_id()), "{said}");
+
+    // Nor is a backup made beside another key, which a restore would take for the server's.
+    fs::remove_file(backup.join("wade.sqlite")).unwrap();
+    assert!(complaint(home.command("backup").arg(&backup)).contains("signing.key"));
+}
+
+#[tokio::test]
+async fn a_dump_from_before_a_rotation_does_not_bring_the_old_key_back() {
+    let mut home = World::on_postgres().wade().await;
+    home.stop().await;
+    let (cluster, url) = home.postgres().unwrap();
+    let (url, stolen) = (url.to_owned(), home.identity());
+    let (file, dump) = (home.data_dir().join("signing.key"), cluster.dump(&url).unwrap());
+    let stale_copy = fs::read(&file).unwrap();
+    run(&home, "rotate-key", &[]);
+    let new = home.identity();
+
+    cluster.sql(&url, &dump).unwrap();
+    run(&home, "restored", &[]);
+    // A standby may still have a copy of the old key.
+    fs::write(&file, stale_copy).unwrap();
+    run(&home, "restored", &[]);
+    let document = key_document(&mut home).await;
+    assert!(document["verify_keys"][new.key_id()].is_object(), "{document}");
+    assert!(document["old_verify_keys"][stolen.key_id()].is_object(), "{document}");
+}
+
+#[tokio::test]
+async fn a_server_that_is_restored_to_before_a_rotation_says_what_it_needs_to_catch_up() {
+    let world = World::on_sqlite();
+    let ((mut home, peer), backup) = (tokio::join!(world.wade(), world.wade()), world.folder("b"));
+    let (ada, bob) = (home.user("ada").await, peer.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, home.name()).await;
+    bob.sees(&room, &ada.say(&room, "Old key").await).await;
+    home.stop().await;
+    run(&home, "backup", &[&backup]);
+    let (said, new) = (run(&home, "rotate-key", &[]), home.identity());
+    home.start().await;
+    let later = ada.say(&room, "New key").await;
+    bob.sees(&room, &later).await;
+
+    home.kill();
+    home.lose_everything();
+    run(&home, "restore", &[&backup]);
+    home.start().await;
+    home.logs("federation.old_keys").await;
+    let public = <Base64>::new(new.verify_key().as_bytes().to_vec());
+    assert!(said.contains(&format!(r#""{}" = "{public}""#, new.key_id())), "{said}");
+
+    home.stop().await;
+    run(&home, "rotate-key", &[]);
+    home.set("federation.old_keys", json!({ new.key_id(): public })).start().await;
+    ada.sees(&room, &later).await;
+    bob.sees(&room, &ada.say(&room, "Third key").await).await;
 }
