@@ -90,13 +90,20 @@ fn cache(steps: Steps<'_>, target: MediaTarget<'_>) -> Result<()> {
     steps.leave_behind("cached files", "the cache is full, so they are fetched when wanted", &sql)
 }
 
-/// Synapse keeps the file `abcdef` as `ab/cd/ef`.
+/// Synapse keeps the file `abcdef` as `ab/cd/ef`. The folder may be a link. A link that leads out of it
+/// could have any file published that the import can read.
 fn path_in(folder: &Path, name: &str) -> Result<PathBuf> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     if !is_plain || name.len() <= 4 {
         return Err(Error::malformed("that is not the name of a file"));
     }
-    Ok(folder.join(&name[..2]).join(&name[2..4]).join(&name[4..]))
+    let path = folder.join(&name[..2]).join(&name[2..4]).join(&name[4..]);
+    match (path.canonicalize(), folder.canonicalize()) {
+        (Ok(real), Ok(folder)) if real.starts_with(&folder) => Ok(real),
+        (Ok(_), _) => Err(Error::unfit("they are links out of their folder", path.display())),
+        // Opening it will say what is wrong.
+        (Err(_), _) => Ok(path),
+    }
 }
 
 struct Original {

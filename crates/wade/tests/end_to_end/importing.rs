@@ -1,11 +1,15 @@
 //! `wade import`, and `wade import-synapse` where it needs no running Synapse.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, path::Path};
 
+use rusqlite::Connection;
 use serde_json::json;
 use wade_lab_room::{Form, Room, RoomSpec};
 
-use crate::harness::{Server, World};
+use crate::{
+    harness::{Server, World},
+    media::download_path,
+};
 
 /// What the command printed, when it succeeded and when it did not.
 fn import(server: &Server, events: &str) -> Result<String, String> {
@@ -40,15 +44,15 @@ async fn a_room_is_imported_whole_or_not_at_all_and_only_once() {
     assert!(import(&server, &events).unwrap_err().contains("already knows"));
 }
 
-/// Synapse 1.163 wrote the database, and serves both events without their content. One is a message whose
-/// sender redacted it while being kicked. The other is a topic whose redaction is in purged history.
-#[tokio::test]
-async fn what_synapse_showed_redacted_stays_redacted() {
-    const NAME: &str = "127.220.207.10:29448";
-    let world = World::new();
-    let (mut server, synapse) = (Server::new(&world), world.folder("synapse"));
+const NAME: &str = "127.220.207.10:29448";
+const ADAS_TOKEN: &str = "syt_YWRh_VIBZGdYbeJYfJWDLqJIf_2bpnN5";
+
+/// A server that has taken over from a database of Synapse 1.163, after `change` was made to that.
+async fn after_synapse(world: &World, synapse: &Path, change: &str) -> Server {
+    let (mut server, database) = (Server::new(world), synapse.join("synapse.db"));
     let saved = include_bytes!("../samples/synapse-with-hidden-redactions.sqlite.zst");
-    fs::write(synapse.join("synapse.db"), zstd::decode_all(&saved[..]).unwrap()).unwrap();
+    fs::write(&database, zstd::decode_all(&saved[..]).unwrap()).unwrap();
+    Connection::open(database).unwrap().execute_batch(change).unwrap();
     let settings = json!({
         "server_name": NAME,
         "signing_key": format!("ed25519 a {}", "A".repeat(43)),
@@ -58,13 +62,52 @@ async fn what_synapse_showed_redacted_stays_redacted() {
     let mut import = server.set("server_name", NAME).command("import-synapse");
     let output = import.arg(synapse.join("homeserver.yaml")).output().unwrap();
     assert!(output.status.success(), "{output:?}");
+    server.started().await
+}
 
-    server.start().await;
-    let ada = server.client().with_token("syt_YWRh_VIBZGdYbeJYfJWDLqJIf_2bpnN5");
+/// Synapse serves both events without their content. One is a message whose sender redacted it while
+/// being kicked. The other is a topic whose redaction is in purged history.
+#[tokio::test]
+async fn what_synapse_showed_redacted_stays_redacted() {
+    let world = World::new();
+    let server = after_synapse(&world, &world.folder("synapse"), "").await;
+    let ada = server.client().with_token(ADAS_TOKEN);
     for path in [
         "/rooms/%21oxDtEaFxlYvTHNshhe%3A127.220.207.10%3A29448/event/%244OxYor7KI36eJSvL7ZDcFTwKmPRaFb3kxWGupRPs7q4",
         "/rooms/%21bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4/state/m.room.topic?format=event",
     ] {
         assert_eq!(ada.get(path).await.ok()["content"], json!({}), "{path}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an import shows a message that had expired")]
+async fn what_synapse_hid_as_expired_stays_hidden() {
+    const MESSAGE: &str = "1FXCfu211jK6SdPS2iRLxGdy_PkThRHGXPRK77EGwyY";
+    let (world, change) =
+        (World::new(), format!("INSERT INTO event_expiry VALUES ('${MESSAGE}', 1)"));
+    let server = after_synapse(&world, &world.folder("synapse"), &change).await;
+    let path = format!("/rooms/%21bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4/event/%24{MESSAGE}");
+    let body = &server.client().with_token(ADAS_TOKEN).get(&path).await.body["content"]["body"];
+    assert!(body.is_null(), "known issue: an import shows a message that had expired");
+}
+
+#[tokio::test]
+async fn an_import_follows_no_link_out_of_the_media_folder() {
+    let world = World::new();
+    let (synapse, disk) = (world.folder("synapse"), world.folder("another-disk"));
+    fs::create_dir_all(disk.join("aa/aa")).unwrap();
+    fs::create_dir(synapse.join("media_store")).unwrap();
+    symlink(&disk, synapse.join("media_store/local_content")).unwrap();
+    fs::write(disk.join("aa/aa/plain"), "{}").unwrap();
+    symlink("plain", disk.join("aa/aa/same")).unwrap();
+    symlink(synapse.join("homeserver.yaml"), disk.join("aa/aa/secret")).unwrap();
+    let change = "INSERT INTO local_media_repository (media_id, media_length, created_ts)
+                  VALUES ('aaaaplain', 2, 1), ('aaaasame', 2, 1), ('aaaasecret', 2, 1)";
+    let server = after_synapse(&world, &synapse, change).await;
+    let ada = server.client().with_token(ADAS_TOKEN);
+    for (id, status) in [("aaaaplain", 200), ("aaaasame", 200), ("aaaasecret", 404)] {
+        let answer = ada.get(&download_path(&format!("{NAME}/{id}"))).await;
+        assert_eq!(answer.status, status, "{id}");
     }
 }
