@@ -235,3 +235,22 @@ async fn element_call_finds_livekit_in_both_places_where_it_looks() {
     let transports = ada.get("/_matrix/client/unstable/org.matrix.msc4143/rtc/transports").await;
     assert_eq!(transports.ok()["rtc_transports"], expected);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: after many lost refreshes a token gets a hard logout")]
+async fn a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost() {
+    let server = World::new().wade().await;
+    server.user("ada").await;
+    let login = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD, "refresh_token": true });
+    let tokens = server.client().post("/login", login).await.ok();
+    for _ in 0..=wade_limits::users::RETIRED_TOKENS {
+        let refresh = json!({ "refresh_token": tokens["refresh_token"] });
+        server.client().post("/refresh", refresh).await.ok();
+    }
+    let client = server.client().with_token(tokens["access_token"].as_str().unwrap());
+    let refusal = client.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    assert_eq!(
+        refusal["soft_logout"], true,
+        "known issue: after many lost refreshes a token gets a hard logout"
+    );
+}

@@ -215,3 +215,26 @@ async fn an_encrypted_bridge_is_sent_its_devices_messages_and_news_of_keys() {
     let sync = scene.bot.get(&on_device("/sync")).await.ok();
     assert!(!sync.to_string().contains("m.test"), "they are not kept for a sync that never comes");
 }
+
+#[tokio::test]
+async fn a_backlog_of_large_messages_for_a_bridge_comes_whole_though_it_takes_several_steps() {
+    let scene = Scene::new("receive_ephemeral: true\norg.matrix.msc3202: true").await;
+    let (_, ghost) = scene.bridged_room().await;
+    let devices = ["A", "B", "C", "D", "E"];
+    for device in devices {
+        scene.bot.put(&acting_as(&ghost, &format!("/devices/{device}")), json!({})).await;
+    }
+    scene.bridge.set_failing(true);
+    let numbers = Vec::from_iter((0..40).map(|number| number.to_string()));
+    for number in &numbers {
+        let content = json!({ "number": number, "padding": "x".repeat(60_000) });
+        let body = json!({ "messages": { &ghost: { "*": content } } });
+        scene.ada.put(&format!("/sendToDevice/m.test/{number}"), body).await.ok();
+    }
+    scene.bridge.set_failing(false);
+    let list = "de.sorunome.msc2409.to_device";
+    let is_last = |it: &Value| it["content"]["number"] == "39" && it["to_device_id"] == "E";
+    scene.bridge.receives(list, is_last).await;
+    let received = texts(&scene.bridge.all(list).into(), "/content/number");
+    assert_eq!(received, Vec::from_iter(numbers.iter().flat_map(|it| devices.map(|_| &**it))));
+}

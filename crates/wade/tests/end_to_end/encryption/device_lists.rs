@@ -256,3 +256,26 @@ async fn change_devices_during_a_join(strangers: usize) {
     tokio::join!(ada.join(&room, hub.name()), meanwhile);
     assert!(json!(reader.is_sent_edu("m.device_list_update").await).to_string().contains(&ada.id));
 }
+
+#[tokio::test]
+async fn a_key_that_fits_no_edu_keeps_no_other_list_from_being_announced() {
+    let world = World::on_postgres();
+    let (mut home, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, bob) = (home.user("ada").await, home.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, home.name()).await;
+    peer.join(&room, home.name()).await;
+    // Only an import can bring such a key.
+    home.stop().await;
+    let keys = device_keys(&ada, &"x".repeat(100_000)).to_string();
+    let (cluster, url) = home.postgres().unwrap();
+    let sql =
+        format!("INSERT INTO device_keys VALUES ('{}', '{}', '{keys}')", ada.id, ada.device_id);
+    cluster.sql(url, &sql).unwrap();
+    home.start().await;
+
+    ada.put(&format!("/devices/{}", ada.device_id), json!({ "display_name": "New" })).await.ok();
+    home.logs("cannot be announced").await;
+    upload_device_keys(&bob, "Bob's key").await;
+    peer.is_sent_edu_with("Bob's key").await;
+}

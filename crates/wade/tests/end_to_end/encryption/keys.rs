@@ -1,10 +1,11 @@
 //! Device keys, one-time keys and fallback keys.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, future, time::Duration};
 
 use axum::{Json, Router, routing::post};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
 use crate::harness::{Puppet, World};
@@ -162,6 +163,8 @@ async fn a_peer_may_write_null_for_the_keys_that_it_does_not_have() {
     assert_eq!(key_of(&ada, &bob).await.as_deref(), Some("first"));
 }
 
+const QUERY_ROUTE: &str = "/_matrix/federation/v1/user/keys/query";
+
 /// A server whose users have one device each. Only its `script` has `devices`, each with `filling`.
 /// If that has none, the answer also has a malformed user ID.
 async fn with_a_script(world: &World, devices: usize, filling: Value) -> Puppet {
@@ -179,8 +182,7 @@ async fn with_a_script(world: &World, devices: usize, filling: Value) -> Puppet 
         let malformed = if devices == 0 { r#""no user":{},"# } else { "" };
         format!(r#"{{"device_keys":{{{malformed}{}}}}}"#, users.join(","))
     };
-    let route = "/_matrix/federation/v1/user/keys/query";
-    Puppet::serving(world, Router::new().route(route, post(answer))).await
+    Puppet::serving(world, Router::new().route(QUERY_ROUTE, post(answer))).await
 }
 
 #[tokio::test]
@@ -251,4 +253,40 @@ async fn a_repeated_upload_does_not_bring_back_a_key_that_was_claimed() {
     ada.post("/keys/upload", upload).await.ok();
     assert_eq!(claim(&bob, &ada).await.as_deref(), Some("signed_curve25519:b"));
     assert_eq!(claim(&bob, &ada).await, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: each key query that is under way holds its own answers")]
+async fn many_queries_at_once_take_little_memory() {
+    let world = World::new();
+    let (server, mut queries) = (world.wade().await, Vec::new());
+    let greedy = with_a_script(&world, 500, json!("x".repeat(14_000))).await;
+    let silent = Router::new().route(QUERY_ROUTE, post(future::pending::<()>));
+    let silent = Puppet::serving(&world, silent).await;
+    for number in 0..40 {
+        let asker = server.user(&format!("user{number}")).await;
+        let users = [&greedy, &silent].map(|it| (format!("@script:{}", it.name()), json!([])));
+        let query = json!({ "device_keys": Value::from_iter(users), "timeout": 25_000 });
+        queries.push(async move { asker.post("/keys/query", query).await });
+    }
+    let most = server.peak_memory_mib() + 200;
+    let until_over = async {
+        while server.peak_memory_mib() < most {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = join_all(queries) => {}
+        () = until_over => {}
+    }
+    let is_bounded = server.peak_memory_mib() < most;
+    assert!(is_bounded, "known issue: each key query that is under way holds its own answers");
+}
+
+#[tokio::test]
+async fn one_request_may_go_to_more_unknown_servers_than_the_rate_has_at_once() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let users = (1..=150).map(|port| (format!("@u:127.0.0.2:{port}"), json!({ "*": {} })));
+    ada.put("/sendToDevice/test/1", json!({ "messages": Value::from_iter(users) })).await.ok();
 }

@@ -302,3 +302,42 @@ async fn one_login_too_many_ends_only_a_device_that_has_no_keys_and_no_messages(
     let login = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD });
     server.client().post("/login", login).await.refused(403, "M_FORBIDDEN");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: strangers can make another's message come twice")]
+async fn a_strangers_repeat_is_recognized_whatever_other_strangers_have_sent() {
+    let world = World::new();
+    let (server, honest, other) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (bob, cleo) = (server.user("bob").await, server.user("cleo").await);
+    let key = [direct(&honest, "ada", "1", json!({ &bob.id: { "*": { "text": "key" } } }))];
+    push_all(&honest, &server, &key).await.ok();
+    for round in 0..10 {
+        let junk =
+            |n| direct(&other, "eve", &format!("{round}.{n}"), json!({ &cleo.id: { "*": {} } }));
+        push_all(&other, &server, &Vec::from_iter((0..100).map(junk))).await.ok();
+    }
+    push_all(&honest, &server, &key).await.ok();
+    let received = drained(&bob).await;
+    assert_eq!(received, ["key"], "known issue: strangers can make another's message come twice");
+}
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: an abandoned device keeps a stranger's message from the rest"
+)]
+async fn an_abandoned_device_keeps_no_strangers_message_from_the_other_devices() {
+    let world = World::new();
+    let (server, stranger) = tokio::join!(world.wade(), Puppet::new(&world));
+    let bob = server.user("bob").await;
+    let abandoned = bob.on_another_device().await;
+    let old = json!({ &bob.id: { &abandoned.device_id: padded("old", (4 << 20) - 1000) } });
+    push_all(&stranger, &server, &[direct(&stranger, "ada", "old", old)]).await.ok();
+    let key = json!({ &bob.id: { "*": padded("key", 2000) } });
+    push_all(&stranger, &server, &[direct(&stranger, "ada", "key", key)]).await;
+    assert_eq!(
+        drained(&bob).await,
+        ["key"],
+        "known issue: an abandoned device keeps a stranger's message from the rest"
+    );
+}

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     disks::complaint,
-    harness::{PASSWORD, Server, World},
+    harness::{PASSWORD, Server, World, eventually},
 };
 
 #[tokio::test]
@@ -158,4 +158,21 @@ async fn an_account_is_not_changed_without_the_end_of_its_sessions() {
         assert_eq!(client.post(&path, body).await.status, 500, "{path}");
         ada.on_another_device().await;
     }
+}
+
+/// A renewal that fails makes the requests under way fail too.
+#[tokio::test]
+async fn a_connection_that_was_closed_between_two_renewals_fails_neither() {
+    const TIMES: usize = 6;
+    let (cluster, mut server) = (Cluster::new().unwrap(), Server::new(&World::on_sqlite()));
+    let url = cluster.new_schema().unwrap();
+    server.set("storage.url", &url).start().await;
+    let close = "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
+                 WHERE state = 'idle' AND query LIKE 'UPDATE wade_lease SET renewals%'";
+    for _ in 0..TIMES {
+        let is_closed = async || cluster.sql(&url, close).unwrap().contains('t').then_some(());
+        eventually("the lease is renewed", is_closed).await;
+    }
+    // Once in a while it is closed in the middle of a renewal.
+    assert!(server.log().matches("cannot renew").count() < TIMES - 1);
 }
