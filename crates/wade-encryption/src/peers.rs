@@ -116,8 +116,9 @@ impl Peers {
             by_server.entry(user.server_name().to_owned()).or_default().push((user, question));
         }
         let (spare, mut asking) = (&Mutex::new(sizes::DEVICE_KEYS), Vec::new());
+        let least = limits::ANSWER_BYTES_BY_SERVER / by_server.len().max(1);
         for (turn, (server, users)) in (0..).zip(by_server) {
-            let own = limits::ANSWER_BYTES / all_users * users.len();
+            let own = least.max(limits::ANSWER_BYTES / all_users * users.len());
             asking.push(async move {
                 if turn > 0 {
                     sleep(limits::ASKING_INTERVAL * turn).await;

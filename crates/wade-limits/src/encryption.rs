@@ -91,6 +91,8 @@ pub const USERS_PER_STRANGER_REQUEST: usize = 100;
 /// The answers of all servers to one query or claim, which they share by their numbers of users. Those
 /// that need more have the size of one answer between them.
 pub const ANSWER_BYTES: usize = 16 * MIB;
+/// Each server has at least an equal share of this, since one user may well have dozens of devices.
+pub const ANSWER_BYTES_BY_SERVER: usize = 8 * MIB;
 /// Users whose one-time keys one claim takes at once, so that they share a commit.
 pub const CLAIMS_AT_ONCE: usize = 8;
 /// Signed keys in one upload. Clients send one or two, and each may take a request and a commit.

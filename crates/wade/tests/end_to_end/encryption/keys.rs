@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, future, time::Duration};
 use axum::{Json, Router, routing::post};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
 use crate::harness::{Puppet, World};
@@ -289,4 +289,46 @@ async fn one_request_may_go_to_more_unknown_servers_than_the_rate_has_at_once() 
     let ada = server.user("ada").await;
     let users = (1..=150).map(|port| (format!("@u:127.0.0.2:{port}"), json!({ "*": {} })));
     ada.put("/sendToDevice/test/1", json!({ "messages": Value::from_iter(users) })).await.ok();
+}
+
+/// Whether a query about a thousand users gets the keys of one who is alone on their server and has
+/// that many `bytes` of them, while another server sits on the room that is left for large answers.
+async fn is_heard_beside_a_hog(bytes: usize) -> bool {
+    let (world, asked) = (World::new(), watch::Sender::new(0));
+    let (count, hogging) = (asked.clone(), asked.subscribe());
+    let hog = async move || {
+        count.send_modify(|count| *count += 1);
+        if *count.borrow() > 1 {
+            future::pending::<()>().await;
+        }
+        "Too large"
+    };
+    let honest = async move |Json(query): Json<Value>| {
+        hogging.clone().wait_for(|count| *count > 1).await.unwrap();
+        let user = query["device_keys"].as_object().unwrap().keys().next().unwrap().clone();
+        let device = |n| (format!("D{n}"), json!({ "user_id": user, "x": "x".repeat(1000) }));
+        Json(json!({ "device_keys": { &user: Value::from_iter((0..bytes / 1000).map(device)) } }))
+    };
+    let (server, hog, honest) = tokio::join!(
+        world.wade(),
+        Puppet::serving(&world, Router::new().route(QUERY_ROUTE, post(hog))),
+        Puppet::serving(&world, Router::new().route(QUERY_ROUTE, post(honest))),
+    );
+    let crowd = (0..1000).map(|number| format!("@user{number}:127.0.0.2:1"));
+    let users = crowd.chain([&hog, &honest].map(|it| it.user().to_string()));
+    let query = json!({ "device_keys": Value::from_iter(users.map(|it| (it, json!([])))) });
+    let answer = server.user("ada").await.post("/keys/query", query).await.ok();
+    answer["device_keys"][honest.user().as_str()]["D0"].is_object()
+}
+
+#[tokio::test]
+async fn a_small_server_has_room_for_many_devices_in_a_query_about_many_users() {
+    assert!(is_heard_beside_a_hog(40_000).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a server that hangs keeps back another's large answer")]
+async fn a_server_that_hangs_keeps_back_no_large_answer_of_another() {
+    let is_heard = is_heard_beside_a_hog(4_000_000).await;
+    assert!(is_heard, "known issue: a server that hangs keeps back another's large answer");
 }
