@@ -132,4 +132,22 @@ mod tests {
         assert!(handlers.dispatch(server_name!("a.test"), edus.collect()).await.is_err());
         assert_eq!(*taken.lock(), [1, 4, 0]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a large EDU of receipts is acknowledged and dropped")]
+    async fn an_edu_that_is_too_large_is_either_taken_or_refused() {
+        let (handlers, is_taken) = (EduHandlers::default(), Arc::new(Mutex::new(false)));
+        let record = is_taken.clone();
+        handlers.register("m.receipt", move |_, _: String| {
+            *record.lock() = true;
+            async { Ok(()) }
+        });
+        let edu = json!({ "edu_type": "m.receipt", "content": "x".repeat(5 * sizes::EDU) });
+        let edus = vec![to_raw_value(&edu).unwrap()];
+        let is_refused = handlers.dispatch(server_name!("a.test"), edus).await.is_err();
+        assert!(
+            is_refused || *is_taken.lock(),
+            "known issue: a large EDU of receipts is acknowledged and dropped"
+        );
+    }
 }

@@ -130,6 +130,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(
+        expected = "known issue: what cannot expire in many rooms costs another its history"
+    )]
+    fn no_room_pays_for_many_that_cannot() {
+        let mut rooms = Vec::from_iter((0..20).map(|_| room(&[(0, 9_000)], 0)));
+        rooms.push(room(&[(0, 10_000)], 10_000));
+        let chosen = choose(&rooms, 90_000_000, 190_000_000);
+        assert_eq!(
+            chosen, None,
+            "known issue: what cannot expire in many rooms costs another its history"
+        );
+    }
+
+    #[test]
     fn uploads_leave_the_rooms_half_of_the_budget() {
         let rooms = [room(&[(0, 10_000)], 10_000)];
         assert_eq!(choose(&rooms, 980_000_000, 1_000_000_000), None);

@@ -222,7 +222,8 @@ async fn a_backlog_of_large_messages_for_a_bridge_comes_whole_though_it_takes_se
     let (_, ghost) = scene.bridged_room().await;
     let devices = ["A", "B", "C", "D", "E"];
     for device in devices {
-        scene.bot.put(&acting_as(&ghost, &format!("/devices/{device}")), json!({})).await;
+        let path = acting_as(&ghost, &format!("/devices/{device}"));
+        assert_eq!(scene.bot.put(&path, json!({})).await.status, 201);
     }
     scene.bridge.set_failing(true);
     let numbers = Vec::from_iter((0..40).map(|number| number.to_string()));

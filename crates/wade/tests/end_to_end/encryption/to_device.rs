@@ -334,7 +334,7 @@ async fn an_abandoned_device_keeps_no_strangers_message_from_the_other_devices()
     let old = json!({ &bob.id: { &abandoned.device_id: padded("old", (4 << 20) - 1000) } });
     push_all(&stranger, &server, &[direct(&stranger, "ada", "old", old)]).await.ok();
     let key = json!({ &bob.id: { "*": padded("key", 2000) } });
-    push_all(&stranger, &server, &[direct(&stranger, "ada", "key", key)]).await;
+    _ = push_all(&stranger, &server, &[direct(&stranger, "ada", "key", key)]).await;
     assert_eq!(
         drained(&bob).await,
         ["key"],

@@ -102,3 +102,19 @@ async fn and_a_successor_that_hears_of_the_loss_only_after_it_has_taken_over() {
     let find = async || [&scene.active, &successor].into_iter().find(|it| is_next(it));
     scene.is_as_after_a_restore(eventually("a process has started afresh", find).await).await;
 }
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: commits that no running process has seen are lost unnoticed"
+)]
+async fn no_key_is_given_twice_though_every_process_ended_before_the_loss() {
+    let mut scene = Scene::new().await;
+    scene.active.stop().await;
+    scene.lose_commits();
+    scene.active.start().await;
+    let again = scene.claim(&scene.active).await;
+    assert!(
+        again.is_null(),
+        "known issue: commits that no running process has seen are lost unnoticed"
+    );
+}
