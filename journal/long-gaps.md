@@ -25,13 +25,15 @@ can keep them out. It is kept within bounds afterwards, by [the shelf](../crates
    under one of its parents on a page that goes to disk. It comes back when that parent is added to the graph.
 2. If more than 20,000 are left that lack something themselves, the newest of whoever has most make way. A stored one is
    postponed until there is room, and any other is fetched again. The oldest stay, so each gap goes on closing from that end.
+3. While any are postponed, all that has got what it lacked is shelved, and at each review the heaviest payers make way once more. The first
+   version lacked this: what stayed in memory waited for what was postponed, and that for memory. A gap of 100,000 events showed it.
 
 A restart forgets the shelf, and walks back from the pushed events through what is on disk. That costs no request.
 
 A gap may be endless, so one member may give us 1,000 MiB an hour for a room.
 
-**A full quota of pushed events does not wait for itself.** The first few events of a refused transaction are kept as if fetched, and
-what they lack is sought. When they come again they need nothing. A plain server repeats a refused transaction and sends nothing
+**A full quota of pushed events does not wait for itself.** The last event of a refused transaction is kept as if fetched, and
+what it lacks is sought. When it comes again it needs nothing. A plain server repeats a refused transaction and sends nothing
 else, so its EDUs are taken in any case, and after a minute the busy room's events are refused one by one in a transaction that succeeds.
 
 ## What gets no further

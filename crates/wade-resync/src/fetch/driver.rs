@@ -317,6 +317,7 @@ impl Driver {
                 if matches!(outcome, state::Outcome::Denied | state::Outcome::Unusable) {
                     let (room, event) = (self.room.clone(), request.event.clone());
                     self.tasks.spawn(change(async move { room.report_denied(event).await }));
+                    self.review_if_due();
                 }
                 self.step_states(state::Input::Ended(request, outcome));
             }

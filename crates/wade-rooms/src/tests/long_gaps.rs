@@ -142,6 +142,30 @@ fn a_gap_with_more_loose_ends_than_fit_in_memory_closes() {
     server.assert_agrees(&model);
 }
 
+/// The events that stay in memory then all wait for those that have made way.
+#[test]
+fn a_backlog_of_which_each_server_pushes_its_own_events_closes_whatever_has_made_way() {
+    for later in [130, 145, 160] {
+        let (mut server, mut model, _folder) = room();
+        let others = [&ROGUES[..], &[BOB]].concat();
+        let senders = [FOUNDER; 100].into_iter().chain(others.into_iter().cycle().take(later));
+        let (start, mut large_ones) = (model.order.len(), Vec::new());
+        for sender in senders {
+            model.add(message(sender, "comes last"));
+            large_ones.push(model.add(message(sender, &large())));
+            let pushed = model.add(message(sender, "pushed"));
+            server.push(&model, &pushed);
+        }
+
+        for id in &large_ones {
+            server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+        }
+        server.fetch_all(&model);
+
+        assert!(server.shown(Display::Live).ends_with(&model.order[start..]), "{later}");
+    }
+}
+
 /// Pushes events that wait for ever, until not even a small one fits.
 fn fill_quota(server: &mut Server, model: &mut Model, user: &str) {
     for body in [large(), String::new()] {

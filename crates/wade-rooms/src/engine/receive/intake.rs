@@ -48,7 +48,8 @@ impl Engine {
             Arrival::Fetched => {
                 let bytes = events.iter().map(|event| event.size()).sum();
                 self.pending.quotas.check_fetched(origin, bytes)?;
-                self.take_fetched(events, origin)
+                self.take_fetched(events, origin)?;
+                self.make_room()
             }
         }
     }
@@ -84,14 +85,15 @@ impl Engine {
         Ok(())
     }
 
-    /// A quota may stay full for good. So we look for what the first few of the refused `events` lack,
-    /// and they need nothing more when they come again.
+    /// A quota may stay full for good. So we look for what the last of the refused `events` lacks, and
+    /// they need nothing more when they come again.
     fn seek_what_they_lack(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
-        for event in events {
+        for event in events.into_iter().rev() {
             if !self.pending.quotas.is_light_in_fetched(origin) {
                 break;
             } else if !self.is_boundary_event(&event) && self.is_to_be_added(&event)? {
                 self.pending.add_refused(event, origin);
+                break;
             }
         }
         Ok(())

@@ -29,6 +29,8 @@ pub(crate) struct Pending {
     /// The events that a peer has served, and that cannot be stored for want of their own key or of
     /// an auth event's.
     keyless: HashMap<OwnedEventId, KeySearch>,
+    /// How many missing events have come since the [shelf](super::shelf) last looked.
+    arrivals: usize,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -79,6 +81,7 @@ impl Pending {
             holes,
             hole_quota,
             keyless,
+            arrivals: 0,
             missing,
             boundary_events,
         };
@@ -286,6 +289,7 @@ impl Pending {
     }
 
     fn stop_seeking(&mut self, id: &EventId) {
+        self.arrivals += usize::from(self.missing.contains_key(id));
         if let Some(citer) =
             self.missing.remove(id).and_then(|it| self.events.get_mut(&it.cited_by))
         {
@@ -345,13 +349,24 @@ impl Pending {
         all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()
     }
 
-    /// The event, if it has been looked at and nothing but its parents can get it further.
+    /// The event, if it has been looked at and no state is being sought for it.
     pub(super) fn idle(&self, id: &EventId) -> Option<std::sync::Arc<Verified>> {
-        let waiting = self.get(id).filter(|it| it.is_needed && it.is_cited)?;
-        let is_busy = waiting.is_ready
-            || waiting.is_waiting_for_state
-            || self.boundary_events.contains_key(id);
-        (!is_busy).then(|| waiting.event.clone())
+        let waiting = self.get(id).filter(|it| !it.is_ready && it.needed_as == NeededAs::Parent)?;
+        (!self.boundary_events.contains_key(id)).then(|| waiting.event.clone())
+    }
+
+    pub(super) fn only_waits_for_parents(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|it| it.is_needed && it.is_cited && !it.is_waiting_for_state)
+    }
+
+    /// Whether a good part of the missing events have come since the count began.
+    pub(super) fn have_many_come(&self) -> bool {
+        self.arrivals > self.missing.len() / 8
+    }
+
+    /// The events that are ready cannot be shelved yet, so they count as news for the next time.
+    pub(super) fn count_arrivals_anew(&mut self) {
+        self.arrivals = usize::from(!self.ready.is_empty());
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {

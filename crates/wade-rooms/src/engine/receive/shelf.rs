@@ -90,29 +90,50 @@ impl Engine {
         let (weight, kept) = (self.pending.quotas.fetched(), self.cache().tuning.fetched_in_memory);
         let low_water = self.shelf.low_water.min(weight);
         self.shelf.low_water = low_water;
-        // Each search looks at them all, so it waits until there are enough new ones.
-        if weight > low_water + kept.max(low_water / 4)
-            || self.pending.quotas.fetched_quarters() > 3
-        {
-            for (_, id) in self.pending.evictable() {
-                self.shelve_if_idle(&id)?;
+        // Each search looks at them all, so it waits until enough are new or have got what they lacked.
+        let has_grown = weight > low_water + kept.max(low_water / 4);
+        let may_free_some = self.is_short_of_memory() && self.pending.have_many_come();
+        let is_full = self.pending.quotas.fetched_quarters() > 3;
+        if has_grown || may_free_some || is_full {
+            self.shelve_the_idle()?;
+            if self.pending.quotas.fetched_quarters() > 3 {
+                self.evict_from_the_heaviest()?;
             }
-            self.evict_from_the_heaviest()?;
             self.shelf.low_water = self.pending.quotas.fetched();
         }
         Ok(())
     }
 
-    fn shelve_if_idle(&mut self, id: &EventId) -> Result<()> {
-        if let Some(event) = self.pending.idle(id)
-            && let Some(index) = self.buffer.find(id)?
-            && let Some(parent) = self.parent_to_wait_for(&event)?
-            && let page = self.shelf.page_of(parent, &mut self.buffer)?
-            && page.len() < MOST_ON_A_PAGE
-        {
-            page.insert((parent, index));
-            self.shelf.events.insert(index.0);
-            self.pending.remove(id);
+    /// For each review. What is in memory may never get further, and must not keep the rest out.
+    pub(super) fn give_the_postponed_a_turn(&mut self) -> Result<()> {
+        if self.is_short_of_memory() {
+            self.shelve_the_idle()?;
+            self.evict_from_the_heaviest()?;
+        }
+        Ok(())
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        !self.shelf.postponed.is_empty() || self.pending.quotas.fetched_quarters() > 3
+    }
+
+    fn shelve_the_idle(&mut self) -> Result<()> {
+        self.pending.count_arrivals_anew();
+        for (_, id) in self.pending.evictable() {
+            // Otherwise it is worth its memory, since it may be shown early or need no work at all.
+            let may_go = self.is_short_of_memory() || self.pending.only_waits_for_parents(&id);
+            if let Some(event) = self.pending.idle(&id).filter(|_| may_go)
+                && let Some(index) = self.buffer.find(&id)?
+                && let Some(parent) = self.parent_to_wait_for(&event)?
+                && let page = self.shelf.page_of(parent, &mut self.buffer)?
+                && page.len() < MOST_ON_A_PAGE
+            {
+                if self.pending.is_needed(&id) {
+                    page.insert((parent, index));
+                    self.shelf.events.insert(index.0);
+                }
+                self.pending.remove(&id);
+            }
         }
         Ok(())
     }
@@ -136,9 +157,6 @@ impl Engine {
 
     /// The oldest events stay, so that every gap goes on closing from its older end.
     fn evict_from_the_heaviest(&mut self) -> Result<()> {
-        if self.pending.quotas.fetched_quarters() <= 3 {
-            return Ok(());
-        }
         let mut by_payer = BTreeMap::<_, Vec<_>>::new();
         for (payer, id) in self.pending.evictable() {
             by_payer.entry(payer).or_default().push(id);
@@ -147,7 +165,7 @@ impl Engine {
             (engine.pending.quotas.fetched_for(&payer), payer)
         };
         let mut payers = BTreeSet::from_iter(by_payer.keys().map(|it| weighed(self, it.clone())));
-        while self.pending.quotas.fetched_quarters() > 2
+        while self.pending.quotas.fetched_quarters() > 1
             && let Some((1.., payer)) = payers.pop_last()
         {
             if let Some(newest) = by_payer.get_mut(&payer).and_then(Vec::pop) {
@@ -158,11 +176,11 @@ impl Engine {
         Ok(())
     }
 
-    /// A stored event is postponed. Any other is missing again, for whatever waits for it.
+    /// A stored parent is postponed. Any other is missing again, for whatever waits for it.
     fn evict(&mut self, id: &EventId, payer: &ServerName) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (event, origin) = (waiting.event.clone(), waiting.origin.clone());
-        let is_parent = waiting.needed_as == NeededAs::Parent;
+        let is_parent = self.pending.is_needed(id);
         self.pending.remove(id);
         match self.buffer.find(id)? {
             Some(index) if is_parent => {

@@ -64,6 +64,7 @@ impl Engine {
     /// nowhere: its own ancestors are endless, or it cites an auth event that nobody has. So each
     /// server's first pushed event that has waited for too long is asked about, whatever it waits for.
     pub(crate) fn review_waiting(&mut self) -> Result<()> {
+        self.give_the_postponed_a_turn()?;
         let mut first = BTreeMap::new();
         for event in self.pending.count_review(PATIENCE) {
             if self.may_be_bridge(event.hash())? {
