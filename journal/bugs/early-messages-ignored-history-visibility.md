@@ -9,7 +9,8 @@ been away what was said meanwhile.
 events that remove one of our users. Only a user who has been joined ever since one of those ancestors, and whom none of those events removes, may read it. When
 its state is known, that decides, and the sync is `limited` if anybody may have been left out.
 
-A ban or a change of visibility that we do not hold at all still cannot count. Only showing nothing early would cure that.
+A ban or a change of visibility that we do not hold at all still cannot count, nor can a join rule to which the reader's join will lose. Only showing nothing early
+would cure that, and any late event would then stop the timeline. `nor_to_a_user_whose_ban_is_missing` shows it.
 
 **The tests.** `a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow`, `nor_to_a_user_who_was_away_when_it_was_sent` and `nor_to_a_user_whose_ban_is_waiting_too`.
 

@@ -11,10 +11,13 @@ beside our join's ancestors leads to a *gap notice*, which makes the next sync o
 that is owed outlasts a crash. A client's token may be past the message by the time of the notice, so `/messages` between two sync tokens also gives
 the late rows that were noticed after the earlier token.
 
+A client scrolls back only from the start of a timeline. So one that is `limited` for a notice, and a client's first, begins after the last late message's place.
+An event from before our join that is fetched as a parent is moved to before the join, so that it cuts no timeline.
+
 We do not hold a message back while its sender's redaction waits. That would stop a moderator's messages for as long as any ancestor is missing.
 
 **The tests.** `a_late_message_makes_each_kind_of_sync_limited_notifies_and_reaches_a_bridge` and
-`the_notice_for_a_second_one_outlasts_a_crash_and_filling_the_gap_finds_it`.
+`the_notice_for_a_second_one_outlasts_a_crash_and_filling_the_gap_finds_it`, and `a_timeline_begins_after_the_late_messages_so_that_scrolling_back_finds_them`.
 
 **The cost.** Most clients drop their timeline at each notice, and the room's unread counts are worked out again. A bridge gets a late message after its
 successors. There are two new tables, a new kind of row, and one more number in some pagination tokens.

@@ -155,6 +155,8 @@ impl Pager {
         let (end, synced_from) = match end {
             None => (HistoryIndex::before(reach), LogIndex::MAX),
             Some(Token::Page(bookmark, _)) => (bookmark.at, bookmark.synced_from),
+            // What was moved to just before a timeline's first event is before the timeline too.
+            Some(Token::Place(row, _)) => (HistoryIndex::of(row), row),
             Some(token) => token.place(&viewer.view).map(|it| (HistoryIndex::before(it), it))?,
         };
         let resumes = if let Some(Token::Page(bookmark, _)) = from { Some(bookmark) } else { None };

@@ -61,8 +61,14 @@ impl Timeline {
         let is_cut = matches!(window.start, Start::Returning { .. })
             && shown_until == LogIndex::MIN
             && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
-        let mut timeline =
-            Self { entries, limited: has_earlier || is_cut || window.lacks_late_events()?, start };
+        let has_notice = window.lacks_late_events()?;
+        let mut timeline = Self { entries, limited: has_earlier || is_cut || has_notice, start };
+        // A client that follows the room hears of other late messages with the next notice.
+        if (has_notice || window.start.followed().is_none())
+            && let Some(place) = viewer.view.last_late_place(start..end.log_end)?
+        {
+            timeline.begin_at(place);
+        }
         timeline.cut_after(timeline.last_farewell(window));
         timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {
@@ -73,6 +79,12 @@ impl Timeline {
 
     pub(super) fn has(&self, event: EventIndex) -> bool {
         self.entries.iter().any(|entry| entry.event.index == event)
+    }
+
+    /// A client scrolls back only from a timeline's start, so a gap cannot lie within it.
+    fn begin_at(&mut self, place: LogIndex) {
+        self.entries.retain(|entry| entry.log_index >= place);
+        (self.limited, self.start) = (true, place);
     }
 
     fn cut_after(&mut self, at: Option<usize>) {

@@ -240,3 +240,17 @@ fn nor_to_a_user_whose_ban_is_waiting_too() {
 
     assert!(!may_read(&server, ADA, &secret));
 }
+
+/// Until the missing events come, this room looks just like one in which they are harmless. The same
+/// goes for a stricter setting, and for a join rule to which a user's join loses.
+#[test]
+#[should_panic(expected = "known issue: a ban that has not reached us lets its user read on")]
+fn nor_to_a_user_whose_ban_is_missing() {
+    let (mut server, mut model) = among_members();
+    let ban = model.add(member(FOUNDER, ADA, "ban"));
+
+    let secret = pass_a_gap(&mut server, &mut model, &[ban]);
+
+    let may_read = may_read(&server, ADA, &secret);
+    assert!(!may_read, "known issue: a ban that has not reached us lets its user read on");
+}

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ruma::api::Direction;
+use wade_graph::Graph;
 use wade_store::{
     StreamPosition,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
@@ -32,6 +33,10 @@ pub struct HistoryPage {
     /// What was not looked at, if anything. There may be more though the entries are few.
     pub rest: Option<Range<HistoryIndex>>,
 }
+
+/// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
+const MOST_SEARCHED: usize = 20_000;
+const MOST_PLACED: usize = 64;
 
 impl View {
     /// Up to `limit` entries from one end of `range`. What has expired is left out.
@@ -104,6 +109,26 @@ impl View {
         for row in rows.unwrap_or_default().into_keys() {
             let at = self.history_index(row, StreamPosition(u64::MAX))?;
             last = last.max(Some(at).filter(|&at| range.start < at && at <= range.end));
+        }
+        Ok(last)
+    }
+
+    /// The first row that follows all the messages in `rows` which no timeline has, in the order of
+    /// `/messages`. `None` if they all belong before `rows`.
+    pub fn last_late_place(&self, rows: Range<LogIndex>) -> Result<Option<LogIndex>> {
+        let (store, room, first) = (self.store(), self.number(), rows.start);
+        let shown = store.log(room, rows, Direction::Backward, Display::Quiet, MOST_SEARCHED)?;
+        let mut last = None;
+        for (nth, row) in shown.iter().filter(|row| row.display != Display::Live).enumerate() {
+            // Rows only ever move back.
+            if Some(row.log_index) < last {
+                break;
+            } else if nth == MOST_PLACED {
+                return Ok(Some(row.log_index.next()));
+            } else if self.event(row.event)?.state_key().is_none() {
+                let at = self.history_index(row.log_index, StreamPosition(u64::MAX))?;
+                last = last.max(Some(at.next().anchor).filter(|&place| place >= first));
+            }
         }
         Ok(last)
     }

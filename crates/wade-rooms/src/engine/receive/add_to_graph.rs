@@ -50,6 +50,10 @@ impl Engine {
             self.gap_notices.owe(log_index);
         }
         let below_join = self.is_below_join(event)?;
+        if below_join && display == Display::Quiet {
+            // It is history, so it makes no gap among the events since our join.
+            self.order_new_row(event, Some(self.log.start()))?;
+        }
         if (below_join || self.is_boundary_event(event))
             && !self.is_join_parent(event)
             && self.parents(mode, event)?.is_none()

@@ -20,6 +20,7 @@ struct Scene {
     room: String,
     ada: User,
     late: [Verified; 2],
+    aside: Verified,
 }
 
 impl Scene {
@@ -35,7 +36,7 @@ impl Scene {
         let sam = Pen::of(&sams_server, &hub, &ada, &room).await;
         let grace = Pen::of(&other, &hub, &ada, &room).await;
         let start = ada.say(&room, "Go").await;
-        let [one, two] = ["One", "Two"].map(|text| sam.message(text, &start));
+        let [one, two, aside] = ["One", "Two", "Aside"].map(|text| sam.message(text, &start));
         let parents = [one.id().as_str(), two.id().as_str()];
         let three =
             sam.at_depth(1001).merge("m.room.message", None, json!({ "body": "Three" }), &parents);
@@ -43,7 +44,17 @@ impl Scene {
         push(&sams_server, &hub, &[pdu(&three)]).await.ok();
         push(&other, &hub, &[pdu(&reply)]).await.ok();
         ada.sees(&room, reply.id().as_str()).await;
-        Self { _world: world, hub, bridge, sams_server, _other: other, room, ada, late: [one, two] }
+        Self {
+            _world: world,
+            hub,
+            bridge,
+            sams_server,
+            _other: other,
+            room,
+            ada,
+            late: [one, two],
+            aside,
+        }
     }
 
     async fn deliver(&self, nth: usize) {
@@ -117,4 +128,42 @@ async fn the_notice_for_a_second_one_outlasts_a_crash_and_filling_the_gap_finds_
         };
         eventually("the bridge has both", has_both).await;
     }
+}
+
+#[tokio::test]
+async fn a_timeline_begins_after_the_late_messages_so_that_scrolling_back_finds_them() {
+    let scene = Scene::new().await;
+    let Scene { room, ada, .. } = &scene;
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+    let is_whole = async || (ada.history(room).await[3..] == ["Three", "Four"]).then_some(());
+    eventually("both are in their places", is_whole).await;
+
+    let entry = Follower::lazy(ada, room).sync().await;
+
+    assert!(is_limited(&entry), "{entry}");
+    assert_eq!(texts(&entry["timeline"]["events"], "/content/body"), ["Three", "Four"]);
+    let mut earlier =
+        scene.between("b", entry["timeline"]["prev_batch"].as_str().unwrap(), "").await;
+    earlier.sort();
+    assert_eq!(earlier, ["Go", "One", "Two"]);
+}
+
+#[tokio::test]
+async fn so_it_does_if_a_late_message_has_no_descendant_to_be_put_before() {
+    let scene = Scene::new().await;
+    let Scene { hub, sams_server, room, ada, .. } = &scene;
+    let mut follower = Follower::lazy(ada, room);
+    follower.sync().await;
+    let since = follower.since.clone().unwrap();
+    ada.say(room, "Five").await;
+    // It is older than "Three" by its depth and time, and nothing that we hold descends from it.
+    push(sams_server, hub, &[pdu(&scene.aside)]).await.ok();
+
+    let entry = follower.sync().await;
+
+    assert!(is_limited(&entry), "{entry}");
+    assert_eq!(texts(&entry["timeline"]["events"], "/event_id"), [""; 0]);
+    let prev_batch = entry["timeline"]["prev_batch"].as_str().unwrap();
+    assert_eq!(scene.between("b", prev_batch, &since).await, ["Aside", "Five"]);
 }
