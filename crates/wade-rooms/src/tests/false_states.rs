@@ -141,7 +141,8 @@ fn a_state_across_a_gap_brings_only_what_our_own_allows() {
         let mut lie = truth.clone();
         lie.extend(scene.model.oracle.state_of(forged));
 
-        scene.lie(&[missed, head[0].clone()], None, &lie);
+        let withheld = scene.model.add_after(message(FOUNDER, "withheld"), &[missed], &[]);
+        scene.lie(&[withheld, head[0].clone()], None, &lie);
 
         assert_eq!(scene.state(), truth);
     });
