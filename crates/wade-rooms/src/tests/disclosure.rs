@@ -15,7 +15,7 @@ use crate::Members;
 const LATE: &str = "@late:later";
 
 /// Ada has joined a room whose history is for the joined only, and its resident has listed the servers.
-fn partial_room() -> (Model, Server) {
+pub(super) fn partial_room() -> (Model, Server) {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
@@ -42,7 +42,7 @@ fn now(model: &mut Model) -> MilliSecondsSinceUnixEpoch {
 }
 
 /// Ada's client sends a message.
-fn ada_says(model: &mut Model, server: &mut Server) -> OwnedEventId {
+pub(super) fn ada_says(model: &mut Model, server: &mut Server) -> OwnedEventId {
     let (user, device, id) = (ADA.try_into().unwrap(), "PHONE".into(), "1".into());
     let transaction = ClientTransaction { user, device, scope: "send".to_owned(), id };
     let id = server.engine.send(&message(ADA, "A secret"), Some(transaction), now(model)).unwrap();

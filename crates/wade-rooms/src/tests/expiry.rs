@@ -20,7 +20,7 @@ const NOTHING_OWED: EventIndex = EventIndex(u32::MAX);
 
 impl Server {
     /// Lets all but the last `kept` rows expire, and takes them off the disk as the room would.
-    fn expire(&mut self, kept: u64, owed_from: EventIndex) {
+    pub(super) fn expire(&mut self, kept: u64, owed_from: EventIndex) {
         let end = self.engine.status().log_end;
         let row = LogIndex(end.0 - kept).max(LogIndex::start_of(end.participation()));
         self.engine.expire_before(row, MilliSecondsSinceUnixEpoch(UInt::from(u32::MAX))).unwrap();
@@ -44,7 +44,7 @@ impl Server {
         self.run();
     }
 
-    fn has(&self, id: &OwnedEventId) -> bool {
+    pub(super) fn has(&self, id: &OwnedEventId) -> bool {
         self.view().find(id).unwrap().is_some()
     }
 
@@ -67,13 +67,13 @@ impl Server {
         id
     }
 
-    fn hears_chat(&mut self, model: &mut Model, count: usize) -> Vec<OwnedEventId> {
+    pub(super) fn hears_chat(&mut self, model: &mut Model, count: usize) -> Vec<OwnedEventId> {
         (0..count).map(|n| self.hears(model, message(FOUNDER, &n.to_string()))).collect()
     }
 }
 
 /// The server `name` has all of a new room.
-fn room(name: &str) -> (Model, Server) {
+pub(super) fn room(name: &str) -> (Model, Server) {
     let model = Model::new(RoomVersion::V12, 1);
     let mut server = Server::founding(&Case::chosen(0, &[]).store, name, &model);
     model.order.iter().for_each(|id| server.push(&model, id));

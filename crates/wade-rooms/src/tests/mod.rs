@@ -17,6 +17,7 @@ mod gaps;
 mod history_order;
 mod hostile;
 mod import;
+mod known_issues;
 mod late_boundary_events;
 mod latecomers;
 mod long_gaps;

@@ -12,11 +12,11 @@ use crate::{Display, Error};
 const ADA: &str = "@ada:newcomer";
 const BOB: &str = "@bob:newcomer";
 
-fn says(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
+pub(super) fn says(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
     server.send(model, message(user, "Hello")).unwrap()
 }
 
-fn leaves(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
+pub(super) fn leaves(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
     server.send(model, member(user, user, "leave")).unwrap()
 }
 
@@ -28,19 +28,23 @@ fn is_kicked(server: &mut Server, model: &mut Model, heard: &[OwnedEventId]) -> 
 }
 
 /// Ada joins through a resident that has heard no more than `heard`.
-fn returns(server: &mut Server, model: &mut Model, heard: &[OwnedEventId]) -> [OwnedEventId; 1] {
+pub(super) fn returns(
+    server: &mut Server,
+    model: &mut Model,
+    heard: &[OwnedEventId],
+) -> [OwnedEventId; 1] {
     let join = model.add_after(member(ADA, ADA, "join"), heard, &[]);
     server.join(model, &join);
     [join]
 }
 
-fn descends(model: &Model, later: &OwnedEventId, earlier: &OwnedEventId) -> bool {
+pub(super) fn descends(model: &Model, later: &OwnedEventId, earlier: &OwnedEventId) -> bool {
     let mut parents = model[later].event.prev_events().iter();
     later == earlier || parents.any(|parent| descends(model, parent, earlier))
 }
 
 /// Ada is in the room with full state. With what everyone has heard so far.
-fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
+pub(super) fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);

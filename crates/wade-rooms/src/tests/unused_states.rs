@@ -14,7 +14,7 @@ use crate::SMALL_STATE;
 
 /// Ada's server has joined a large room beside `count` old branches, which it has yet to hear of.
 /// Gives their heads.
-fn a_join_beside_branches(count: usize) -> (Server, Model, Vec<OwnedEventId>) {
+pub(super) fn a_join_beside_branches(count: usize) -> (Server, Model, Vec<OwnedEventId>) {
     let mut model = room();
     for number in 0..SMALL_STATE {
         model.add(draft(FOUNDER, "org.example.tool", Some(&number.to_string()), json!({})));
@@ -38,7 +38,7 @@ fn take(server: &mut Server, model: &Model, id: &OwnedEventId) {
     server.resync(model);
 }
 
-fn unchecked(server: &Server) -> BTreeSet<OwnedEventId> {
+pub(super) fn unchecked(server: &Server) -> BTreeSet<OwnedEventId> {
     let (view, status) = (server.view(), server.engine.status());
     let supplied = view.events_with_supplied_state().unwrap().into_iter();
     let unchecked = supplied.filter(|event| status.unchecked.contains_key(&event.index));

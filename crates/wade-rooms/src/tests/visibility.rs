@@ -29,7 +29,7 @@ fn an_opening_beside_secrets(model: &mut Model) -> ([OwnedEventId; 2], OwnedEven
     ([first, second], model.add(message(FOUNDER, "hello, world")))
 }
 
-fn seen_by_ada(server: &Server) -> Vec<OwnedEventId> {
+pub(super) fn seen_by_ada(server: &Server) -> Vec<OwnedEventId> {
     let view = server.view();
     let all = view.log(LogIndex::MIN..LogIndex::MAX, Direction::Forward, Display::Quiet, 1000);
     let may_see = |entry: &_| view.user_may_see(ADA.try_into().unwrap(), LogIndex::MAX, entry);

@@ -1,0 +1,117 @@
+//! Events that wait for longer than they need, and quotas that stay used up.
+
+use std::time::Duration;
+
+use ruma::{OwnedEventId, server_name};
+use serde_json::json;
+use wade_graph::RoomVersion;
+use wade_limits::strangers;
+
+use crate::{
+    Arrival, Display,
+    tests::{
+        latecomers::MALLORY,
+        model::{FOUNDER, member, message, reissued, topic},
+        returns::under_full_state,
+        server::Server,
+    },
+};
+
+#[test]
+#[should_panic(expected = "known issue: live messages wait for their server's backlog")]
+fn a_live_message_does_not_wait_for_the_backlog_of_a_partition() {
+    let (mut server, mut model, _) = under_full_state();
+    let said = Vec::from_iter((0..50).map(|_| model.add(message(FOUNDER, "Over here"))));
+
+    server.push(&model, &said[49]);
+    server.wait_for(Duration::from_secs(3));
+
+    assert!(
+        server.shown(Display::Live).contains(&said[49]),
+        "known issue: live messages wait for their server's backlog"
+    );
+}
+
+/// The founder's change of state follows an event whose auth event nobody serves. Gives the change.
+fn behind_an_event_that_leads_nowhere() -> (Server, OwnedEventId) {
+    let (mut server, mut model, _) = under_full_state();
+    model.add(member("@zed:rogue", "@zed:rogue", "join"));
+    let served = model.add(message("@zed:rogue", "Its auth event is withheld"));
+    let change = model.add(topic(FOUNDER, "Soldering"));
+    server.push(&model, &change);
+    server.offer(model[&served].event.clone(), Arrival::Fetched).unwrap();
+    (server, change)
+}
+
+/// Lets `minutes` pass. Says whether a peer is asked for the state before `id` then.
+fn is_asked_about_after(minutes: u32, server: &mut Server, id: &OwnedEventId) -> bool {
+    (0..minutes).for_each(|_| server.engine.review_waiting().unwrap());
+    server.run();
+    server.engine.status().boundary_events.contains_key(id)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member holds up changes of state for minutes")]
+fn an_event_that_leads_nowhere_holds_up_a_change_of_state_no_longer_than_a_missing_one() {
+    let (mut server, change) = behind_an_event_that_leads_nowhere();
+
+    let is_asked = is_asked_about_after(2, &mut server, &change);
+
+    assert!(is_asked_about_after(10, &mut server, &change));
+    assert!(is_asked, "known issue: a member holds up changes of state for minutes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart makes a change of state wait afresh")]
+fn a_restart_does_not_lengthen_that_wait() {
+    let (mut server, change) = behind_an_event_that_leads_nowhere();
+    is_asked_about_after(6, &mut server, &change);
+
+    server.restart();
+
+    let is_asked = is_asked_about_after(6, &mut server, &change);
+    assert!(is_asked, "known issue: a restart makes a change of state wait afresh");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backlog whose states have expired stays pending")]
+fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back() {
+    let (mut server, mut model, _) = under_full_state();
+    model.add(message(MALLORY, "Expired"));
+    let backlog = Vec::from_iter((0..50).map(|_| model.add(message(FOUNDER, "Meanwhile"))));
+    backlog.iter().for_each(|id| server.push(&model, id));
+    server.engine.report_denied(&backlog[0]).unwrap();
+    server.run();
+    server.wait_a_moment();
+    backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
+    server.run();
+    server.supply_state(&model, &backlog[49]);
+
+    (0..60).for_each(|_| server.engine.review_waiting().unwrap());
+    server.run();
+
+    assert!(server.shown(Display::Live).ends_with(&backlog));
+    let pending = server.engine.status().pending;
+    assert!(pending == 0, "known issue: a backlog whose states have expired stays pending");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outsider keeps the strangers' pool full for good")]
+fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join() {
+    let (mut server, mut model, heads) = under_full_state();
+    let junk = model.sign_after(message("@eve:outside", "Junk"), &heads, &[]);
+    for number in 0..strangers::PENDING.each {
+        let invented = json!([format!("${number:042}A")]);
+        let junk = reissued(RoomVersion::V11, &junk, "auth_events", invented);
+        server.engine.receive(vec![junk], server_name!("outside"), Arrival::Pushed).ok();
+    }
+    server.run();
+    server.restart();
+    (0..60).for_each(|_| server.engine.review_waiting().unwrap());
+    model.add(member("@bob:far", "@bob:far", "join"));
+    let hello = model.add(message("@bob:far", "Hello"));
+
+    let outcome = server.offer(model[&hello].event.clone(), Arrival::Pushed);
+
+    assert!(outcome.is_ok(), "known issue: an outsider keeps the strangers' pool full for good");
+}
