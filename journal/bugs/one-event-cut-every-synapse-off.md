@@ -7,6 +7,7 @@ arrived on any Synapse, though it answered 200.
 
 **The fix.** [storable.rs](../../crates/wade-graph/src/event/storable.rs) lists what it fails on, and the verifier drops such a copy on
 every route but those that bring the room's past: the state at our join, and history. What is stored is read as before.
+One that [others have built on](a-room-that-built-on-an-unstorable-event-stopped.md) is redacted.
 
 - Synapse adds 14 bytes before it measures an event, and 77 if it replaces state. We cannot know the latter on receipt, and it
   cannot be a verdict, since a relay can pad the signatures. So a state event between the two sizes is taken in its redacted form.

@@ -105,10 +105,16 @@ impl Verifier {
 
     /// The one way in. It uses the keys at hand and never waits. The outcomes are in order.
     pub fn check(&self, way: &WayIn, mut events: Vec<Unverified>) -> Vec<Outcome> {
-        // What the room had before our join is not ours to keep out of it.
-        let is_past = way.route.brings_state_at_join() || way.route == Route::Backfill;
         let flaws = Vec::from_iter(events.iter_mut().map(|event| {
-            let flaw = if is_past { None } else { event.make_storable().err() };
+            let flaw = match way.route {
+                // What the room had before our join is not ours to keep out of it.
+                route if route.brings_state_at_join() || route == Route::Backfill => None,
+                // Other events wait for these.
+                Route::MissingEvents | Route::State | Route::BetterCopy => {
+                    event.make_storable_or_redact().err()
+                }
+                _ => event.make_storable().err(),
+            };
             flaw.map(|flaw| way.logged(event, Refused::Unstorable(flaw)))
         }));
         let outcomes = self.check_signatures(way, events).into_iter().zip(flaws);

@@ -151,6 +151,14 @@ impl Unverified {
         Ok(())
     }
 
+    /// For an event that others have built on. Its redacted form will do, if Synapse can store that.
+    pub fn make_storable_or_redact(&mut self) -> Result<(), Malformed> {
+        self.make_storable().or_else(|_| {
+            let mut redacted = Self::parse(self.version, self.pdu.redacted(self.version).json())?;
+            redacted.make_storable().map(|()| *self = redacted)
+        })
+    }
+
     pub fn id(&self) -> &EventId {
         self.pdu.id()
     }

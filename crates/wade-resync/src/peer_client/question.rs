@@ -114,8 +114,8 @@ impl PeerClient {
         Ok(())
     }
 
-    /// For a missing state event whose `pdu` no key verifies: a witness's better copy. If there is
-    /// none, the events that cite it go on without it.
+    /// For a missing state event whose `pdu` is unproven or unstorable: a witness's better copy. If
+    /// there is none, the events that cite it go on without it.
     async fn replace_or_do_without(
         &self,
         id: &EventId,
@@ -125,8 +125,8 @@ impl PeerClient {
         if needed_as.is_some()
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && let Some(listed) = event.listed().filter(|_| event.id() == id)
-            && let [Err(Refused::KeyUnavailable { .. } | Refused::BadSignature(_))] =
-                self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && let [Err(why)] = &self.clients.verifier.check(&self.way_in(), vec![event])[..]
+            && !matches!(why, Refused::Banned | Refused::WrongRoom)
         {
             match self.better_copy(id).await? {
                 Some(copy) => return Ok(Some(*copy)),

@@ -9,7 +9,7 @@ use super::PeerClient;
 
 pub enum Sighting {
     Proven(Box<Verified>),
-    /// It has the event, in a copy for which we have no key.
+    /// It has the event, in a copy for which we have no key, or that Synapse could not store.
     Unproven(Box<Unverified>),
     /// It has the event, in a copy on which this server's signature is wrong.
     BadSignature(Box<Unverified>, OwnedServerName),
@@ -31,7 +31,8 @@ impl PeerClient {
             Ok(copy) => Sighting::Proven(copy.into()),
             Err(Refused::BadSignature(signer)) => Sighting::BadSignature(copy.into(), signer),
             Err(Refused::KeyUnavailable { event, .. }) => Sighting::Unproven(event),
-            Err(Refused::Banned | Refused::WrongRoom | Refused::Unstorable(_)) => Sighting::Silent,
+            Err(Refused::Unstorable(_)) => Sighting::Unproven(copy.into()),
+            Err(Refused::Banned | Refused::WrongRoom) => Sighting::Silent,
         }
     }
 }

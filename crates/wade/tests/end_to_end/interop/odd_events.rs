@@ -83,6 +83,12 @@ async fn no_event_that_a_member_pushes_to_us_cuts_synapse_off() {
         sam.sees(room, &ada.say(room, &format!("After {deed:?}")).await).await;
         agree_on_state(room, &ada, &sam).await;
     }
+    for deed in [Deed::LargestMessage, Deed::NumberForLabels] {
+        let (_, child) = vandal.build_on(deed, &ada.say(room, "Before").await).await;
+        ada.sees(room, &child).await;
+        sam.sees(room, &ada.say(room, &format!("After a child of {deed:?}")).await).await;
+        agree_on_state(room, &ada, &sam).await;
+    }
 }
 
 /// Synapse's answers write DEL as `\u007f`, so an event of 60 kB comes as 360 kB.

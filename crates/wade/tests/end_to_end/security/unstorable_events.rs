@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use wade_graph::MAX_PDU_BYTES;
 
 use crate::{
-    harness::{Puppet, Server, User, World, escape},
+    harness::{Puppet, Server, User, World, escape, eventually},
     joining::{Pen, pdu, push},
 };
 
@@ -55,6 +55,38 @@ impl<'a> Vandal<'a> {
 
     /// Gives the event's ID.
     pub(crate) async fn commit(&self, deed: Deed, parent: &str) -> String {
+        let (id, event) = self.sign(deed, parent);
+        push(self.puppet, self.hub, &[event]).await.ok();
+        id
+    }
+
+    /// Only serves the event, and pushes a change of profile that rests on it. Gives both IDs.
+    pub(crate) async fn build_on(&self, deed: Deed, parent: &str) -> (String, String) {
+        let id = self.serve(deed, parent).await;
+        let (user, profile) = (self.puppet.user(), json!({ "membership": "join" }));
+        let child = self.member_pen.event("m.room.member", Some(user.as_str()), profile, &id);
+        push(self.puppet, self.hub, &[pdu(&child)]).await.ok();
+        (id, child.id().to_string())
+    }
+
+    /// Only serves the event, and pushes a message that cites it as an auth event. Gives that one's ID.
+    async fn cite(&self, deed: Deed, parent: &str) -> String {
+        let id = self.serve(deed, parent).await;
+        let mut message = pdu(&self.pen.message("Hello", parent));
+        message["auth_events"][1] = json!(id);
+        let (id, message) = self.puppet.sign(&json!({ "room_version": "12", "event": message }));
+        push(self.puppet, self.hub, &[json!(message)]).await.ok();
+        id.into()
+    }
+
+    async fn serve(&self, deed: Deed, parent: &str) -> String {
+        let (id, event) = self.sign(deed, parent);
+        let body = json!({ "origin": self.puppet.name(), "pdus": [event] }).to_string();
+        self.puppet.put(self.puppet.name(), "/_matrix/federation/v1/send/1", body).await.ok();
+        id
+    }
+
+    fn sign(&self, deed: Deed, parent: &str) -> (String, Value) {
         let (user, profile) = (self.puppet.user(), json!({ "membership": "join", "padding": "" }));
         let mut event = pdu(&match deed {
             Deed::LargestMessage | Deed::RedactsAnObject => {
@@ -78,8 +110,7 @@ impl<'a> Vandal<'a> {
             }
         }
         let (id, event) = self.puppet.sign(&json!({ "room_version": "12", "event": event }));
-        push(self.puppet, self.hub, &[json!(event)]).await.ok();
-        id.into()
+        (id.into(), json!(event))
     }
 }
 
@@ -102,6 +133,37 @@ async fn a_peers_event_that_synapse_cannot_store_is_dropped_or_mended() {
             _ => assert_eq!(shown.status, 404, "{deed:?}"),
         }
     }
+}
+
+/// Other servers accept such events, and so did earlier versions of this one.
+#[tokio::test]
+async fn one_that_others_have_built_on_is_taken_in_its_redacted_form() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    let vandal = Vandal::joining(&puppet, &hub, &ada, room).await;
+
+    let (id, child) = vandal.build_on(Deed::NumberForLabels, &ada.say(room, "Hello").await).await;
+
+    let slot = ("m.room.member".to_owned(), puppet.user().to_string());
+    eventually("its child counts", async || (ada.state(room).await[&slot] == child).then_some(()))
+        .await;
+    let shown = ada.event(room, &escape(&id)).await.ok();
+    assert_eq!(shown["content"], json!({ "membership": "join" }));
+}
+
+#[tokio::test]
+async fn the_room_goes_on_without_a_cited_one_that_redaction_does_not_mend() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    let vandal = Vandal::joining(&puppet, &hub, &ada, room).await;
+
+    let message = vandal.cite(Deed::SameParentTwice, &ada.say(room, "Hello").await).await;
+
+    ada.sees(room, &message).await;
 }
 
 #[tokio::test]
