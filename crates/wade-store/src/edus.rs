@@ -27,17 +27,19 @@ impl Store {
     }
 
     /// Each sender's oldest first, without those that the destination has refused. Whoever sent one
-    /// of those comes after all other senders, since there may be thousands more like it.
+    /// of those comes after all other senders, since there may be thousands more like it. Among
+    /// such senders, those with fewer come first.
     pub fn queued_edus(
         &self,
         destination: &ServerName,
         limit: u32,
     ) -> Result<Vec<(EduKey, String)>> {
         let mut edus = self.edus_in_turns(destination, limit)?;
-        let sql = "SELECT position, number, json FROM outgoing_edus
-                   WHERE destination = ?1 AND refusals = 0 AND sender IN
-                       (SELECT sender FROM outgoing_edus WHERE destination = ?1 AND refusals > 0)
-                   ORDER BY position, number LIMIT ?2";
+        let sql = "SELECT position, number, json FROM outgoing_edus JOIN
+                       (SELECT sender AS refuser, COUNT(*) AS refused FROM outgoing_edus
+                        WHERE destination = ?1 AND refusals > 0 GROUP BY sender) AS refusers
+                   ON sender = refuser WHERE destination = ?1 AND refusals = 0
+                   ORDER BY refused, position, number LIMIT ?2";
         edus.extend(self.edus(sql, destination, limit - edus.len() as u32)?);
         Ok(edus)
     }

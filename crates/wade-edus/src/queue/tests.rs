@@ -113,3 +113,19 @@ async fn a_sender_does_not_wait_for_anothers_backlog() {
     assert_eq!(queued[..6], ["0", "key", "1", "another", "2", "3"]);
     assert_eq!(queued.len(), MAX_EDUS);
 }
+
+#[tokio::test]
+async fn a_user_with_one_refused_edu_does_not_wait_for_one_with_many() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    add(&queue, vec![durable(None, "refused")]).await;
+    let flood = vec![durable(None, "refused"); 100];
+    queue.commit(Batch::default(), user_id!("@mallory:a.test"), flood).await.unwrap();
+    for _ in 0..3 {
+        queue.put_aside(peer(), &queue.next_few(peer(), 1).await.unwrap()).await.unwrap();
+    }
+
+    add(&queue, vec![durable(None, "a room key")]).await;
+
+    assert_eq!(texts(&queue.next_few(peer(), 1).await.unwrap()), ["a room key"]);
+}
