@@ -32,8 +32,12 @@ impl WaitingQuota {
     ) -> bool {
         let is_new = |&event: &_| !self.waiting.contains_key(&(origin.clone(), event));
         let new = events.into_iter().filter(is_new).count();
-        let (quota, holder) = self.account(Some(room), origin);
-        new == 0 || quota.take(holder, new).is_ok()
+        new == 0 || self.has_places(Some(room), origin, new)
+    }
+
+    pub fn has_places(&self, room: Option<&Room>, origin: &ServerName, count: usize) -> bool {
+        let (quota, holder) = self.account(room, origin);
+        quota.take(holder, count).is_ok()
     }
 
     /// Counts a ticket for `room` that is on disk. False if it is counted already.

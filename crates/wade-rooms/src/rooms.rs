@@ -199,6 +199,10 @@ impl Rooms {
         let outside = Outside { pdu: pdu.json().to_owned(), stripped_state, declined_at };
         let mut batch = Batch::default();
         batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
+        let is_in = |room: Room| room.status().destinations.contains(pdu.sender().server_name());
+        if !self.get(pdu.room_id()).is_some_and(is_in) {
+            batch.disregard_depth_of_early_invite(user, pdu.room_id());
+        }
         Ok(self.0.store.commit(batch).await.map(drop)?)
     }
 

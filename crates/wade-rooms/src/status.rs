@@ -47,6 +47,8 @@ pub struct Status {
     pub via: Arc<[OwnedServerName]>,
     /// Our join, until others have [shown](crate::Room::confirm_join) that they count it.
     pub unconfirmed: Option<EventIndex>,
+    /// Whether they have shown it once. Then it is at most [in doubt](crate::Room::doubt_join).
+    pub was_confirmed: bool,
     /// Where the participations ended that this one has followed closely.
     pub(crate) recent_ends: Vec<Mark>,
 

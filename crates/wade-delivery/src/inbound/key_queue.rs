@@ -14,9 +14,12 @@ use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
+use crate::transaction::MAX_PDUS;
+
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 
-/// If a later event cites it after all, it is fetched like any missing parent.
+/// An older event gives up its place if its sender has no room for another transaction, or would be
+/// refused for good. If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 
 #[derive(Clone)]
@@ -92,13 +95,19 @@ impl KeyQueue {
     }
 
     async fn retry(&self, ticket: &Ticket) -> Result<Wait> {
-        if ticket.age() < KEPT_FOR && self.offer_to_room(ticket).await? == Wait::GoesOn {
+        if self.offer_to_room(ticket).await? == Wait::GoesOn && self.may_stay(ticket) {
             return Ok(Wait::GoesOn);
         }
         let mut batch = Batch::default();
         batch.dequeue(ticket);
         self.store.commit(batch).await?;
         Ok(Wait::Over)
+    }
+
+    fn may_stay(&self, ticket: &Ticket) -> bool {
+        let room = self.rooms.get(&ticket.room);
+        ticket.age() < KEPT_FOR
+            || self.places.lock().has_places(room.as_ref(), &ticket.origin, MAX_PDUS as usize)
     }
 
     async fn offer_to_room(&self, ticket: &Ticket) -> Result<Wait> {

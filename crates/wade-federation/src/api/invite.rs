@@ -64,8 +64,9 @@ pub(crate) async fn invite(
     };
     let present = store.read(check).await?;
     let event = event.countersign(&identity)?.verify(&verifier, &way).await?;
-    // An outsider's invite replaces nothing that the room has. If it is true, the room will get it.
-    if !is_outsiders || present.is_none_or(|present| present == Membership::Leave) {
+    // An outsider's invite replaces nothing that the room has. If it is true, the room will get it,
+    // unless we are out by then. So it is kept beside a join.
+    if !is_outsiders || matches!(present, None | Some(Membership::Leave | Membership::Join)) {
         rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
     }
     Ok(invite::Response::new(handshake_event::json(&event).to_owned()))

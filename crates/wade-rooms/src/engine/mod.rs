@@ -294,6 +294,7 @@ impl Engine {
             outbox_end: self.outbox.end(),
             recent_ends: self.recent_ends.marks(),
             unconfirmed: self.confirmation.unconfirmed(),
+            was_confirmed: self.confirmation.was_confirmed(),
             destinations: self.outbox.destinations().clone(),
             acl: self.announced.acl().clone(),
             has_policy: self.policy.is_set(),

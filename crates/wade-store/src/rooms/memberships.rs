@@ -196,6 +196,12 @@ impl Batch {
         );
     }
 
+    /// It then takes the place only of an exit that it cites.
+    pub fn disregard_depth_of_early_invite(&mut self, user: &UserId, room: &RoomId) {
+        let sql = "UPDATE early_invites SET depth = 0 WHERE user_id = ?1 AND room_id = ?2";
+        self.push(sql, params![user, room]);
+    }
+
     pub fn forget_membership(&mut self, user: &UserId, room: &RoomId, position: StreamPosition) {
         let sql = "UPDATE memberships SET forgotten = ?3 WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room, position]);

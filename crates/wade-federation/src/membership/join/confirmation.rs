@@ -190,7 +190,10 @@ impl Remote {
             return Ok(());
         }
         tracing::warn!(room = %room.id(), ?deniers, "nobody has our join in their graph");
-        room.refute_join(event).await?;
+        let was_confirmed = room.status().was_confirmed;
+        if !was_confirmed {
+            room.refute_join(event).await?;
+        }
         // The user's own choice of witnesses holds for the new participation too.
         let via = [&deniers, &*room.status().via].concat();
         let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
@@ -208,11 +211,15 @@ impl Remote {
             }
         }
         if kept_out.len() == members.len() {
+            room.refute_join(event).await?;
             for member in kept_out {
                 let (user, why) = (member.sender(), [("reason".to_owned(), NOT_LET_IN.into())]);
                 let leave = Draft::membership(user, user, Membership::Leave, why.into());
                 room.replace(member.index, leave).await?;
             }
+        } else if was_confirmed {
+            // To join again would replace a state that we have worked out by a witness's word.
+            return Ok(());
         }
         // The first of them ends this watch, and drops the others from our state.
         let (remote, room) = (self.clone(), room.clone());
@@ -270,10 +277,12 @@ fn standing_for(view: &View, event: EventIndex) -> Result<Arc<Event>> {
     Ok(others.into_iter().find(|join| join.index > event.index).unwrap_or(event))
 }
 
-/// Witnesses first. One that came after `event` may have come through us, and share our fate.
+/// Witnesses first. One that came after `event` may have come through us, and share our fate, unless
+/// the room has had `event` in its graph.
 fn panel(view: &View, event: EventIndex, witnesses: &Witnesses) -> Result<Vec<OwnedServerName>> {
     let status = view.status();
     let before = view.meta(event)?.state_before().filter(|state| !state.is_partial());
+    let before = before.filter(|_| !status.was_confirmed);
     let others = status.destinations.servers().sample(&mut rand::rng(), 4 * PANEL);
     let mut panel = Vec::<OwnedServerName>::new();
     for server in witnesses.all().chain(others) {

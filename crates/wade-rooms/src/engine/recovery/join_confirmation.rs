@@ -13,12 +13,20 @@ use crate::engine::Engine;
 pub(crate) struct JoinConfirmation {
     unconfirmed: Option<EventIndex>,
     is_refuted: bool,
+    /// A join that was confirmed, and is in doubt again. After a restart, repair renews the doubt.
+    #[serde(skip)]
+    doubted: Option<EventIndex>,
 }
 
 impl JoinConfirmation {
     /// See [`crate::Status::unconfirmed`].
     pub(crate) fn unconfirmed(&self) -> Option<EventIndex> {
-        self.unconfirmed
+        self.unconfirmed.or(self.doubted)
+    }
+
+    /// See [`crate::Status::was_confirmed`].
+    pub(crate) fn was_confirmed(&self) -> bool {
+        self.unconfirmed.is_none()
     }
 
     /// Whether the others have said that they cannot add it, so that our next join starts afresh.
@@ -28,7 +36,7 @@ impl JoinConfirmation {
 
     /// A participation begins with `join`.
     pub(crate) fn begin(&mut self, join: EventIndex) {
-        *self = Self { unconfirmed: Some(join), is_refuted: false };
+        *self = Self { unconfirmed: Some(join), ..Self::default() };
     }
 
     pub(crate) fn refute(&mut self) {
@@ -37,26 +45,27 @@ impl JoinConfirmation {
 
     /// `event` too rests on events that the others may lack.
     pub(crate) fn extend_to(&mut self, event: EventIndex) {
-        self.unconfirmed = Some(event);
+        (self.unconfirmed, self.doubted) = (Some(event), None);
     }
 }
 
 impl Engine {
     pub(crate) fn confirm_join(&mut self, event: EventIndex) {
-        if self.confirmation.unconfirmed == Some(event) {
-            (self.confirmation.unconfirmed, self.confirmation.is_refuted) = (None, false);
+        if self.confirmation.unconfirmed() == Some(event) {
+            *self.confirmation = JoinConfirmation::default();
         }
     }
 
     pub(crate) fn doubt_join(&mut self, event: EventIndex) {
-        if self.confirmation.unconfirmed.is_none() {
-            self.confirmation.extend_to(event);
+        if self.confirmation.unconfirmed().is_none() {
+            self.confirmation.doubted = Some(event);
         }
     }
 
     pub(crate) fn refute_join(&mut self, event: EventIndex) {
-        if self.confirmation.unconfirmed == Some(event) {
-            self.confirmation.is_refuted = true;
+        if self.confirmation.unconfirmed() == Some(event) {
+            self.confirmation.extend_to(event);
+            self.confirmation.refute();
         }
     }
 }

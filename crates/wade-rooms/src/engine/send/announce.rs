@@ -89,7 +89,7 @@ impl Engine {
         if let Some(exit) = id.filter(|_| matches!(membership, Membership::Leave | Membership::Ban))
         {
             // We may now be out, and never hear of the unban that an invite cites.
-            let depth = was_joined.then(|| event.depth());
+            let depth = (was_joined && event.sender() != user).then(|| event.depth());
             self.buffer.batch.prefer_early_invite(user, room, exit, depth);
         }
         Ok(())

@@ -42,6 +42,7 @@ struct Proxy {
     waiting: watch::Sender<Vec<Weak<String>>>,
     lies: watch::Sender<Vec<(String, Lie)>>,
     inventions: watch::Sender<Vec<(String, Value)>>,
+    forbidden: watch::Sender<Vec<String>>,
     to_lose: watch::Sender<Option<String>>,
 }
 
@@ -118,6 +119,11 @@ impl Gate {
         self.proxy.seen.borrow().clone()
     }
 
+    /// From now on it answers 403 to the requests that contain one of `patterns`, and to no others.
+    pub(crate) fn forbid(&self, patterns: &[&str]) {
+        self.proxy.forbidden.send_replace(patterns.iter().map(|&it| it.to_owned()).collect());
+    }
+
     /// The requests that are being held.
     pub(crate) fn waiting(&self) -> Vec<Arc<String>> {
         self.proxy.waiting.borrow().iter().filter_map(Weak::upgrade).collect()
@@ -159,6 +165,7 @@ impl Proxy {
             lies: watch::Sender::default(),
             inventions: watch::Sender::default(),
             to_lose: watch::Sender::default(),
+            forbidden: watch::Sender::default(),
         }
     }
 
@@ -191,6 +198,9 @@ impl Proxy {
         self.waiting.send_modify(|waiting| waiting.push(Arc::downgrade(&waiter)));
         held.wait_for(|held| !held.iter().any(|pattern| line.contains(pattern))).await?;
         drop(waiter);
+        if self.forbidden.borrow().iter().any(|pattern| line.contains(pattern)) {
+            return Ok(Response::builder().status(403).body(Either::Right(Full::from("{}")))?);
+        }
         if let Some((_, answer)) = self.inventions.borrow().iter().find(|it| line.contains(&it.0)) {
             return Ok(Response::new(Either::Right(Full::from(answer.to_string()))));
         }

@@ -4,6 +4,8 @@ use axum::{Router, routing::any};
 use http::StatusCode;
 use ruma::api::federation::event::get_event;
 use serde_json::json;
+use wade_graph::Verified;
+use wade_store::{Batch, Store};
 
 use super::Member;
 use crate::{
@@ -498,6 +500,118 @@ async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_b
     }
 }
 
+/// A plain resident, and a server whose join through it has been confirmed.
+async fn with_a_confirmed_join(world: &World) -> (Member, Member, String) {
+    let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
+    home.set("federation.rejoin_after_s", 1);
+    let (resident, home) = tokio::join!(Member::new(world, Speaks::PlainMatrix), home.started());
+    let (home, room) = (Member::of(home, gate).await, resident.user.create_public_room().await);
+    home.user.join(&room, resident.name()).await;
+    home.server.logs("the room's servers count our join").await;
+    (resident, home, room)
+}
+
+/// Waits until `resident` has denied the join `times` more, or `home` has given that join up.
+async fn is_denied(resident: &Member, home: &Member, room: &str, times: usize) {
+    let count = |what| resident.gate.requests().iter().filter(|it| it.contains(what)).count();
+    let (before, join) = (count("/state_ids/"), count("/send_join/"));
+    let is_over = async || {
+        let rooms = home.user.get("/joined_rooms").await.ok();
+        assert_eq!(rooms["joined_rooms"], json!([room]), "the user has left");
+        assert_eq!(count("/send_join/"), join, "the user joins again");
+        (count("/state_ids/") >= before + times).then_some(())
+    };
+    eventually("the join is denied", is_over).await;
+}
+
+#[tokio::test]
+async fn a_resident_cannot_make_our_user_leave_while_a_later_member_counts_the_join() {
+    let world = World::new();
+    let ((resident, home, room), later) =
+        tokio::join!(with_a_confirmed_join(&world), Member::new(&world, Speaks::Wade));
+    later.user.join(&room, resident.name()).await;
+    home.gets(&room, &later.user.say(&room, "Hello").await).await;
+    converge(&later.user, &home.user, &room).await;
+
+    resident.gate.forbid(&["/make_join/", "/state_ids/"]);
+
+    is_denied(&resident, &home, &room, 20).await;
+}
+
+/// A new join would begin with whatever state the resident gives.
+#[tokio::test]
+async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
+    let world = World::new();
+    let (resident, home, room) = with_a_confirmed_join(&world).await;
+    let join =
+        home.user.state(&room).await[&("m.room.member".into(), home.user.id.clone())].clone();
+    resident.gate.falsify("/make_join/", move |offer| {
+        offer["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != join);
+    });
+    resident.gate.forbid(&["/make_join/", "/state_ids/"]);
+    is_denied(&resident, &home, &room, 1).await;
+
+    resident.gate.forbid(&["/state_ids/"]);
+
+    is_denied(&resident, &home, &room, 20).await;
+}
+
+/// Sends `to` the invite, and keeps it from the room.
+async fn send_invite(from: &Puppet, to: &Member, room: &str, invite: &Verified) {
+    let target = format!("/_matrix/federation/v2/invite/{room}/{}", escape(invite.id().as_str()));
+    let body = json!({ "room_version": "12", "event": pdu(invite), "invite_room_state": [] });
+    from.put(to.name(), &target, body.to_string()).await.ok();
+}
+
+#[tokio::test]
+async fn an_invite_that_overtakes_a_kick_and_its_own_senders_join_is_shown() {
+    let world = World::new();
+    let (hub, home, newcomer) = tokio::join!(
+        Member::new(&world, Speaks::PlainMatrix),
+        Member::new(&world, Speaks::PlainMatrix),
+        Puppet::new(&world)
+    );
+    let room = &hub.user.create_public_room().await;
+    home.user.join(room, hub.name()).await;
+    converge(&home.user, &hub.user, room).await;
+    home.gate.hold("/send/");
+    hub.user.act(room, "kick", &home.user).await.ok();
+    let pen = Pen::of(&newcomer, &hub.server, &hub.user, room).await;
+    let pen = pen.citing(&hub.user, &home.user.id).await;
+    let (parent, content) = (hub.user.say(room, "Hi").await, json!({ "membership": "invite" }));
+    let invite = pen.event("m.room.member", Some(&home.user.id), content, &parent);
+    send_invite(&newcomer, &home, room, &invite).await;
+
+    home.gate.release();
+
+    home.user.sync_until("the invite shows", |it| it["rooms"]["invite"].get(room).cloned()).await;
+}
+
+#[tokio::test]
+async fn a_deep_invite_hides_no_leave_of_the_users_own_and_an_outsiders_hides_no_ban() {
+    for is_member in [true, false] {
+        let world = World::new();
+        let (home, puppet) = tokio::join!(Member::new(&world, Speaks::Wade), Puppet::new(&world));
+        let (ada, bob) = (&home.user, home.server.user("bob").await);
+        let room = &ada.create_public_room().await;
+        bob.join(room, home.name()).await;
+        if is_member {
+            puppet.join(room, home.name()).await;
+        }
+        let pen = Pen::forging(&puppet.identity, puppet.user().as_str(), ada, room).await;
+        let (parent, content) = (ada.say(room, "Hi").await, json!({ "membership": "invite" }));
+        let invite = pen.event("m.room.member", Some(&bob.id), content, &parent);
+        send_invite(&puppet, &home, room, &invite).await;
+
+        match is_member {
+            true => bob.post(&format!("/rooms/{room}/leave"), json!({})).await.ok(),
+            false => ada.act(room, "ban", &bob).await.ok(),
+        };
+
+        assert_eq!(bob.sync(None).await["rooms"]["invite"].get(room), None);
+    }
+}
+
 /// An invite goes straight to the user's server, while the events before it wait in a queue.
 #[tokio::test]
 async fn an_invite_that_overtakes_a_kick_or_a_ban_and_its_end_is_shown() {
@@ -668,4 +782,35 @@ async fn has_left(user: &User, room: &str) {
     let is_out =
         async || (user.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(());
     eventually(&format!("{} is not in {room}", user.id), is_out).await;
+}
+
+#[tokio::test]
+async fn a_pushed_join_counts_though_its_key_takes_a_month_to_come() {
+    let world = World::on_sqlite();
+    let (mut hub, far, relay) =
+        tokio::join!(world.wade(), Member::new(&world, Speaks::PlainMatrix), Puppet::new(&world));
+    let (ada, identity) = (hub.user("ada").await, far.server.identity());
+    let room = &ada.create_public_room().await;
+    relay.join(room, hub.name()).await;
+    far.gate.forbid(&["/key/"]);
+    let pen = Pen::forging(&identity, &far.user.id, &ada, room).await.citing_join_rules(&ada).await;
+    let (parent, content) = (ada.say(room, "Hi").await, json!({ "membership": "join" }));
+    let join = pen.event("m.room.member", Some(&far.user.id), content, &parent);
+    push(&relay, &hub, &[pdu(&join)]).await.ok();
+    hub.stop().await;
+    let (store, mut batch) = (Store::open_in(&hub.data_dir()).unwrap(), Batch::default());
+    let mut ticket = store.parked().unwrap().remove(0);
+    batch.dequeue(&ticket);
+    ticket.since.0 -= (30 * 86_400_000_u32).into();
+    batch.queue_for_key(&ticket, join.json());
+    store.commit(batch).await.unwrap();
+    drop(store);
+    let asked = far.gate.requests().len();
+    hub.start().await;
+    let is_sought = async || (far.gate.requests().len() > asked).then_some(());
+    eventually("the key is sought again", is_sought).await;
+
+    far.gate.forbid(&[]);
+
+    has_membership(&ada, room, &far.user, "join").await;
 }
