@@ -71,11 +71,13 @@ enum Signatures<'a> {
 
 impl PackedPdu {
     pub fn of(pdu: &Pdu) -> Self {
-        Self::in_parts(pdu).unwrap_or_else(|| Self {
-            auth: Vec::new(),
-            parents: Vec::new(),
-            rest: Rest::Json(pdu.json().get()).to_bytes(),
-        })
+        Self::in_parts(pdu).unwrap_or_else(|| Self::whole(pdu))
+    }
+
+    /// With nothing left out, for a keeper that has no number for some event that it names.
+    pub fn whole(pdu: &Pdu) -> Self {
+        let rest = Rest::Json(pdu.json().get()).to_bytes();
+        Self { auth: Vec::new(), parents: Vec::new(), rest }
     }
 
     fn in_parts(pdu: &Pdu) -> Option<Self> {

@@ -26,7 +26,7 @@ pub struct NodeId(pub NonZeroU64);
 pub struct Event {
     pub index: EventIndex,
     pub pdu: Pdu,
-    /// The numbers of [`Pdu::authorizers`].
+    /// The numbers of [`Pdu::authorizers`], or of what stands in for one whose key nobody serves.
     pub auth: Vec<EventIndex>,
     /// A power-level event's mainline, once it is known. Nearly every merge needs that of the
     /// current one, and those of successive events share their memory.

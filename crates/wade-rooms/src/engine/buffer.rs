@@ -14,7 +14,7 @@ use wade_graph::{
 };
 use wade_store::{
     Batch, Store, StreamPosition,
-    rooms::{EventMeta, LogIndex, LogRow, RoomNumber},
+    rooms::{AuthNumbers, EventMeta, LogIndex, LogRow, RoomNumber},
 };
 
 use super::{
@@ -195,9 +195,10 @@ impl WriteBuffer {
         });
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let (room, index) = (self.cache.number, EventIndex(self.counters.events));
-        self.counters.events += 1;
         let event = Arc::new(Event::new(index, pdu, auth));
-        self.batch.add_event(room, &event, body, &parents);
+        let numbers = self.auth_numbers(&event)?;
+        self.counters.events += 1;
+        self.batch.add_event(room, &event, body, numbers, &parents);
         if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
             self.batch.add_redaction(room, target, index);
         }
@@ -215,12 +216,23 @@ impl WriteBuffer {
         Ok(event)
     }
 
+    /// The store rebuilds an event's `auth_events` from their numbers, unless it is told not to.
+    fn auth_numbers(&mut self, event: &Event) -> Result<AuthNumbers> {
+        for (at, id) in event.auth_events().iter().enumerate() {
+            if self.find(id)?.is_none_or(|index| event.auth.get(at) != Some(&index)) {
+                return Ok(AuthNumbers::WithStandIns);
+            }
+        }
+        Ok(AuthNumbers::AsCited)
+    }
+
     /// Swaps a redacted copy for the intact `pdu`.
     pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
         let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
         // The rules may read fields that the redacted copy lacked.
         self.allowed.clear();
-        self.batch.restore_event(self.cache.number, &event);
+        let numbers = self.auth_numbers(&event)?;
+        self.batch.restore_event(self.cache.number, &event, numbers);
         if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
             self.batch.add_redaction(self.cache.number, target, index);
         }
@@ -259,7 +271,10 @@ impl WriteBuffer {
         removed: &BTreeMap<EventIndex, EventHash>,
     ) -> Result<()> {
         let room = self.cache.number;
-        erased.iter().for_each(|event| self.batch.erase_event(room, event));
+        for event in erased {
+            let numbers = self.auth_numbers(event)?;
+            self.batch.erase_event(room, event, numbers);
+        }
         self.cache.store.remove_events(
             room,
             &removed.keys().copied().collect(),

@@ -34,6 +34,7 @@ mod round_trips;
 mod server;
 mod soft_failure;
 mod stalled_timeline;
+mod stand_ins;
 mod state_unavailable;
 mod stories;
 mod synapse;

@@ -2,7 +2,10 @@
 
 use wade_graph::{Body, Event, EventHash, EventIndex};
 
-use super::{RoomNumber, record::Record};
+use super::{
+    RoomNumber,
+    record::{AuthNumbers, Record},
+};
 use crate::{Batch, Result, Store, StreamPosition, tables::Table, value::params};
 
 impl Store {
@@ -42,9 +45,9 @@ impl Batch {
 
     /// Replaces an event with its `redacted` copy. That counts as intact from now on, so that no
     /// peer's copy brings the content back.
-    pub fn erase_event(&mut self, room: RoomNumber, redacted: &Event) {
+    pub fn erase_event(&mut self, room: RoomNumber, redacted: &Event, numbers: AuthNumbers) {
         self.note_changed_event(room, redacted.hash());
-        let record = Record::pack(redacted, Body::Intact, &[]);
+        let record = Record::pack(redacted, Body::Intact, numbers, &[]);
         self.changes.put(Table::Events, room, redacted.index.0.into(), record);
         self.changes.removals.has_erased = true;
     }

@@ -7,7 +7,7 @@ use wade_graph::{Body, Event, EventHash, EventIndex, Node, NodeId, PackedPdu};
 
 use super::{
     EventMeta, RoomNumber, index_of,
-    record::{Hashes, PackedEvent, Record, Summary, garbled, gone},
+    record::{AuthNumbers, Hashes, PackedEvent, Record, Summary, garbled, gone},
 };
 use crate::{
     Batch, Error, Result, Store,
@@ -235,6 +235,7 @@ impl Batch {
         room: RoomNumber,
         event: &Event,
         body: Body,
+        numbers: AuthNumbers,
         parents: &[Option<EventIndex>],
     ) {
         self.changes.put(Table::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
@@ -242,18 +243,18 @@ impl Batch {
             Table::Events,
             room,
             event.index.0.into(),
-            Record::pack(event, body, parents),
+            Record::pack(event, body, numbers, parents),
         );
     }
 
     /// Swaps a redacted copy of an event for the intact one.
-    pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
+    pub fn restore_event(&mut self, room: RoomNumber, event: &Event, numbers: AuthNumbers) {
         self.note_changed_event(room, event.hash());
         self.changes.put(
             Table::Events,
             room,
             event.index.0.into(),
-            Record::pack(event, Body::Intact, &[]),
+            Record::pack(event, Body::Intact, numbers, &[]),
         );
     }
 

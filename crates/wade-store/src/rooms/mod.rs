@@ -30,7 +30,7 @@ pub use self::{
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
     purge::Purge,
-    record::{PackedEvent, Summary},
+    record::{AuthNumbers, PackedEvent, Summary},
     sender_order::{LastShown, SenderKey},
     size::RoomSize,
     transactions::ClientTransaction,

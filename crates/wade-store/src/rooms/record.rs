@@ -21,6 +21,15 @@ pub struct Summary {
     pub intact: bool,
 }
 
+/// Which events the numbers in [`Event::auth`] are those of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AuthNumbers {
+    /// Those that it names, whose IDs therefore need not be stored with it.
+    AsCited,
+    /// Others stand in for some that it names.
+    WithStandIns,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record<'a> {
     intact: bool,
@@ -41,8 +50,16 @@ enum Parent {
 
 impl Record<'_> {
     /// `parents` has the numbers of those of its `prev_events` that are stored, in their order.
-    pub(super) fn pack(event: &Event, body: Body, parents: &[Option<EventIndex>]) -> Vec<u8> {
-        let packed = PackedPdu::of(event);
+    pub(super) fn pack(
+        event: &Event,
+        body: Body,
+        numbers: AuthNumbers,
+        parents: &[Option<EventIndex>],
+    ) -> Vec<u8> {
+        let packed = match numbers {
+            AuthNumbers::AsCited => PackedPdu::of(event),
+            AuthNumbers::WithStandIns => PackedPdu::whole(event),
+        };
         let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
             Some(parent) if parent < event.index && event.index.0 - parent.0 <= NEAR => {
                 Parent::Back(event.index.0 - parent.0)
