@@ -6,13 +6,17 @@
 
 use std::time::{Duration, Instant};
 
-use wade_store::{Batch, rooms::LogIndex};
+use wade_graph::{Event, HistoryVisibility, RoomState, State};
+use wade_store::{
+    Batch,
+    rooms::{Display, LogIndex},
+};
 
 use super::{
     Engine,
     saved::{Part, Saved},
 };
-use crate::{Result, cache::ReadCache};
+use crate::{Result, cache::ReadCache, full_state::full};
 
 /// The least time between two notices in a room.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -62,6 +66,37 @@ impl Part for GapNotices {
 }
 
 impl Engine {
+    /// The state before `event` was taken to be `earlier`, and is `now`. If that opens a message to
+    /// one of our users, their syncs may have passed over it.
+    pub(crate) fn owe_notice_if_opened(
+        &mut self,
+        event: &Event,
+        earlier: State,
+        now: State,
+    ) -> Result<()> {
+        if earlier == now || event.state_key().is_some() {
+            return Ok(());
+        }
+        let visibility =
+            |state| HistoryVisibility::in_state(&self.buffer, RoomState::Full(full(state)));
+        let was = visibility(earlier)?;
+        if was >= HistoryVisibility::Shared {
+            return Ok(());
+        }
+        let is_opened = visibility(now)? > was
+            || earlier.diff(&self.buffer, now, self.local_prefix())?.iter().any(|change| {
+                let [old, new] = [change.old, change.new].map(|entry| entry?.membership);
+                was.shows_to(new) && !was.shows_to(old)
+            });
+        if is_opened
+            && let Some(row) = self.row_of(event.index)?
+            && row.display != Display::Hidden
+        {
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+
     /// Only for a commit.
     pub(super) fn give_gap_notice_if_due(&mut self) {
         if self.gap_notices.is_due()

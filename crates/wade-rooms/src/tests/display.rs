@@ -120,3 +120,36 @@ fn a_message_that_a_lie_had_withdrawn_after_a_rejoin_comes_back_with_the_truth()
 
     assert!(server.shown(Display::Late).contains(&hello));
 }
+
+/// The state at a parent of our join is at first taken to be that at the join, which another of its
+/// parents has made stricter.
+#[test]
+fn clients_are_told_of_a_message_that_a_corrected_state_lets_them_read() {
+    for (setting, was_kept_back) in [("joined", true), ("shared", false)] {
+        let mut model = room();
+        let fork = model.heads();
+        let content = json!({ "history_visibility": setting });
+        model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), content));
+        let beside = model.add_after(message(MALLORY, "Beside"), &fork, &[]);
+        let mut server = ada_joins(&mut model);
+        let open = model.add_after(message(FOUNDER, "For all"), &[beside], &[]);
+        server.push(&model, &open);
+        server.fetch_all(&model);
+        let may_see = |server: &Server| {
+            let view = server.view();
+            let entry = view.log_entry(view.find(&open).unwrap().unwrap().index).unwrap().unwrap();
+            view.user_may_see(ADA.try_into().unwrap(), LogIndex::MAX, &entry).unwrap()
+        };
+        assert_eq!(may_see(&server), !was_kept_back);
+        server.wait_for(Duration::from_secs(10));
+        let since = server.engine.status().position;
+
+        server.resync(&model);
+        server.wait_for(Duration::from_secs(10));
+
+        assert!(may_see(&server));
+        let cache = server.engine.cache();
+        let notice = cache.store.noticed_from(cache.number, since).unwrap();
+        assert_eq!(notice.is_some(), was_kept_back);
+    }
+}
