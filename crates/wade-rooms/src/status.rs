@@ -111,7 +111,7 @@ impl Status {
 
     /// The servers of our earlier states that could confirm the present one, and so lift a seal.
     pub fn sealed_servers(&self) -> impl Iterator<Item = &OwnedServerName> {
-        self.seals.0.iter().flat_map(|seal| &seal.servers)
+        self.seals.unconfirmed().flat_map(|seal| &seal.servers)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

@@ -72,10 +72,7 @@ impl Viewer {
 
     /// Whether history visibility would show the user an event that was sent at `mark`.
     pub(crate) fn may_see_state_at(&self, mark: Mark) -> Result<bool> {
-        let visibility = HistoryVisibility::in_state(&self.view, mark.state)?;
-        let membership = mark.state.known_membership(&self.view, &self.session.user_id)?;
-        Ok(visibility.shows_to(membership)
-            || visibility >= HistoryVisibility::Shared && mark.log_end <= self.joined_until)
+        self.view.user_may_see_state_at(&self.session.user_id, self.joined_until, mark)
     }
 
     /// Of an ignored user's events only the state is shown ("Ignoring Users").

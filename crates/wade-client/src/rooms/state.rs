@@ -172,9 +172,11 @@ fn settled_at(view: &View, place: LogIndex) -> Result<FullState, Error> {
         };
         Ok(view.meta(entry.event.index)?.full_states())
     };
+    // The state of a later participation is not for a user who was gone by then.
+    let end = LogIndex::floor_of(place.participation().saturating_add(1));
     let state = match settled(LogIndex::MIN..place, Direction::Backward)? {
         Some((_, after)) => Some(after),
-        None => settled(place..LogIndex::MAX, Direction::Forward)?.map(|(before, _)| before),
+        None => settled(place..end, Direction::Forward)?.map(|(before, _)| before),
     };
     state.ok_or(Error::PartialState)
 }

@@ -17,7 +17,8 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{
-    Event, EventHash, EventIndex, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl, Slot,
+    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl,
+    Slot,
 };
 use wade_store::rooms::Display;
 
@@ -202,7 +203,8 @@ impl View {
             Access::Removed(removal) => at.is_some_and(|event| removal.covers(event)),
             Access::Denied | Access::Outsider => false,
         };
-        let is_sealed = at.is_some_and(|event| self.is_sealed_against(server, event));
+        let at = at.map(|event| self.event(event)).transpose()?;
+        let is_sealed = at.is_some_and(|event| self.is_sealed_against(server, &event));
         Ok((may_have && !is_sealed).then(|| StateAccess(self.clone())))
     }
 
@@ -253,7 +255,7 @@ impl View {
 
     /// The check itself.
     fn share(&self, server: &ServerName, event: &Event) -> Result<Share> {
-        if self.is_sealed_against(server, event.index) && !is_about(server, event) {
+        if self.is_sealed_against(server, event) && !is_about(server, event) {
             return Ok(Share::Nothing);
         }
         let meta = self.meta(event.index)?;
@@ -288,8 +290,11 @@ impl View {
         })
     }
 
-    fn is_sealed_against(&self, server: &ServerName, event: EventIndex) -> bool {
-        self.status.seals.on(event).is_some_and(|seal| !seal.servers.contains(server))
+    fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {
+        self.status.seals.on(event).is_some_and(|seal| {
+            let is_open = seal.confirmed_in.is_some() && self.status.destinations.contains(server);
+            !is_open && !seal.servers.contains(server)
+        })
     }
 
     /// Whether we take `event` for a forgery, or hold it on nobody's word. A server that has us for a

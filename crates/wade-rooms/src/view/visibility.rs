@@ -14,6 +14,7 @@ use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 use crate::{
     LogEntry, Result, View,
     engine::{Readers, is_dummy, may_be_secret_below, readers_field},
+    seal::Seal,
 };
 
 /// How many changes of a user's profile are followed back to find their join.
@@ -66,11 +67,42 @@ impl View {
     pub fn recent_ends_for(&self, user: &UserId) -> Result<Vec<Mark>> {
         let mut ends = Vec::new();
         for &end in &self.status.recent_ends {
-            let seal = self.status.seals.0.iter().find(|seal| end.log_end <= seal.log_end);
-            let entry = seal.map(|seal| seal.state.get(self, Slot::member(user))).transpose()?;
-            ends.extend(entry.is_none_or(|entry| entry.is_some()).then_some(end));
+            let seal = self.status.seals.at(end.log_end);
+            ends.extend(self.joined_until_under(seal, user, LogIndex::MAX)?.map(|_| end));
         }
         Ok(ends)
+    }
+
+    /// Whether history visibility would show `user` an event that was sent at `mark`.
+    pub fn user_may_see_state_at(
+        &self,
+        user: &UserId,
+        joined_until: LogIndex,
+        mark: Mark,
+    ) -> Result<bool> {
+        let seal = self.status.seals.at(mark.log_end);
+        let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
+            return Ok(false);
+        };
+        let visibility = HistoryVisibility::in_state(self, mark.state)?;
+        Ok(visibility.shows_to(mark.state.known_membership(self, user)?)
+            || visibility >= HistoryVisibility::Shared && mark.log_end <= joined_until)
+    }
+
+    /// What `joined_until` counts for under a `seal`: an unconfirmed stay since it was set opens
+    /// nothing. `None` for a user who had nothing to do with the room before.
+    fn joined_until_under(
+        &self,
+        seal: Option<&Seal>,
+        user: &UserId,
+        joined_until: LogIndex,
+    ) -> Result<Option<LogIndex>> {
+        let is_open = |seal: &&Seal| {
+            seal.confirmed_in.is_some_and(|it| joined_until > LogIndex::start_of(it))
+        };
+        let Some(seal) = seal.filter(|seal| !is_open(seal)) else { return Ok(Some(joined_until)) };
+        let counted = if joined_until > seal.log_end { LogIndex::MIN } else { joined_until };
+        Ok(seal.state.get(self, Slot::member(user))?.map(|_| counted))
     }
 
     /// False for what no client is shown, whoever its user is.
@@ -89,15 +121,10 @@ impl View {
         if !self.is_for_clients(event)? {
             return Ok(false);
         }
-        // A join since the seal was set opens nothing that is under it.
-        let mut joined_until = joined_until;
-        if let Some(seal) = self.status.seals.on(event.index) {
-            if seal.state.get(self, Slot::member(user))?.is_none() {
-                return Ok(false);
-            } else if joined_until > seal.log_end {
-                joined_until = LogIndex::MIN;
-            }
-        }
+        let seal = self.status.seals.on(event);
+        let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
+            return Ok(false);
+        };
         let state = match self.state_when_sent(entry)? {
             WhenSent::State(state) => state,
             WhenSent::Unknown(readers) => return self.is_among(&readers, user, entry),
@@ -117,7 +144,8 @@ impl View {
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
     pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
         let WhenSent::State(state) = self.state_when_sent(entry)? else { return Ok(false) };
-        let is_sealed = self.status.seals.on(entry.event.index).is_some();
+        let is_sealed =
+            self.status.seals.on(&entry.event).is_some_and(|it| it.confirmed_in.is_none());
         Ok(!is_sealed && self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
     }
 

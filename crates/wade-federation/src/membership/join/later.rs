@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use ruma::{OwnedServerName, RoomId, ServerName, UserId};
+use ruma::{OwnedServerName, RoomId, ServerName, UserId, events::StateEventType};
 use wade_delivery::outside::outside_event;
-use wade_graph::{Graph, Listed, Verified};
+use wade_graph::{Event, Graph, Listed, Verified};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::Sighting,
@@ -96,11 +96,21 @@ impl Remote {
         let mut answer = join.authorizers(room.version());
         answer.extend(state.iter().map(|listed| listed.hash.event_id()));
         let doubtful = room.read(move |view| view.contradicted_by(&answer)).await?;
-        let (source, mut forged) =
-            (self.peer_clients.source(room, resident.to_owned()), Vec::new());
+        let create = |view: &View| view.status().state.event(view, StateEventType::RoomCreate);
+        let Some(create) = room.read(create).await? else { return Ok(false) };
+        let (creator, mut forged) = (create.sender().server_name(), Vec::new());
+        let denies = async |server: &ServerName, event: &Event| {
+            let source = self.peer_clients.source(room, server.to_owned());
+            server != room.status().us
+                && matches!(source.sighting(event.id()).await, Sighting::Denied)
+        };
         // An answer omits members and whatever has been replaced, which its resident still holds.
+        // And a former member could drop its key and disown its own events, so the server at the
+        // root of both states has a say.
         for event in doubtful.iter().take(MAX_ASKED_ABOUT) {
-            if matches!(source.sighting(event.id()).await, Sighting::Denied) {
+            if denies(resident, event).await
+                && (event.sender().server_name() == creator || denies(creator, event).await)
+            {
                 forged.push(event.index);
             }
         }

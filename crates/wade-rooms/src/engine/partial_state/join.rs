@@ -165,6 +165,8 @@ impl Engine {
         self.conclude_removals()?;
         self.record_last_sent()?;
         self.record_end(&join)?;
+        let is_doubted = !self.forgeries.is_empty() || self.seals.unconfirmed().next().is_some();
+        self.announced.doubted_end = is_doubted.then(|| self.mark());
         self.seal_what_we_hold(&join, &resident)?;
         *self.join.had_full_state = self.has_had_full_state();
         let (was_refuted, was_partial) = (self.confirmation.is_refuted(), self.join.is_partial());
@@ -208,7 +210,9 @@ impl Engine {
         self.reauthorize_from(self.log.floor());
         self.resume_resync()?;
         self.assume_state_at_last_events(state, &resident)?;
-        self.announce()
+        self.announce()?;
+        self.announced.doubted_end = None;
+        Ok(())
     }
 
     pub(crate) fn has_had_full_state(&self) -> bool {

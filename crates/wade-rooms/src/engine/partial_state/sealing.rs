@@ -9,7 +9,12 @@ use ruma::ServerName;
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Prefix, RoomState, State};
 use wade_store::rooms::LogIndex;
 
-use crate::{Result, engine::Engine, full_state::full, seal::Seal};
+use crate::{
+    Result,
+    engine::Engine,
+    full_state::full,
+    seal::{Seal, Seals},
+};
 
 /// After more changes of state than this, only a server of the earlier state lifts its seal.
 const MAX_REPLAYED: usize = 20_000;
@@ -25,10 +30,12 @@ impl Engine {
                 depth = depth.max(self.buffer.event(head)?.depth());
             }
             let servers = self.outbox.destinations().servers().cloned().collect();
-            let seal = Seal { until: join.index, state, servers, log_end: self.log.end(), depth };
-            Arc::make_mut(&mut self.seals.0).push(seal);
+            let (until, time, log_end) = (join.index, join.origin_server_ts(), self.log.end());
+            let seals = Arc::make_mut(&mut self.seals.0);
+            seals.iter_mut().for_each(|seal| seal.confirmed_in = None);
+            seals.push(Seal { until, time, state, servers, log_end, depth, confirmed_in: None });
         }
-        self.lift_seals_of(resident);
+        self.lift_seals_of(resident, self.log.participation() + 1);
         Ok(())
     }
 
@@ -39,23 +46,23 @@ impl Engine {
         join: EventIndex,
     ) -> Result<()> {
         if self.buffer.log_row(self.log.start())?.is_some_and(|row| row.event == join) {
-            self.lift_seals_of(server);
+            self.lift_seals_of(server, self.log.participation());
         }
         Ok(())
     }
 
     /// `server` has confirmed the state at our join. It could itself pass on whatever it was given.
-    fn lift_seals_of(&mut self, server: &ServerName) {
-        if self.seals.0.iter().any(|seal| seal.servers.contains(server)) {
-            Arc::make_mut(&mut self.seals.0).retain(|seal| !seal.servers.contains(server));
+    fn lift_seals_of(&mut self, server: &ServerName, participation: u32) {
+        if self.seals.unconfirmed().any(|seal| seal.servers.contains(server)) {
+            self.seals.confirm(participation, |seal| seal.servers.contains(server));
         }
     }
 
     /// `state` is the full state after our join.
     pub(crate) fn lift_seals_that_lead_to(&mut self, state: State) -> Result<()> {
-        for seal in self.seals.0.clone().iter() {
+        for seal in Seals::clone(&self.seals).unconfirmed() {
             if state != State::EMPTY && self.leads_to(seal, state)? {
-                Arc::make_mut(&mut self.seals.0).retain(|it| it.until != seal.until);
+                self.seals.confirm(self.log.participation(), |it| it.until == seal.until);
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ruma::{ServerName, events::StateEventType};
 use wade_graph::{Change, Entry, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
+use wade_store::rooms::Mark;
 
 use crate::{Result, cache::ReadCache, engine::Engine};
 
@@ -13,12 +14,15 @@ pub(crate) struct Announced {
     local_members: u32,
     acl_event: Option<Arc<Event>>,
     acl: Arc<ServerAcl>,
+    /// Set while a join replaces a state that may have been made up: where that one ended. The users
+    /// whom the join drops were never in the new state, and may read nothing of it.
+    pub(crate) doubted_end: Option<Mark>,
 }
 
 impl Announced {
     pub(crate) fn load(cache: &ReadCache, state: RoomState, us: &ServerName) -> Result<Self> {
         let local_members = state.known_on(cache, us)?.joined;
-        Ok(Self { state, local_members, acl_event: None, acl: Arc::default() })
+        Ok(Self { state, local_members, acl_event: None, acl: Arc::default(), doubted_end: None })
     }
 
     /// How many of our own users are joined.
@@ -83,7 +87,8 @@ impl Engine {
             }
             self.departures.check(user);
         }
-        let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
+        let departure = (was_joined && membership != Membership::Join)
+            .then(|| self.announced.doubted_end.unwrap_or_else(|| self.mark()));
         let (room, id) = (&self.buffer.cache.id, change.new.map(|_| event.id()));
         self.buffer.batch.set_membership(user, room, membership, id, departure);
         if let Some(exit) = id.filter(|_| matches!(membership, Membership::Leave | Membership::Ban))

@@ -65,6 +65,16 @@ impl Scene {
 
     /// Has the rogue server let Mallory in on a past in the name of the `creator` on `server`.
     async fn make_up_a_past(&self, server: &Server, creator: &User) -> Vec<Verified> {
+        self.make_up_a_past_beside(server, creator, None).await
+    }
+
+    /// The same, and her join may have a true event as a second parent.
+    async fn make_up_a_past_beside(
+        &self,
+        server: &Server,
+        creator: &User,
+        true_parent: Option<&str>,
+    ) -> Vec<Verified> {
         let (key, mut past) = (invented_for(server), Vec::new());
         for (kind, state_key, content) in [
             ("m.room.member", &*creator.id, json!({ "membership": "join" })),
@@ -74,11 +84,10 @@ impl Scene {
             past.push(self.sign(&key, draft(&creator.id, kind, state_key, content), &past, &past));
         }
         let ids = Vec::from_iter(past.iter().map(|event| event.id().to_string()));
-        let template = json!({
-            "type": "m.room.member", "room_id": self.room, "sender": self.mallory.id,
-            "state_key": self.mallory.id, "content": { "membership": "join" },
-            "prev_events": ids[2..], "auth_events": ids[1..], "depth": 5,
-        });
+        let mut template = self.template_after(&past);
+        if let Some(parent) = true_parent {
+            (template["prev_events"], template["depth"]) = (json!([ids[2], parent]), json!(30));
+        }
         let create = self.room.replace('!', "$");
         let state = Vec::from_iter(past.iter().map(pdu).chain([create_event(creator, self).await]));
         let (lies, rogue) = (&self.lies, self.rogue.name());
@@ -87,6 +96,16 @@ impl Scene {
         let listed = [ids, vec![create]].concat();
         lies.invent("/state_ids/", json!({ "pdu_ids": listed, "auth_chain_ids": [] }));
         past
+    }
+
+    /// For a join of Mallory's that cites all but the first event of `past`.
+    fn template_after(&self, past: &[Verified]) -> Value {
+        let ids = Vec::from_iter(past.iter().map(|event| event.id()));
+        json!({
+            "type": "m.room.member", "room_id": self.room, "sender": self.mallory.id,
+            "state_key": self.mallory.id, "content": { "membership": "join" },
+            "prev_events": [ids.last()], "auth_events": ids.get(1..), "depth": 5,
+        })
     }
 
     async fn rogue_invites(&self, user: &User) {
@@ -196,6 +215,7 @@ async fn a_made_up_state_opens_nothing_of_a_room_that_we_have_left() {
         let Scene { room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
         let secret = bob.say(room, "Secret").await;
         ada.sees(room, &secret).await;
+        let earlier = mallory.token_now().await;
         ada.leave(room).await;
         if vouches_for_the_key {
             vouch_for(lies, &[&invented_for(hub)]);
@@ -209,11 +229,64 @@ async fn a_made_up_state_opens_nothing_of_a_room_that_we_have_left() {
             !mallory.sync(Some(&since)).await.to_string().contains(&ada.id),
             "she is told who was there"
         );
+        let members = format!("/rooms/{}/members?at={}", escape(room), escape(&earlier));
+        mallory.get(&members).await.refused(403, "M_FORBIDDEN");
         scene.is_kept_secret(&secret).await;
         scene.home.crash_and_restart().await;
         scene.is_kept_secret(&secret).await;
         scene.ada.event(&scene.room, &escape(&secret)).await.ok();
     }
+}
+
+#[tokio::test]
+async fn nor_does_it_once_a_true_join_has_followed() {
+    for leaves in [false, true] {
+        let scene = Scene::new().await;
+        scene.make_up_a_past(&scene.hub, &scene.bob).await;
+        scene.admit_ada().await;
+        let Scene { room, bob, home, ada, mallory, rogue, .. } = &scene;
+        let secret = bob.say(room, "Secret").await;
+        ada.sees(room, &secret).await;
+        ada.leave(room).await;
+        has_membership(bob, room, ada, "leave").await;
+        mallory.join(room, rogue.name()).await;
+        if leaves {
+            mallory.leave(room).await;
+        }
+
+        scene.admit_ada().await;
+
+        scene.is_kept_secret(&secret).await;
+        let cleo = home.user("cleo").await;
+        ada.act(room, "invite", &cleo).await.ok();
+        cleo.join(room, home.name()).await;
+        cleo.event(room, &escape(&secret)).await.ok();
+    }
+}
+
+/// The true room still serves us what came before our leave, of which we hold only the end.
+#[tokio::test]
+async fn nor_can_it_have_us_fetch_the_true_history() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, bob, ada, mallory, rogue, .. } = &scene;
+    let secret = bob.say(room, "Secret").await;
+    scene.make_up_a_past_beside(hub, bob, Some(&secret)).await;
+    for _ in 0..60 {
+        bob.say(room, "Filler").await;
+    }
+    scene.admit_ada().await;
+    ada.leave(room).await;
+    has_membership(bob, room, ada, "leave").await;
+
+    mallory.join(room, rogue.name()).await;
+
+    let stores_it = async || {
+        let request = get_event::v1::Request::new(secret.parse().unwrap());
+        let answer = Puppet::in_place_of(&scene.world, hub).ask(scene.home.name(), request).await;
+        (answer.status == 200).then_some(())
+    };
+    eventually("we have fetched it", stores_it).await;
+    scene.is_kept_secret(&secret).await;
 }
 
 /// The resident was not in the room when we left, so only the events between can show that it is the same.
@@ -295,6 +368,124 @@ async fn a_true_join_overturns_a_false_one_that_came_first() {
         bob.sees(room, &ada.say(room, "Hello").await).await;
         assert!(scroll_back(ada, room).await.contains(&"Secret".to_owned()));
     }
+}
+
+#[tokio::test]
+async fn its_user_reads_nothing_from_before_the_true_join() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
+    let secret = bob.say(room, "Secret").await;
+    scene.make_up_a_past(hub, bob).await;
+    lies.hold("/state_ids/");
+    mallory.join(room, rogue.name()).await;
+
+    scene.admit_ada().await;
+
+    assert!(scroll_back(ada, room).await.contains(&"Secret".to_owned()));
+    scene.is_kept_secret(&secret).await;
+    let state = mallory.get(&format!("/rooms/{}/state", escape(room))).await;
+    assert!(!state.body.to_string().contains("Secret"), "Mallory reads the room's name");
+}
+
+/// Rex invited Ada and was banned. His server has dropped its key, so our join rests on unproven
+/// events of his, and it says that it has never seen them.
+#[tokio::test]
+async fn a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events() {
+    let mut scene = Scene::new().await;
+    let create = create_event(&scene.bob, &scene).await;
+    let Scene { world, room, hub, bob, ada, .. } = &scene;
+    let (mut former, lies) = world.gated(Speaks::PlainMatrix).await;
+    let rex = former.user("rex").await;
+    bob.act(room, "invite", &rex).await.ok();
+    let state = bob.get(&format!("/rooms/{}/state", escape(room))).await.ok();
+    let id_of = |kind: &str, key: &str| {
+        let is_it = |it: &&Value| it["type"] == kind && it["state_key"] == key;
+        state.as_array().unwrap().iter().find(is_it).unwrap()["event_id"].clone()
+    };
+    rex.join(room, hub.name()).await;
+    let (levels, rules) = (id_of("m.room.power_levels", ""), id_of("m.room.join_rules", ""));
+    let cited = [levels, rules, id_of("m.room.member", &rex.id)];
+    // Signed by hand, since a push of the invite would leave his key with Ada's server.
+    let sign = |key: &Identity, target: &str, membership: &str, cited: &[Value]| {
+        let ids = Vec::from_iter(cited.iter().map(|id| id.as_str().unwrap().parse().unwrap()));
+        let citations = Citations {
+            prev_events: ids[2..].to_vec(),
+            auth_events: ids,
+            depth: 20,
+            origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+        };
+        let draft = draft(&rex.id, "m.room.member", target, json!({ "membership": membership }));
+        draft.sign(RoomVersion::V12, room.as_str().try_into().ok(), &citations, key).unwrap()
+    };
+    let citing = |id: Value| [cited[0].clone(), cited[1].clone(), id];
+    let state = bob.get(&format!("/rooms/{}/state", escape(room))).await.ok();
+    let is_join = |it: &&Value| it["state_key"] == rex.id;
+    let join = state.as_array().unwrap().iter().find(is_join).unwrap()["event_id"].clone();
+    let invite = sign(&former.identity(), &ada.id, "invite", &citing(join));
+    push(&Puppet::in_place_of(world, &former), hub, &[pdu(&invite)]).await.ok();
+    has_membership(bob, room, ada, "invite").await;
+    bob.act(room, "ban", &rex).await.ok();
+    former.kill();
+    former.lose_everything();
+    former.start().await;
+    ada.join(room, hub.name()).await;
+    converge(ada, bob, room).await;
+
+    let key = former.identity();
+    let join = sign(&key, &rex.id, "join", &cited);
+    let invite = sign(&key, &scene.mallory.id, "invite", &citing(json!(join.id())));
+    let mut template = scene.template_after(&[]);
+    template["auth_events"] = json!(citing(json!(invite.id())));
+    template["prev_events"] = json!([invite.id()]);
+    lies.invent("/make_join/", json!({ "room_version": "12", "event": template }));
+    let state = [create, pdu(&join), pdu(&invite)];
+    lies.invent(
+        "/send_join/",
+        json!({ "origin": former.name(), "state": state, "auth_chain": [] }),
+    );
+    scene.rogue = former;
+    let Scene { room, bob, home, ada, mallory, rogue, .. } = &scene;
+    scene.rogue_invites(mallory).await;
+    drop(mallory.try_join(room, rogue.name()).await);
+
+    assert!(lies.requests().iter().any(|line| line.contains("/send_join/")));
+    assert!(!home.log().contains("so we begin afresh"), "our join is overturned");
+    bob.sees(room, &ada.say(room, "Still here").await).await;
+}
+
+/// An event that has a true parent and a made-up one merges the two states.
+#[tokio::test]
+#[should_panic(expected = "known issue: a made-up state can be merged with the one that we left")]
+async fn a_made_up_state_learns_nothing_by_a_merge_with_the_true_one() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, bob, home, ada, mallory, rogue, .. } = &scene;
+    let past = scene.make_up_a_past(hub, bob).await;
+    scene.admit_ada().await;
+    let parent = ada.say(room, "Goodbye").await;
+    ada.leave(room).await;
+    mallory.join(room, rogue.name()).await;
+    mallory.state(room).await;
+    let (eve, hello) = (format!("@eve:{}", rogue.name()), mallory.say(room, "Hello").await);
+    let citations = Citations {
+        prev_events: [hello, parent].map(|id| id.parse().unwrap()).into(),
+        auth_events: past[1..].iter().map(|event| event.id().to_owned()).collect(),
+        depth: 100,
+        origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+    };
+    let join = draft(&eve, "m.room.member", &eve, json!({ "membership": "join" }));
+    let join =
+        join.sign(RoomVersion::V12, room.as_str().try_into().ok(), &citations, &rogue.identity());
+    let join = join.unwrap();
+
+    push(&scene.as_rogue(), home, &[pdu(&join)]).await.ok();
+
+    home.logs(&format!("added an event to the graph id={}", join.id())).await;
+    drop(mallory.try_say(room, "Who is there?").await);
+    let state = mallory.get(&format!("/rooms/{}/state", escape(room))).await;
+    assert!(
+        !state.body.to_string().contains("Secret"),
+        "known issue: a made-up state can be merged with the one that we left"
+    );
 }
 
 /// Before room version 12 a room's ID does not name its create event, so that can be made up too.
