@@ -457,10 +457,11 @@ async fn a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events
 #[tokio::test]
 #[should_panic(expected = "known issue: a made-up state can be merged with the one that we left")]
 async fn a_made_up_state_learns_nothing_by_a_merge_with_the_true_one() {
-    let scene = Scene::new().await;
-    let Scene { room, hub, bob, home, ada, mallory, rogue, .. } = &scene;
-    let past = scene.make_up_a_past(hub, bob).await;
+    let mut scene = Scene::new().await;
+    let past = scene.make_up_a_past(&scene.hub, &scene.bob).await;
     scene.admit_ada().await;
+    scene.hub.kill();
+    let Scene { room, home, ada, mallory, rogue, .. } = &scene;
     let parent = ada.say(room, "Goodbye").await;
     ada.leave(room).await;
     mallory.join(room, rogue.name()).await;
