@@ -7,8 +7,8 @@ use wade_graph::{EventHash, Pdu};
 use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
 use wade_rooms::{LogEntry, LogIndex, Result, View};
 
-use super::{Page, Relation};
-use crate::Reader;
+use super::{Page, REPLACE, Relation};
+use crate::{Reader, reader::is_redacted};
 
 /// The generations that a recursive listing covers, which is what the specification asks for.
 pub const RECURSION_DEPTH: u32 = 3;
@@ -35,7 +35,12 @@ impl Children {
         let (mut items, most_read) = (Vec::new(), limit + UNFIT_EVENTS);
         let places = self.places(reader.view(), range, direction, most_read + 1)?;
         for (read, place) in places.into_iter().enumerate() {
-            let entry = reader.intact_at(place)?.filter(|entry| self.includes(&entry.event));
+            let mut entry = reader.intact_at(place)?.filter(|entry| self.includes(&entry.event));
+            if let Some(child) = &entry
+                && edits_a_redacted_event(reader.view(), &child.event)?
+            {
+                entry = None;
+            }
             if read == most_read || entry.is_some() && items.len() == limit {
                 let next = if direction == Direction::Forward { place } else { place.next() };
                 return Ok(Page { items, next: Some(next) });
@@ -73,4 +78,12 @@ impl Children {
         self.event_type.as_deref().is_none_or(|wanted| event.type_name() == wanted)
             && self.rel_type.as_deref().is_none_or(has_rel_type)
     }
+}
+
+/// Such an edit has the text that the redaction was to take away.
+fn edits_a_redacted_event(view: &View, event: &Pdu) -> Result<bool> {
+    let Some(edit) = Relation::of(event).filter(|it| it.rel_type == REPLACE) else {
+        return Ok(false);
+    };
+    view.find(&edit.parent.event_id())?.map_or(Ok(false), |original| is_redacted(view, &original))
 }

@@ -207,3 +207,20 @@ async fn what_is_withdrawn_leaves_its_thread_and_the_search_results() {
     assert_eq!(all_pages(&bob, &v1(room, &format!("relations/{root}?"))).await.len(), 1);
     assert!(bodies(&bob, "spam").await.is_empty());
 }
+
+#[tokio::test]
+async fn the_edits_of_a_redacted_message_are_not_listed() {
+    let server = World::new().wade().await;
+    let (ada, room) = &public_room(&server).await;
+    let root = ada.say(room, "Root").await;
+    let secret = reply(ada, room, &root, "My pasword").await;
+    edit(ada, room, &secret, "My password").await;
+    let like = ada.send(room, "m.reaction", reaction(&secret, "👍")).await;
+    redact(ada, room, &secret).await;
+
+    let listed =
+        async |query: String| all_pages(ada, &v1(room, &format!("relations/{query}"))).await;
+    assert_eq!(listed(format!("{secret}?")).await, [like]);
+    assert_eq!(listed(format!("{secret}/m.replace?")).await, [""; 0]);
+    assert_eq!(listed(format!("{root}/m.replace?recurse=true")).await, [""; 0]);
+}
