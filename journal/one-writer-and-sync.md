@@ -91,7 +91,7 @@ We first started an older client's timeline after the last state event that had 
 While a contested fork arrives, nearly every sync has a loser near its end, so such a client saw almost nothing, not
 even its user's own messages. In one `deep-fork` the four clients, two of them of that kind, were shown 124,103 events
 of 146,080. Now only the losers are left out (`b133446`), and the same seed showed 139,668 of 146,188. The timeline is
-still `limited`, and paging back finds the losers.
+still `limited`, and paging back finds the losers that precede its first event.
 
 The large answers hold four bytes an event and read the events while they are written out. We took the eager sync to be
 streamed because it used the same list as `/state`. The server's peak memory said otherwise: 62 MiB after `/state` and

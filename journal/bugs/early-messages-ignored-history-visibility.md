@@ -9,6 +9,9 @@ been away what was said meanwhile.
 events that remove one of our users. Only a user who has been joined ever since one of those ancestors, and whom none of those events removes, may read it. When
 its state is known, that decides, and the sync is `limited` if anybody may have been left out.
 
+A pending removal counts also while it is shelved in a long gap. Where history is shared it counts too, for that user alone, if the current state allows it and
+it is deeper than their member event (`nor_to_a_user_whose_ban_is_shelved_in_a_long_gap`, `not_even_where_history_is_shared`).
+
 A ban or a change of visibility that we do not hold at all still cannot count, nor can a join rule to which the reader's join will lose. Only showing nothing early
 would cure that, and any late event would then stop the timeline. `nor_to_a_user_whose_ban_is_missing` shows it.
 

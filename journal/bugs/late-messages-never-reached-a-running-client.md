@@ -14,6 +14,10 @@ the late rows that were noticed after the earlier token.
 A client scrolls back only from the start of a timeline. So one that is `limited` for a notice, and a client's first, begins after the last late message's place.
 An event from before our join that is fetched as a parent is moved to before the join, so that it cuts no timeline.
 
+The first version of this fix had three holes, each of which has a test in `syncing/late.rs`. A user who left while a notice was owed had a `limited` sync, but did not find
+the message between its tokens. A filtered first sync claimed to be whole though a late message came before it. And a late message stayed unread after a receipt for
+the room's last message, since it follows that one in the log: a receipt now covers the late rows just after it that belong before it.
+
 We do not hold a message back while its sender's redaction waits. That would stop a moderator's messages for as long as any ancestor is missing.
 
 **The tests.** `a_late_message_makes_each_kind_of_sync_limited_notifies_and_reaches_a_bridge` and

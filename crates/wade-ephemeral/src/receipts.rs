@@ -161,5 +161,8 @@ async fn log_index(room: &Room, id: OwnedEventId) -> Result<Option<Option<LogInd
 /// An event outside the log, such as state from before a join, comes before all that is in it.
 async fn own_log_index(room: &Room, event: &EventId) -> Result<LogIndex> {
     let found = log_index(room, event.to_owned()).await?;
-    Ok(found.ok_or_else(|| MatrixError::not_found("No such event"))?.unwrap_or(LogIndex::MIN))
+    match found.ok_or_else(|| MatrixError::not_found("No such event"))? {
+        Some(row) => Ok(room.read(move |view| view.last_row_read_with(row)).await?),
+        None => Ok(LogIndex::MIN),
+    }
 }

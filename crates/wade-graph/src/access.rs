@@ -42,7 +42,7 @@ impl HistoryVisibility {
     pub fn shows_to(self, membership: Option<Membership>) -> bool {
         match membership {
             Some(Membership::Join) => true,
-            Some(Membership::Invite) if self >= Self::Invited => true,
+            Some(Membership::Invite) if self == Self::Invited => true,
             _ => self == Self::WorldReadable,
         }
     }

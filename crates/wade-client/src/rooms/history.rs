@@ -148,7 +148,10 @@ impl Pager {
             Some(token @ Token::Stream(since, _)) => {
                 let place = token.place(&viewer.view)?;
                 let noticed_from = viewer.view.noticed_from(since.position)?;
-                (everything, noticed_from.map_or(place, |row| row.min(place)), place)
+                // The last sync of a user who has left does not wait for the notice.
+                let untold_from = viewer.view.status().untold_from.filter(|_| !viewer.is_joined());
+                let late = noticed_from.into_iter().chain(untold_from);
+                (everything, late.fold(place, Ord::min), place)
             }
             Some(token) => (everything, token.place(&viewer.view)?, LogIndex::MIN),
         };

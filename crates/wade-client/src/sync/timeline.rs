@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use ruma::api::Direction;
-use wade_graph::{EventIndex, Membership};
+use wade_graph::{Event, EventIndex, Membership, Slot};
 use wade_rooms::{Display, LogEntry, LogIndex, Result};
 
 use super::{
@@ -14,12 +14,14 @@ use crate::reading::{Page, Scan};
 
 const DEFAULT_LIMIT: usize = 10;
 const MAX_LIMIT: usize = 10_000;
+/// How many of a user's invites and knocks are followed back to find their last leave or ban.
+const MAX_STEPS_OUTSIDE: usize = 16;
 
 pub(super) struct Timeline {
     /// Oldest first.
     pub entries: Vec<LogEntry>,
     pub limited: bool,
-    /// Where `/messages` goes on from: after everything that was left out.
+    /// Where `/messages` goes on from: before the first entry.
     pub start: LogIndex,
 }
 
@@ -64,12 +66,13 @@ impl Timeline {
         let has_notice = window.lacks_late_events()?;
         let mut timeline = Self { entries, limited: has_earlier || is_cut || has_notice, start };
         // A client that follows the room hears of other late messages with the next notice.
+        let searched_from = if timeline.limited { start } else { floor };
         if (has_notice || window.start.followed().is_none())
-            && let Some(place) = viewer.view.last_late_place(start..end.log_end)?
+            && let Some(place) = viewer.view.last_late_place(searched_from..end.log_end)?
         {
-            timeline.begin_at(place);
+            timeline.begin_at(place.max(start));
         }
-        timeline.cut_after(timeline.last_farewell(window));
+        timeline.cut_after(timeline.last_farewell(window)?);
         timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;
@@ -94,31 +97,47 @@ impl Timeline {
     }
 
     /// A room that the user left was shown up to their leave or ban, if that came before `since`.
-    fn last_farewell(&self, window: &Window) -> Option<usize> {
-        let Start::Returning { log_end, .. } = window.start else { return None };
-        self.entries.iter().rposition(|LogEntry { log_index: place, event, .. }| {
-            *place < log_end
-                && event.target() == Some(&window.ask.session.user_id)
+    /// That event need not be among the entries, since history visibility may hide it there.
+    fn last_farewell(&self, window: &Window) -> Result<Option<usize>> {
+        let (Start::Returning { log_end, .. }, Some(at_since)) = (window.start, window.at_since)
+        else {
+            return Ok(None);
+        };
+        let (view, user) = (&window.viewer.view, &*window.ask.session.user_id);
+        let is_farewell = |event: &Event| {
+            event.target() == Some(user)
                 && matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
-        })
+        };
+        let member = at_since.state.known().event(view, Slot::member(user))?;
+        let line = member.map(|it| view.member_line(it, MAX_STEPS_OUTSIDE)).transpose()?;
+        let last = line.into_iter().flatten().find(|event| is_farewell(event));
+        let last = last.map(|event| view.live_entry(event.index)).transpose()?.flatten();
+        Ok(self.entries.iter().rposition(|LogEntry { log_index: place, event, .. }| {
+            *place < log_end
+                && (is_farewell(event) || last.as_ref().is_some_and(|it| *place < it.log_index))
+        }))
     }
 
     /// A client without `state_after` gives the timeline the last word on the state. So it cannot
     /// be shown an event that would keep a slot which resolution gave to another. It is shown the
     /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
     fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
-        let mut won_later = HashSet::new();
+        let (mut won_later, mut after_losers) = (HashSet::new(), None);
         for entry in std::mem::take(&mut self.entries).into_iter().rev() {
             if let Some(slot) = entry.event.slot().filter(|slot| !won_later.contains(slot)) {
                 let winner = window.end.state.known().get(&window.viewer.view, slot)?;
                 if winner.is_none_or(|winner| winner.event != entry.event.index) {
-                    (self.limited, self.start) = (true, self.start.max(entry.log_index.next()));
+                    // Scrolling back finds it only if that repeats nothing of the timeline.
+                    self.limited = true;
+                    after_losers.get_or_insert(entry.log_index.next());
                     continue;
                 }
                 won_later.insert(slot);
             }
             self.entries.push(entry);
+            after_losers = None;
         }
+        self.start = after_losers.unwrap_or(self.start);
         self.entries.reverse();
         Ok(())
     }

@@ -241,6 +241,43 @@ fn nor_to_a_user_whose_ban_is_waiting_too() {
     assert!(!may_read(&server, ADA, &secret));
 }
 
+#[test]
+fn not_even_where_history_is_shared() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add(member("@bo:far", "@bo:far", "join"));
+    server.push(&model, &join);
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let said = model.add(message("@bo:far", "hello"));
+    server.push(&model, &said);
+    model.add(message(FOUNDER, "slow"));
+    let ban = model.add(member(FOUNDER, DEE, "ban"));
+    server.push(&model, &ban);
+
+    let secret = pass_a_gap(&mut server, &mut model, &[ban]);
+
+    assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+}
+
+#[test]
+fn nor_to_a_user_whose_ban_is_shelved_in_a_long_gap() {
+    let (mut server, mut model) = among_members();
+    model.add(message(FOUNDER, "slow"));
+    let large = || message(FOUNDER, &"x".repeat(60_000));
+    let mut gap = Vec::from_iter((0..4).map(|_| model.add(large())));
+    gap.push(model.add(member(FOUNDER, ADA, "ban")));
+    let after = model.add(message(FOUNDER, "after"));
+    server.push(&model, &after);
+    for id in gap.iter().rev() {
+        server.offer(model[id].event.clone(), crate::Arrival::Fetched).unwrap();
+    }
+
+    let secret = pass_a_gap(&mut server, &mut model, &[after]);
+
+    assert!(!may_read(&server, ADA, &secret));
+}
+
 /// Until the missing events come, this room looks just like one in which they are harmless. The same
 /// goes for a stricter setting, and for a join rule to which a user's join loses.
 #[test]

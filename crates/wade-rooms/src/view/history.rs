@@ -133,6 +133,22 @@ impl View {
         Ok(last)
     }
 
+    /// Late messages follow `row` in the log, though a client shows them before it. Whoever has read
+    /// `row` has then read them too, and may have no later event to send a receipt for.
+    pub fn last_row_read_with(&self, row: LogIndex) -> Result<LogIndex> {
+        let (store, room, now) = (self.store(), self.number(), StreamPosition(u64::MAX));
+        let (at, mut last) = (self.history_index(row, now)?, row);
+        let end = LogIndex(row.0 + MOST_SEARCHED as u64);
+        while let Some(next) =
+            store.log(room, last.next()..end, Direction::Forward, Display::Late, 1)?.pop()
+            && next.display == Display::Late
+            && self.history_index(next.log_index, now)? < at
+        {
+            last = next.log_index;
+        }
+        Ok(last)
+    }
+
     /// Where `row` was as of a commit.
     pub fn history_index(&self, row: LogIndex, as_of: StreamPosition) -> Result<HistoryIndex> {
         let moved = self.store().moved_from(self.number(), row..row.next(), as_of)?.pop();

@@ -127,6 +127,8 @@ impl View {
         };
         let state = match self.state_when_sent(entry)? {
             WhenSent::State(state) => state,
+            WhenSent::Unknown(readers) if self.is_removed(&readers, user)? => return Ok(false),
+            WhenSent::Unknown(Readers { is_shared: true, .. }) => entry.state,
             WhenSent::Unknown(readers) => return self.is_among(&readers, user, entry),
         };
         let visibility = self.visibility_of(entry, state)?;
@@ -137,8 +139,8 @@ impl View {
         let is_about_user = event.target() == Some(user);
         // Users see how they came and went, whichever side of the event they were in the room on.
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
-        Ok(visibility.shows_to(before)
-            || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
+        let shows_after = visibility.min(HistoryVisibility::Invited).shows_to(event.membership());
+        Ok(visibility.shows_to(before) || is_about_user && (ends_invite || shows_after))
     }
 
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
@@ -149,13 +151,17 @@ impl View {
         Ok(!is_sealed && self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
     }
 
-    /// Whether `user` is known to have been joined when a message was sent that is shown early.
-    fn is_among(&self, readers: &Readers, user: &UserId, entry: &LogEntry) -> Result<bool> {
+    fn is_removed(&self, readers: &Readers, user: &UserId) -> Result<bool> {
         for &removal in &readers.removals {
             if self.event(removal)?.target() == Some(user) {
-                return Ok(false);
+                return Ok(true);
             }
         }
+        Ok(false)
+    }
+
+    /// Whether `user` is known to have been joined when a message was sent that is shown early.
+    fn is_among(&self, readers: &Readers, user: &UserId, entry: &LogEntry) -> Result<bool> {
         let slot = Slot::member(user);
         let Some(member) = entry.state.known().event(self, slot)? else { return Ok(false) };
         let line = self.member_line(member, MAX_PROFILE_CHANGES)?;

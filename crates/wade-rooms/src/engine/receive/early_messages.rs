@@ -178,7 +178,7 @@ impl Engine {
         Ok(self.passes_current_state(event)? || self.passes_with_waiting_membership(event)?)
     }
 
-    fn passes_current_state(&mut self, event: &Event) -> Result<bool> {
+    pub(super) fn passes_current_state(&mut self, event: &Event) -> Result<bool> {
         Ok(self.check_at(self.mode(), event, &event.auth, self.current.state())?.is_ok())
     }
 

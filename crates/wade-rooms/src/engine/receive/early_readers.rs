@@ -4,6 +4,7 @@
 //! will do where history is shared. Elsewhere it would give a new member what was said before they
 //! came. So there we record which events the message is known to follow, and only a user who has
 //! been joined ever since one of those may read it. The others are told when its state is known.
+//! Under any setting, it is kept from a user whose removal is waiting too.
 
 use std::{
     cmp::Reverse,
@@ -33,6 +34,8 @@ pub(crate) struct Readers {
     pub(crate) follows: Vec<EventIndex>,
     /// Pending events that remove one of our users, and may be ancestors too.
     pub(crate) removals: Vec<EventIndex>,
+    /// History is shared, so it is kept only from those whom `removals` remove.
+    pub(crate) is_shared: bool,
 }
 
 pub(crate) fn readers_field(message: EventIndex) -> String {
@@ -69,35 +72,69 @@ impl Engine {
         let (mut removals, mut is_being_restricted) = (Vec::new(), false);
         for index in self.early.readers.restrictions.clone() {
             let event = self.buffer.event(index)?;
-            if self.pending.get(event.id()).is_none() {
+            if !self.is_pending_or_shelved(&event) {
                 self.early.readers.restrictions.remove(&index);
             } else if event.depth() < message.depth() {
                 removals.extend(event.target().map(|_| index));
                 is_being_restricted |= event.target().is_none();
             }
         }
+        let mut readers = match self.ancestors_if_secret(message, is_being_restricted)? {
+            Some(follows) => Readers { follows, removals, is_shared: false },
+            None => {
+                let removals = self.removals_that_would_count(removals)?;
+                if removals.is_empty() {
+                    return Ok(());
+                }
+                Readers { follows: Vec::new(), removals, is_shared: true }
+            }
+        };
+        if readers.removals.len() > MOST_REMOVALS {
+            readers = Readers::default();
+        }
+        let room = self.cache().number;
+        self.buffer.batch.set_room_field(room, &readers_field(message.index), &readers);
+        Ok(())
+    }
+
+    /// [`Readers::follows`], or `None` if `message` was sent while history was shared.
+    fn ancestors_if_secret(
+        &mut self,
+        message: &Event,
+        is_being_restricted: bool,
+    ) -> Result<Option<Vec<EventIndex>>> {
         let slot = Slot::of(StateEventType::RoomHistoryVisibility);
         let setting = self.current.state().event(&self.buffer, slot)?;
         let secret_below = setting.as_deref().map_or(0, may_be_secret_below);
         if !is_being_restricted && message.depth() >= secret_below {
-            return Ok(());
+            return Ok(None);
         }
         let follows = self.ancestors_in_graph(message)?;
         let is_open = |it: &Event| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
         if let Some(opening) = setting.filter(|it| is_open(it) && !is_being_restricted) {
             for state in self.states_after(&follows)? {
                 if state.get(&self.buffer, slot)?.is_some_and(|it| it.event == opening.index) {
-                    return Ok(());
+                    return Ok(None);
                 }
             }
         }
-        let readers = match removals.len() <= MOST_REMOVALS {
-            true => Readers { follows, removals },
-            false => Readers::default(),
-        };
-        let room = self.cache().number;
-        self.buffer.batch.set_room_field(room, &readers_field(message.index), &readers);
-        Ok(())
+        Ok(Some(follows))
+    }
+
+    /// Where history is shared, a user who has come back since may read what was said meanwhile.
+    fn removals_that_would_count(&mut self, removals: Vec<EventIndex>) -> Result<Vec<EventIndex>> {
+        let mut counting = Vec::new();
+        for index in removals {
+            let removal = self.buffer.event(index)?;
+            let Some(slot) = removal.slot() else { continue };
+            let member = self.current.state().event(&self.buffer, slot)?;
+            if member.is_some_and(|member| member.depth() < removal.depth())
+                && self.passes_current_state(&removal)?
+            {
+                counting.push(index);
+            }
+        }
+        Ok(counting)
     }
 
     /// The latest of those that we can reach. A message descends from its auth events too.
@@ -166,7 +203,8 @@ impl Engine {
     ) -> Result<()> {
         let Some(row) = self.early_row(message)? else { return Ok(()) };
         let (room, field) = (self.cache().number, readers_field(message));
-        let Some(Readers { follows, removals }) = self.cache().store.room_field(room, &field)?
+        let Some(Readers { follows, removals, .. }) =
+            self.cache().store.room_field(room, &field)?
         else {
             return Ok(());
         };

@@ -121,8 +121,13 @@ async fn state_events_that_lose_keep_nothing_else_from_a_client() {
 
         assert_eq!(timeline["limited"], true);
         let from = timeline["prev_batch"].as_str().unwrap();
-        let page = ada.get(&format!("/rooms/{room}/messages?dir=b&from={from}")).await.ok();
-        assert_eq!([0, 1].map(|nth| &page["chunk"][nth]["event_id"]), [&*second, &*first]);
+        let page = async |dir: &str| {
+            let page = ada.get(&format!("/rooms/{room}/messages?dir={dir}&from={from}")).await;
+            crate::harness::texts(&page.ok()["chunk"], "/event_id")
+        };
+        let earlier = page("b").await;
+        assert!(!earlier.is_empty() && !earlier.contains(&winner) && !earlier.contains(&echo));
+        assert_eq!(page("f").await, [&*winner, &*echo, &*first, &*second]);
     }
 }
 

@@ -167,3 +167,60 @@ async fn so_it_does_if_a_late_message_has_no_descendant_to_be_put_before() {
     let prev_batch = entry["timeline"]["prev_batch"].as_str().unwrap();
     assert_eq!(scene.between("b", prev_batch, &since).await, ["Aside", "Five"]);
 }
+
+#[tokio::test]
+async fn a_user_who_leaves_before_the_notice_is_due_finds_it_in_the_last_gap() {
+    let scene = Scene::new().await;
+    let Scene { room, ada, .. } = &scene;
+    let mut follower = Follower::lazy(ada, room);
+    scene.deliver(0).await;
+    follower.sync().await;
+    scene.deliver(1).await;
+    let mut since = follower.since.clone().unwrap();
+    let mut entry = follower.sync().await;
+
+    // Unless this machine is slow, the notice has had to wait and the token is past the message.
+    if !is_limited(&entry) {
+        ada.leave(room).await;
+        since = follower.since.clone().unwrap();
+        entry = follower.sync().await;
+    }
+
+    assert!(is_limited(&entry), "{entry}");
+    let prev_batch = entry["timeline"]["prev_batch"].as_str().unwrap();
+    assert_eq!(scene.between("b", prev_batch, &since).await, ["Two"]);
+}
+
+#[tokio::test]
+async fn a_filtered_first_sync_does_not_claim_to_be_whole_if_a_late_message_precedes_it() {
+    let scene = Scene::new().await;
+    let Scene { hub, sams_server, room, ada, aside, .. } = &scene;
+    push(sams_server, hub, &[pdu(aside)]).await.ok();
+    let mut follower = Follower::lazy(ada, room);
+    follower.filter["timeline"] = json!({ "senders": [ada.id], "types": ["org.example.note"] });
+    ada.send(room, "org.example.note", json!({})).await;
+
+    let entry = follower.sync().await;
+
+    assert!(is_limited(&entry), "{entry}");
+    assert_eq!(texts(&entry["timeline"]["events"], "/type"), ["org.example.note"]);
+}
+
+#[tokio::test]
+async fn a_receipt_for_the_last_message_covers_the_late_ones_that_belong_before_it() {
+    let scene = Scene::new().await;
+    let Scene { hub, room, ada, .. } = &scene;
+    let bob = hub.user("bob").await;
+    bob.join(room, hub.name()).await;
+    let last = bob.say(room, "Five").await;
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+    let is_whole =
+        async || (ada.history(room).await[3..] == ["Three", "Four", "Five"]).then_some(());
+    eventually("both are in their places", is_whole).await;
+
+    ada.reads(room, "m.read", &last, json!({})).await.ok();
+
+    let entry = Follower::lazy(ada, room).sync().await;
+    assert_eq!(entry["unread_notifications"]["notification_count"], 0);
+}

@@ -257,3 +257,47 @@ async fn a_first_sync_tells_of_a_ban_until_the_room_is_forgotten() {
         assert!(!is_listed().await);
     }
 }
+
+#[tokio::test]
+async fn a_timeline_does_not_go_back_behind_an_unban_that_history_visibility_hides() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    for steps in [&["ban", "unban"][..], &["ban", "unban", "invite"]] {
+        let room = ada.create_public_room().await;
+        ada.say(&room, "While history was shared").await;
+        let setting = json!({ "history_visibility": "joined" });
+        ada.set_state(&room, "m.room.history_visibility", setting).await;
+        let mut follower = Follower::eager(&bob, &room);
+        follower.sync().await;
+        for step in steps {
+            ada.act(&room, step, &bob).await.ok();
+            follower.sync().await;
+        }
+
+        bob.join(&room, hub.name()).await;
+
+        let entry = follower.sync().await;
+        assert_eq!(texts(&entry["timeline"]["events"], "/sender"), [&*bob.id], "{entry}");
+        assert_eq!(entry["timeline"]["limited"], true);
+        follower.assert_agrees_with_server().await;
+    }
+}
+
+#[tokio::test]
+async fn an_invite_opens_only_history_that_is_for_the_invited() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    for setting in ["shared", "invited"] {
+        let room = ada.create_public_room().await;
+        let content = json!({ "history_visibility": setting });
+        ada.set_state(&room, "m.room.history_visibility", content).await;
+        ada.act(&room, "invite", &bob).await.ok();
+        let said = ada.say(&room, "Bob has not answered yet").await;
+
+        let invite = &ada.state(&room).await[&("m.room.member".into(), bob.id.clone())];
+        bob.event(&room, invite).await.ok();
+        assert_eq!(bob.event(&room, &said).await.status == 200, setting == "invited");
+        bob.join(&room, hub.name()).await;
+        bob.event(&room, &said).await.ok();
+    }
+}
