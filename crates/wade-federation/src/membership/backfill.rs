@@ -1,6 +1,6 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{hash::Hash, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, hash::Hash, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
@@ -86,7 +86,13 @@ pub enum Backfill {
 /// What became of a gap's frontier.
 enum Frontier {
     Moved,
-    Stuck { has_any_answered: bool, have_all_answered: bool },
+    Stuck {
+        has_any_answered: bool,
+        /// But for those that have been given up.
+        have_all_answered: bool,
+        /// As in [`History`].
+        unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
+    },
 }
 
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
@@ -126,7 +132,7 @@ impl Remote {
     /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
     async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
-        let Frontier::Stuck { has_any_answered, have_all_answered } =
+        let Frontier::Stuck { has_any_answered, have_all_answered, unusable } =
             self.fill(room, participation, gap.frontier, &place).await?
         else {
             return Ok(());
@@ -134,13 +140,32 @@ impl Remote {
         let is_lost = have_all_answered || self.stuck.has_had_its_time(&place);
         if is_lost
             && has_any_answered
-            && room.pass_lost_history(participation).await?
+            && (self.pass_unusable(room, participation, unusable).await?
+                || room.pass_lost_history(participation).await?)
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
         {
             self.fill(room, participation, gap.frontier, &place).await?;
         }
         self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
+    }
+
+    /// An event whose key nobody serves is missing alone (ruling 4). It stays in the frontier, in case
+    /// the key turns up. Says whether there is anything to go on from.
+    async fn pass_unusable(
+        &self,
+        room: &Room,
+        participation: u32,
+        unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
+    ) -> Result<bool> {
+        let beyond = unusable.values().flatten().filter(|id| !unusable.contains_key(*id));
+        let beyond = Vec::from_iter(beyond.cloned());
+        let mut is_news = !beyond.is_empty() && room.go_on_from(participation, beyond).await?;
+        for id in unusable.into_keys() {
+            is_news |= !self.stuck.is_passed(&id);
+            self.stuck.record_passed(id);
+        }
+        Ok(is_news)
     }
 
     /// Asks one server after another. A slow one may still answer while the next is asked.
@@ -151,7 +176,10 @@ impl Remote {
         frontier: Vec<OwnedEventId>,
         place: &Place,
     ) -> Result<Frontier> {
-        let frontier = starting_points(frontier);
+        // Or they and their ancestors, which we have, would fill every answer.
+        let (passed, ahead): (Vec<_>, _) =
+            frontier.into_iter().partition(|id| self.stuck.is_passed(id));
+        let frontier = starting_points(if ahead.is_empty() { passed } else { ahead });
         let mut sources = Sources::new(&room.status());
         let mut servers = Vec::new();
         for _ in 0..SERVERS_TO_TRY {
@@ -163,18 +191,28 @@ impl Remote {
             async move { (self.fetch_history(&source, from, SLOW_PAGE).await, source) }
         };
         let (mut unasked, mut asking) = (servers.iter(), FuturesUnordered::new());
-        let (mut answers, mut has_tried_store) = (0, false);
+        let (mut unheard, mut unusable) = (servers.clone(), BTreeMap::new());
+        let (began, mut has_tried_store) = (Instant::now(), false);
+        let is_given_up = |server: &OwnedServerName| self.stuck.is_given_up(room.id(), server);
         loop {
             let latest = unasked.next().inspect(|server| asking.push(ask(server)));
             // Once the gap has had its time, what others have told us need not wait for the silent.
-            let is_impatient = answers > 0 && self.stuck.has_had_its_time(place);
+            let is_impatient = unheard.len() < servers.len()
+                && (self.stuck.has_had_its_time(place) || unheard.iter().all(is_given_up));
             match time::timeout(PROMPT_PAGE, asking.next()).await {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
                 Ok(Some((page, source))) => {
-                    match async { self.fill_from(&source, participation, page?).await }.await {
-                        Ok(None) => answers += 1,
+                    unusable.extend(page.iter().flat_map(|page| page.unusable.clone()));
+                    let outcome =
+                        async { self.fill_from(&source, participation, page?).await }.await;
+                    if outcome.as_ref().err().is_none_or(is_denial) {
+                        self.stuck.record_answer(room.id(), &source.server);
+                        unheard.retain(|server| *server != source.server);
+                    }
+                    match outcome {
+                        Ok(None) => {}
                         Ok(Some(events)) => {
                             drop(asking);
                             self.fetch_content(&source, events, unasked.as_slice()).await?;
@@ -185,7 +223,6 @@ impl Remote {
                         }
                         Err(failure) => {
                             tracing::debug!(room = %room.id(), "no backfill: {failure}");
-                            answers += usize::from(is_denial(&failure));
                         }
                     }
                 }
@@ -197,10 +234,11 @@ impl Remote {
                 return Ok(Frontier::Moved);
             }
         }
-        Ok(Frontier::Stuck {
-            has_any_answered: answers > 0,
-            have_all_answered: answers == servers.len(),
-        })
+        unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
+        let has_any_answered = unheard.len() < servers.len();
+        let have_all_answered =
+            unheard.is_empty() || has_any_answered && unheard.iter().all(is_given_up);
+        Ok(Frontier::Stuck { has_any_answered, have_all_answered, unusable })
     }
 
     /// Gives the events of the server's answer, if any of them has been added.

@@ -2,11 +2,12 @@
 //!
 //! A client takes a page without `end` for the start of the room, and asks no more. So a scroll passes
 //! over a gap only if every server that was asked lacks it, or if it has been out of reach for minutes.
+//! A dead server has those minutes once, and not again at every place where the scroll sticks.
 
 use std::{sync::Arc, time::Duration};
 
 use quick_cache::sync::Cache;
-use ruma::OwnedRoomId;
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
 use wade_rooms::LogIndex;
 
@@ -14,6 +15,8 @@ use wade_rooms::LogIndex;
 const PATIENCE: Duration = Duration::from_mins(2);
 /// A failure says nothing of the servers after this long.
 const REMEMBERED_FOR: Duration = Duration::from_mins(30);
+/// A server that has not been asked for this long may have been back meanwhile.
+const ONE_OUTAGE: Duration = Duration::from_mins(5);
 const MOST_REMEMBERED: usize = 1024;
 
 /// A room, and the oldest row that backfill has reached.
@@ -28,15 +31,25 @@ struct Stuck {
 }
 
 #[derive(Clone)]
-pub(super) struct StuckGaps(Arc<Cache<Place, Stuck>>);
+pub(super) struct StuckGaps {
+    places: Arc<Cache<Place, Stuck>>,
+    /// The first and the last of the attempts in a row that a server has not answered.
+    outages: Arc<Cache<(OwnedRoomId, OwnedServerName), (Instant, Instant)>>,
+    /// The events of a frontier that could not be stored, and when we went on from their parents.
+    passed: Arc<Cache<OwnedEventId, Instant>>,
+}
 
 impl StuckGaps {
     pub(super) fn new() -> Self {
-        Self(Cache::new(MOST_REMEMBERED).into())
+        Self {
+            places: Cache::new(MOST_REMEMBERED).into(),
+            outages: Cache::new(MOST_REMEMBERED).into(),
+            passed: Cache::new(MOST_REMEMBERED).into(),
+        }
     }
 
     fn get(&self, place: &Place) -> Option<Stuck> {
-        self.0.get(place).filter(|stuck| stuck.last_tried.elapsed() < REMEMBERED_FOR)
+        self.places.get(place).filter(|stuck| stuck.last_tried.elapsed() < REMEMBERED_FOR)
     }
 
     /// Whether a server that may have what lies before `place` has been out of reach for minutes.
@@ -49,11 +62,39 @@ impl StuckGaps {
     pub(super) fn record(&self, place: Place, out_of_reach: Option<Instant>, is_lost: bool) {
         let earlier = self.get(&place).and_then(|stuck| stuck.out_of_reach_since);
         let out_of_reach_since = out_of_reach.map(|began| earlier.unwrap_or(began));
-        self.0.insert(place, Stuck { out_of_reach_since, last_tried: Instant::now(), is_lost });
+        self.places
+            .insert(place, Stuck { out_of_reach_since, last_tried: Instant::now(), is_lost });
     }
 
     pub(super) fn is_lost(&self, place: &Place) -> bool {
         self.get(place).is_some_and(|stuck| stuck.is_lost)
+    }
+
+    fn outage(&self, room: &RoomId, server: &ServerName) -> Option<Instant> {
+        let (first, last) = self.outages.get(&(room.to_owned(), server.to_owned()))?;
+        (last.elapsed() < ONE_OUTAGE).then_some(first)
+    }
+
+    pub(super) fn record_silence(&self, room: &RoomId, server: &ServerName, began: Instant) {
+        let first = self.outage(room, server).unwrap_or(began);
+        self.outages.insert((room.to_owned(), server.to_owned()), (first, Instant::now()));
+    }
+
+    pub(super) fn record_answer(&self, room: &RoomId, server: &ServerName) {
+        self.outages.remove(&(room.to_owned(), server.to_owned()));
+    }
+
+    /// Whether `server` has been out of reach for minutes, wherever in the room's history that was.
+    pub(super) fn is_given_up(&self, room: &RoomId, server: &ServerName) -> bool {
+        self.outage(room, server).is_some_and(|first| first.elapsed() >= PATIENCE)
+    }
+
+    pub(super) fn record_passed(&self, event: OwnedEventId) {
+        self.passed.insert(event, Instant::now());
+    }
+
+    pub(super) fn is_passed(&self, event: &EventId) -> bool {
+        self.passed.get(event).is_some_and(|since| since.elapsed() < REMEMBERED_FOR)
     }
 }
 
@@ -71,5 +112,20 @@ mod tests {
             stuck.record(place.clone(), Some(Instant::now()), stuck.has_had_its_time(&place));
             assert_eq!(stuck.is_lost(&place), is_lost);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_is_given_up_after_minutes_of_one_outage_and_until_it_answers() {
+        let (stuck, room, server) =
+            (StuckGaps::new(), ruma::room_id!("!a:hub"), ruma::server_name!("dead"));
+        for (pause, is_given_up) in
+            [(PATIENCE, false), (PATIENCE, true), (ONE_OUTAGE, false), (PATIENCE, true)]
+        {
+            tokio::time::advance(pause).await;
+            stuck.record_silence(room, server, Instant::now());
+            assert_eq!(stuck.is_given_up(room, server), is_given_up);
+        }
+        stuck.record_answer(room, server);
+        assert!(!stuck.is_given_up(room, server));
     }
 }

@@ -163,6 +163,11 @@ impl Unverified {
         self.pdu.id()
     }
 
+    /// The ID covers them, so they are proven if a verified event cites this one.
+    pub fn prev_events(&self) -> &[ruma::OwnedEventId] {
+        self.pdu.prev_events()
+    }
+
     pub fn hash(&self) -> EventHash {
         self.pdu.hash()
     }

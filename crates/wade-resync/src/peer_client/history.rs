@@ -1,6 +1,9 @@
 //! Fetching stretches of a room's history.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use ruma::OwnedEventId;
 use wade_keys::{
@@ -40,15 +43,37 @@ impl PeerClient {
         disowned.truncate(events.len());
 
         let (version, id) = (room.version(), room.id().to_owned());
-        let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
-        let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
+        let link = move |json: Box<_>| {
+            let event = usable(parse(version, &id, &json))?;
+            Some((event.id().to_owned(), event.prev_events().to_vec()))
+        };
+        let links = Vec::from_iter(verifier.map(events.clone(), link).await.into_iter().flatten());
+        let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
         let verified = verifier.sift(&source.way_in(), room, events).await?;
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
         source.hold(verified).await?;
-        Ok(History { events: ids, disowned, ..History::default() })
+        let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
+        Ok(History { events: ids, disowned, unusable, ..History::default() })
     }
+}
+
+/// See [`History::unusable`]. The `links` are the answer's events, each with its parents.
+fn unusable_ancestors(
+    view: &View,
+    mut unvisited: Vec<OwnedEventId>,
+    links: Vec<(OwnedEventId, Vec<OwnedEventId>)>,
+) -> wade_rooms::Result<BTreeMap<OwnedEventId, Vec<OwnedEventId>>> {
+    let (mut links, mut found) = (BTreeMap::from_iter(links), BTreeMap::new());
+    while let Some(id) = unvisited.pop() {
+        let Some(parents) = links.remove(&id) else { continue };
+        unvisited.extend_from_slice(&parents);
+        if view.find(&id)?.is_none() {
+            found.insert(id, parents);
+        }
+    }
+    Ok(found)
 }
 
 /// Those of `events` that are held without proof, and that the state at our join does not rest on.

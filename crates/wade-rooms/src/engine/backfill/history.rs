@@ -58,6 +58,9 @@ pub struct History {
     pub disowned: Vec<OwnedEventId>,
     /// Its answers to [`Stop::Visibility`], with `None` where it knows no state.
     pub states: HashMap<OwnedEventId, Option<FullState>>,
+    /// The ancestors that it gave and that could not be stored, each with its parents. An event's ID
+    /// proves which those are, even if no key proves who sent it.
+    pub unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -144,3 +144,27 @@ async fn a_full_page_does_not_pass_a_parent_that_backfill_has_yet_to_fetch() {
     bodies.retain(|body| body.parse::<u8>().is_err());
     assert_eq!(bodies, ["Merged", "Second", "First", "Fork"]);
 }
+
+#[tokio::test]
+async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serves() {
+    let world = World::new();
+    let ((hub, gate), mut doomed, newcomer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let ((ada, room), dan, bob) =
+        tokio::join!(public_room(&hub), doomed.user("dan"), newcomer.user("bob"));
+    dan.join(&room, hub.name()).await;
+    for text in ["One", "Two", "Three"] {
+        dan.sees(&room, &ada.say(&room, text).await).await;
+        ada.sees(&room, &dan.say(&room, "Keyless").await).await;
+    }
+    ada.say(&room, "Four").await;
+    ada.act(&room, "kick", &dan).await.ok();
+    doomed.kill();
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    let history = scroll_to_the_start(&bob, &room, Some(String::new()));
+
+    assert_eq!(in_time("the scroll ends", history).await, ["Four", "Three", "Two", "One"]);
+}
