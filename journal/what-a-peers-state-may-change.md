@@ -17,12 +17,12 @@ asked. A witness is believed beyond a stranger only about the states at our join
 1. The peer's additions and their auth chains are replayed onto the states of the parents that we have, and again whenever
    [another parent turns up](../crates/wade-rooms/src/engine/partial_state/known_parents.rs).
 2. They are also replayed onto our current state. If resolving the first result with our current state gives just that, the peer's word
-   is harmless, and stands. Otherwise we take the second result.
+   is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md).
 3. For an event from before our join, the word of the resident or of a moderator's server stands. Another's is refused unless it is harmless.
 
 ## Where this departs from the ruling, and why
 
-- *It replays by depth, and not in resolution's order.* That order puts the power events first. Whoever joined during a gap at whose
+- *It replays by depth, or failing that by time, and not in resolution's order.* That order puts the power events first. Whoever joined during a gap at whose
   end the room was closed would be dropped, and so would the topic of a moderator who was later demoted.
 - *It does not always take our current state.* That has changes which the event does not descend from. An honest event beside a
   ban would be rejected here and accepted everywhere else, and the states after it would differ for good.

@@ -37,7 +37,9 @@ pub use self::{
     membership::Membership,
     packing::PackedPdu,
     policy::PolicyServer,
-    reconcile::{Trust, allowed_on, filled, reconcile},
+    reconcile::{
+        Trust, allowed_on, cites, filled, reconcile, repeats_first_join, without_forbidden,
+    },
     resolve::{Memo, Resolution, SlotResolver, resolve, resolve_partial},
     slot::{Prefix, Slot},
     state::{

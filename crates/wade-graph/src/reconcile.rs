@@ -10,11 +10,11 @@ use std::{
     sync::Arc,
 };
 
-use ruma::events::TimelineEventType;
+use ruma::events::{StateEventType, TimelineEventType};
 
 use crate::{
-    AuthEvents, Edits, Entry, Event, EventIndex, Graph, GraphMut, Prefix, RoomVersion, Slot, State,
-    resolve,
+    AuthEvents, Edits, Entry, Event, EventIndex, Graph, GraphMut, Membership, Prefix, RoomVersion,
+    Slot, State, resolve,
 };
 
 /// How far a peer's additions are believed.
@@ -71,6 +71,44 @@ pub fn filled<G: GraphMut>(
     ours.edited(graph, edits)
 }
 
+/// `state`, with the entry of `instead` wherever `present` does not allow its own.
+///
+/// That such an entry loses in a resolution with `present` is not enough. It may lose only because
+/// `state` is stale, and from room version 12 it wins once `state` has been brought up to date.
+pub fn without_forbidden<G: GraphMut>(
+    graph: &mut G,
+    version: RoomVersion,
+    state: State,
+    present: State,
+    instead: State,
+) -> Result<State, G::Error> {
+    let mut edits = Edits::new();
+    for change in instead.diff(graph, state, Prefix::ALL)? {
+        // One at a time, or old join rules would speak for a forged join.
+        let own = Edits::from([(change.slot, change.new)]);
+        if change.new.is_some() && allowed_on(graph, version, present, own)?.is_empty() {
+            edits.insert(change.slot, change.old);
+        }
+    }
+    state.edited(graph, edits)
+}
+
+/// Whether `event` is a join that follows only the create event, by a user whom `state` has out of
+/// the room. The authorization rules allow the room's creator such a join in every state.
+pub fn repeats_first_join<G: Graph>(
+    graph: &G,
+    state: State,
+    event: &Event,
+) -> Result<bool, G::Error> {
+    let ([parent], Some(Membership::Join)) = (event.prev_events(), event.membership()) else {
+        return Ok(false);
+    };
+    let create = state.event(graph, Slot::of(StateEventType::RoomCreate))?;
+    let member = state.get(graph, Slot::member(event.sender()))?;
+    Ok(create.is_some_and(|create| create.id() == parent)
+        && member.is_some_and(|member| member.membership != Some(Membership::Join)))
+}
+
 /// Those of `additions` that pass the authorization rules when they are replayed onto `state`,
 /// together with what is new to it in their auth chains.
 pub fn allowed_on<G: Graph>(
@@ -95,7 +133,11 @@ pub fn allowed_on<G: Graph>(
         let Some(entry) = event.entry() else { continue };
         let is_new = match state.get(graph, entry.slot)? {
             Some(held) if held == entry => false,
-            Some(held) => is_addition(entry) || replaces(graph, entry, held, Trust::Stranger)?,
+            Some(held) => {
+                is_addition(entry)
+                    || replaces(graph, entry, held, Trust::Stranger)?
+                    || is_as_deep_and_later(&event, &*graph.event(held.event)?)
+            }
             None => true,
         };
         if is_new {
@@ -104,34 +146,65 @@ pub fn allowed_on<G: Graph>(
         }
     }
 
-    let mut passed = HashMap::<Slot, Arc<Event>>::new();
-    for event in in_order_of_sending(events) {
-        let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(version)) else { continue };
-        let in_force = slots.iter().filter_map(|&slot| match passed.get(&slot) {
-            Some(event) => Some(Ok(event.clone())),
-            None => state.event(graph, slot).transpose(),
-        });
-        if in_force.collect::<Result<AuthEvents, _>>()?.check(version, &event).is_ok() {
-            allowed.extend(is_addition(entry).then_some((entry.slot, Some(entry))));
-            passed.insert(entry.slot, event);
+    // Depths may have reached their limit or begun again, and clocks may be wrong. Either order will do.
+    let claims: [fn(&Event) -> u64; 2] = [|it| it.depth(), |it| it.origin_server_ts().0.into()];
+    for claim in claims {
+        let passed = replay(graph, version, state, in_order_of_sending(&events, claim))?;
+        let are_all = passed.len() == events.len();
+        allowed
+            .extend(passed.into_iter().filter(|&it| is_addition(it)).map(|it| (it.slot, Some(it))));
+        if are_all {
+            break;
         }
     }
     Ok(allowed)
 }
 
-/// By depth, and each after its auth events whatever it claims.
+/// Those of `events` that pass the authorization rules when each is applied to `state` in its turn.
+fn replay<G: Graph>(
+    graph: &G,
+    version: RoomVersion,
+    state: State,
+    events: Vec<Arc<Event>>,
+) -> Result<Vec<Entry>, G::Error> {
+    let (mut passed, mut applied) = (Vec::new(), HashMap::<Slot, Arc<Event>>::new());
+    for event in events {
+        let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(version)) else { continue };
+        let in_force = slots.iter().filter_map(|&slot| match applied.get(&slot) {
+            Some(event) => Some(Ok(event.clone())),
+            None => state.event(graph, slot).transpose(),
+        });
+        if in_force.collect::<Result<AuthEvents, _>>()?.check(version, &event).is_err()
+            || repeats_first_join(graph, state, &event)?
+        {
+            continue;
+        }
+        passed.push(entry);
+        match state.get(graph, entry.slot)? {
+            // What has been replaced allows nothing more.
+            Some(held) if replaces(graph, held, entry, Trust::Stranger)? => {}
+            _ => _ = applied.insert(entry.slot, event),
+        }
+    }
+    Ok(passed)
+}
+
+/// By their senders' `claim`, and each after its auth events whatever it claims.
 ///
 /// Resolution's own order, with the power events first, would drop whoever joined during a gap at
 /// whose end the room was closed.
-fn in_order_of_sending(events: BTreeMap<EventIndex, Arc<Event>>) -> Vec<Arc<Event>> {
+fn in_order_of_sending(
+    events: &BTreeMap<EventIndex, Arc<Event>>,
+    claim: fn(&Event) -> u64,
+) -> Vec<Arc<Event>> {
     // An event is stored after its auth events, so theirs are known by its turn.
-    let mut depths = HashMap::<EventIndex, u64>::new();
+    let mut places = HashMap::<EventIndex, u64>::new();
     for event in events.values() {
-        let below = event.auth.iter().filter_map(|cited| depths.get(cited)).max();
-        depths.insert(event.index, below.map_or(0, |it| it.saturating_add(1)).max(event.depth()));
+        let below = event.auth.iter().filter_map(|cited| places.get(cited)).max();
+        places.insert(event.index, below.map_or(0, |it| it.saturating_add(1)).max(claim(event)));
     }
-    let mut events = Vec::from_iter(events.into_values());
-    events.sort_by_key(|event| (depths[&event.index], event.origin_server_ts(), event.hash()));
+    let mut events = Vec::from_iter(events.values().cloned());
+    events.sort_by_key(|event| (places[&event.index], event.origin_server_ts(), event.hash()));
     events
 }
 
@@ -153,12 +226,19 @@ fn replaces<G: Graph>(
         && (trust == Trust::Vouched || event.origin_server_ts() >= earlier.origin_server_ts()))
 }
 
+/// Where the depths have reached their limit, only the time tells which of two join rules is newer.
+fn is_as_deep_and_later(event: &Event, held: &Event) -> bool {
+    !cites_what_it_replaces(event)
+        && event.depth() == held.depth()
+        && event.origin_server_ts() > held.origin_server_ts()
+}
+
 fn cites_what_it_replaces(event: &Event) -> bool {
     matches!(event.kind(), TimelineEventType::RoomMember | TimelineEventType::RoomPowerLevels)
 }
 
 /// Whether `earlier` is among the events that `later` has replaced, going by their auth events.
-fn cites<G: Graph>(graph: &G, later: Entry, earlier: Entry) -> Result<bool, G::Error> {
+pub fn cites<G: Graph>(graph: &G, later: Entry, earlier: Entry) -> Result<bool, G::Error> {
     let mut event = graph.event(later.event)?;
     while event.index > earlier.event {
         match AuthEvents::load(graph, &event.auth)?.in_slot(later.slot) {

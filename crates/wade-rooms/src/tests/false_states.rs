@@ -170,6 +170,194 @@ fn a_withheld_parent_counts_when_it_comes_though_another_never_does() {
 }
 
 #[test]
+fn a_parent_on_an_old_branch_brings_nothing_into_a_supplied_state_that_our_own_forbids() {
+    for comes_late in [false, true] {
+        Scene::each(|mut scene| {
+            let truth = scene.state();
+            let old = [scene.model.order[6].clone()];
+            let forged = scene.model.add_after(topic(BO, "Spam"), &old, &[]);
+            let parents = [forged.clone(), scene.phantom()];
+            if !comes_late {
+                scene.server.push(&scene.model, &forged);
+            }
+
+            scene.lie(&parents, None, &truth);
+            scene.server.push(&scene.model, &forged);
+
+            assert_eq!(scene.state(), truth, "{comes_late}");
+        });
+    }
+}
+
+#[test]
+fn a_forgery_that_loses_in_a_stale_state_does_not_win_when_that_is_corrected() {
+    for is_told_at_first in [true, false] {
+        Scene::each(|mut scene| {
+            let (truth, old) = (scene.state(), [scene.model.order[6].clone()]);
+            let forged =
+                scene.model.add_after(member("@eve:rogue", "@eve:rogue", "join"), &old, &[]);
+            let mut stale = truth.clone();
+            stale.extend(scene.model.oracle.state_of([forged, scene.model.order[3].clone()]));
+            let mut first = stale.clone();
+            first.retain(|(kind, key), _| {
+                is_told_at_first || key != "@eve:rogue" && kind.to_string() != "m.room.join_rules"
+            });
+            let phantom = scene.phantom();
+            let bridge = scene.lie(&[phantom], Some(100), &first);
+
+            for told in [&stale, &truth] {
+                let Scene { server, model, .. } = &mut scene;
+                server.compare(model, Trust::Stranger, |id| match id == bridge {
+                    true => told.clone(),
+                    false => model[id].before.clone(),
+                });
+            }
+
+            assert_eq!(scene.state(), truth, "{is_told_at_first}");
+        });
+    }
+}
+
+#[test]
+fn a_founder_who_has_left_does_not_come_back_by_repeating_the_first_join() {
+    Scene::each(|mut scene| {
+        let (head, create) = (scene.model.heads(), [scene.model.order[0].clone()]);
+        let left = scene.model.add_after(member(FOUNDER, FOUNDER, "leave"), &head, &[]);
+        scene.server.push(&scene.model, &left);
+        let again = scene.model.add_after(member(FOUNDER, FOUNDER, "join"), &create, &[]);
+        let truth = scene.state();
+        let mut lie = truth.clone();
+        lie.extend(scene.model.oracle.state_of([again]));
+
+        let parents = [left, scene.phantom()];
+        scene.lie(&parents, None, &lie);
+
+        assert_eq!(scene.state(), truth);
+    });
+}
+
+#[test]
+fn a_ban_from_before_our_join_that_was_lifted_does_not_come_back() {
+    for is_told_the_present in [true, false] {
+        let mut model = Model::new(RoomVersion::V11, 1);
+        model.add(model.levels(FOUNDER, json!({BO: 50})));
+        let ban = model.add(member(FOUNDER, BO, "ban"));
+        model.add(member(FOUNDER, BO, "leave"));
+        model.add(member(BO, BO, "join"));
+        model.add(topic(BO, "Lathes"));
+        let mallorys = model.add(member(MALLORY, MALLORY, "join"));
+        let join = model.add(member(ADA, ADA, "join"));
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+        let mut server = Server::new(&store, "home", &model);
+        server.join(&model, &join);
+        server.resync(&model);
+        server.send(&mut model, member(ADA, SPAMMER, "invite")).unwrap();
+        let truth = model.current();
+        let child = model.sign_after(message(MALLORY, "hi"), from_ref(&ban), &[mallorys]);
+        let child = model.adopt(reissued(RoomVersion::V11, &child, "depth", json!(100)));
+        server.push(&model, &child);
+
+        let lie = if is_told_the_present { &truth } else { &model[&join].after };
+        server.is_told_state(&model, &ban, lie, "teller");
+
+        assert_eq!(server.whole(&model, server.engine.status().state.known()), truth);
+    }
+}
+
+#[test]
+fn what_one_server_takes_from_a_teller_another_takes_from_it_in_a_cross_check() {
+    for (depth, time) in [(None, 5), (None, 9999), (Some(0), 5)] {
+        for version in VERSIONS {
+            let [mut first, mut second] =
+                [We::WereThere, We::Joined].map(|we| Scene::new(version, we));
+            let (truth, head) = (first.state(), first.model.heads());
+            let [lie, _] = [&mut first, &mut second].map(|Scene { model, .. }| {
+                let unsent = model.sign_after(member(MALLORY, "@eve:rogue", "invite"), &head, &[]);
+                let unsent = reissued(version, &unsent, "depth", json!(9999));
+                let unsent = reissued(version, &unsent, "origin_server_ts", json!(time));
+                let (unsent, mut lie) = (model.adopt(unsent), truth.clone());
+                lie.extend(model.oracle.state_of([unsent]));
+                lie
+            });
+            let [bridge, _] = [(&mut first, &lie), (&mut second, &truth)].map(|(scene, told)| {
+                let parents = [head[0].clone(), scene.phantom()];
+                scene.lie(&parents, depth, told)
+            });
+
+            let (firsts, Scene { server, model, .. }) = (first.state(), &mut second);
+            server.compare(model, Trust::Stranger, |id| match id == bridge {
+                true => firsts.clone(),
+                false => model[id].before.clone(),
+            });
+
+            assert_eq!(second.state(), firsts, "{depth:?} {time}");
+        }
+    }
+}
+
+#[test]
+fn an_honest_state_brings_all_that_happened_in_a_gap() {
+    const CY: &str = "@cy:south";
+    let rule =
+        |sender, rule| draft(sender, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
+    type Depths = fn(usize, u64) -> u64;
+    let depths: [(&str, Depths); 3] = [
+        ("true", |_, depth| depth),
+        ("at their limit", |_, _| (1 << 53) - 2),
+        ("begun again", |number, depth| match number {
+            0 => 1000,
+            7 => 20,
+            _ => depth,
+        }),
+    ];
+    for (name, depth) in depths {
+        Scene::each(|mut scene| {
+            let (model, version) = (&mut scene.model, scene.server.view().version());
+            let closed = model.sign_after(join_rule("invite"), &model.heads(), &[]);
+            let closed = reissued(version, &closed, "depth", json!(depth(1, closed.depth())));
+            let closed = model.adopt(closed);
+            scene.server.push(model, &closed);
+            let gap = [
+                join_rule("public"),
+                member(BO, BO, "join"),
+                member(CY, CY, "join"),
+                member("@di:west", "@di:west", "join"),
+                topic(BO, "Lathes"),
+                member(BO, "@di:west", "ban"),
+                member("@ed:west", "@ed:west", "join"),
+                rule(BO, "invite"),
+                model.levels(FOUNDER, json!({CY: 50})),
+                member(CY, "@di:west", "leave"),
+                rule(CY, "public"),
+                member("@fay:west", "@fay:west", "join"),
+                member(CY, BO, "ban"),
+                member(CY, CY, "leave"),
+                join_rule("invite"),
+                model.levels(FOUNDER, json!({})),
+                message(FOUNDER, "lost"),
+                message(FOUNDER, "across the gap"),
+            ];
+            for (number, draft) in gap.into_iter().enumerate() {
+                let parents = model.heads();
+                let mut event = model.sign_after(draft, &parents, &[]);
+                event = reissued(version, &event, "depth", json!(depth(number, event.depth())));
+                let id = model.adopt(event);
+                assert!(model[&id].accepted);
+            }
+            let last = model.order.last().unwrap();
+
+            scene.server.push(model, last);
+            assert!(scene.server.is_told_state(model, last, &model[last].before, "teller"));
+
+            let view = scene.server.view();
+            let meta = view.meta(view.find(last).unwrap().unwrap().index).unwrap();
+            let believed = scene.server.whole(model, meta.supplied_state.unwrap());
+            assert_eq!(model.numbers(&believed), model.numbers(&model[last].before), "{name}");
+        });
+    }
+}
+
+#[test]
 fn a_late_parent_with_an_empty_state_does_not_stop_the_room() {
     Scene::each(|mut scene| {
         let (truth, own) = (scene.state(), Vec::from_iter(scene.state().into_values()));

@@ -5,10 +5,15 @@
 //! onto our own state, and what it omits removes nothing.
 
 use ruma::{ServerName, api::Direction};
-use wade_graph::{Edits, Event, Prefix, State, filled, resolve};
+use wade_graph::{Edits, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden};
 use wade_store::rooms::{Display, LogIndex};
 
 use crate::{Result, View, join_boundary::own_state_after, scratch::Scratch};
+
+/// Whether `event` is both deeper and later than `other`. Either alone may be so of an ancestor.
+pub(super) fn seems_newer(event: &Event, other: &Event) -> bool {
+    event.depth() > other.depth() && event.origin_server_ts() > other.origin_server_ts()
+}
 
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
@@ -30,16 +35,27 @@ impl View {
         let Some(ours) = ours else { return Ok(None) };
 
         let (version, scratch) = (self.version(), &mut Scratch::over(&self.cache));
+        // Other servers would refuse these in a cross-check, and we would differ from them for good.
+        let mut too_new = Edits::new();
+        for change in ours.diff(self, told, Prefix::ALL)? {
+            if let Some(new) = change.new
+                && seems_newer(&*self.event(new.event)?, event)
+            {
+                too_new.insert(change.slot, change.old);
+            }
+        }
+        let theirs = told.edited(scratch, too_new)?;
         let theirs = match &self.own_states_of_parents(event)?[..] {
-            [] => told,
+            [] => theirs,
             parents => {
                 let known = resolve(scratch, version, parents)?.write(scratch)?;
-                filled(scratch, version, known, told)?
+                filled(scratch, version, known, theirs)?
             }
         };
         // Our state may have changes that the event does not descend from, and that must not decide
         // its verdict. They are left out if merging the two branches brings them back.
         let safe = filled(scratch, version, ours, theirs)?;
+        let theirs = without_forbidden(scratch, version, theirs, safe, safe)?;
         let digest = safe.digest(scratch)?;
         let is_harmless = theirs.digest(scratch)? == digest
             || resolve(scratch, version, &[ours, theirs])?.write(scratch)?.digest(scratch)?
@@ -48,8 +64,31 @@ impl View {
             // Our state says nothing of what was allowed before our join.
             return Ok(None);
         }
-        let changes = told.diff(scratch, if is_harmless { theirs } else { safe }, Prefix::ALL)?;
+        let believed = if is_harmless { theirs } else { safe };
+        if self.would_come_back(scratch, event, believed, ours)? {
+            return Ok(None);
+        }
+        let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Whether `event` would win against what has replaced it in `ours`, if `before` were the state
+    /// before it. A ban that was lifted does so on top of any state from after that.
+    fn would_come_back(
+        &self,
+        scratch: &mut Scratch<'_>,
+        event: &Event,
+        before: State,
+        ours: State,
+    ) -> Result<bool> {
+        let Some(entry) = event.entry() else { return Ok(false) };
+        match ours.get(self, entry.slot)? {
+            Some(held) if held != entry && cites(self, held, entry)? => {}
+            _ => return Ok(false),
+        }
+        let after = before.edited(scratch, Edits::from([(entry.slot, Some(entry))]))?;
+        let merged = resolve(scratch, self.version(), &[ours, after])?.write(scratch)?;
+        Ok(merged.get(scratch, entry.slot)? == Some(entry))
     }
 
     /// Whether `event` is a join of ours, or seems older than one or than what has expired, so that

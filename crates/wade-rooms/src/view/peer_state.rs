@@ -8,6 +8,7 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
+use super::across_a_gap::seems_newer;
 use crate::full_state::full;
 use crate::{Result, View, scratch::Scratch};
 
@@ -140,7 +141,7 @@ impl View {
             Ok(found) => found,
             Err(lacking) => return Ok(Err(lacking)),
         };
-        let (depth, scratch) = (self.event(supplied_at)?.depth(), &mut Scratch::over(&self.cache));
+        let (at, scratch) = (self.event(supplied_at)?, &mut Scratch::over(&self.cache));
         let theirs = ours.edited(scratch, towards_theirs)?;
         // An event that we have rejected since we were told of it must not keep its slot.
         let (changes, mut dropped) = (ours.diff(scratch, theirs, Prefix::ALL)?, Edits::new());
@@ -152,7 +153,9 @@ impl View {
         if trust == Trust::Stranger {
             // Or it could backdate a ban that came later.
             for entry in Vec::from_iter(edits.values().flatten().copied()) {
-                if self.event(entry.event)?.depth() > depth {
+                let event = self.event(entry.event)?;
+                let is_in_graph = self.meta(entry.event)?.log_index.is_some();
+                if seems_newer(&event, &at) || is_in_graph && event.depth() > at.depth() {
                     edits.remove(&entry.slot);
                 }
             }

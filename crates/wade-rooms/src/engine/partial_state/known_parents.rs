@@ -4,7 +4,7 @@
 //! withholding a parent that descends from it, telling a state without it, and then handing the
 //! parent over. A second parent that does not exist would keep us from ever deriving the true state.
 
-use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, State, filled};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, State, filled, without_forbidden};
 use wade_store::rooms::{AuthResult, LogIndex};
 
 use crate::{
@@ -52,7 +52,11 @@ impl Engine {
             Some(derived) => derived.state,
             None => {
                 let known = self.resolve_now(&self.merge_in(AuthMode::Full, states))?;
-                filled(&mut self.buffer, self.version, known, supplied)?
+                // A parent may be on any old branch, with events that the room has since forbidden.
+                let present = if self.join.is_partial() { supplied } else { self.current.state() };
+                let (graph, version) = (&mut self.buffer, self.version);
+                let known = without_forbidden(graph, version, known, present, supplied)?;
+                filled(graph, version, known, supplied)?
             }
         };
         let differs = state.digest(&self.buffer)? != supplied.digest(&self.buffer)?;

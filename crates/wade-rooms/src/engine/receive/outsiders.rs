@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use ruma::ServerName;
 use wade_graph::{
     AuthEvents, Digest, Event, EventIndex, Graph, Lookup, Membership, Prefix, Slot, State,
+    repeats_first_join,
 };
 use wade_store::rooms::{AuthResult, LogIndex, Verdict};
 
@@ -60,8 +61,8 @@ impl Engine {
     }
 
     fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
-        let server = Prefix::server(event.sender().server_name());
-        Ok(state.tally(&self.buffer, server)?.joined > 0)
+        let Some(author) = event.author() else { return Ok(false) };
+        Ok(state.tally(&self.buffer, Prefix::server(author))?.joined > 0)
     }
 
     /// A partial state takes a sender's word for a membership that it omits. That is enough for a
@@ -71,7 +72,9 @@ impl Engine {
         for _ in 0..MAX_FOLLOWED {
             if self.has_server_of(state, &event)? {
                 return Ok(true);
-            } else if self.check_at(mode, &event, &event.auth, state)?.is_err() {
+            } else if self.check_at(mode, &event, &event.auth, state)?.is_err()
+                || repeats_first_join(&self.buffer, state, &event)?
+            {
                 return Ok(false);
             }
             let slot = Slot::member(event.sender());

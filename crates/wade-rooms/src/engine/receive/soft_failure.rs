@@ -12,7 +12,9 @@ use std::{
 };
 
 use ruma::OwnedUserId;
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_graph::{
+    AuthEvents, Event, EventIndex, Graph, Membership, Slot, State, repeats_first_join,
+};
 use wade_store::{
     Batch,
     rooms::{AuthResult, Display, LogIndex},
@@ -95,7 +97,9 @@ impl Engine {
     }
 
     pub(crate) fn soft_fails_against(&mut self, event: &Event, current: State) -> Result<bool> {
-        if self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok() {
+        if repeats_first_join(&self.buffer, current, event)? {
+            return Ok(true);
+        } else if self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok() {
             return Ok(false);
         }
         let mut state = CaughtUp::new(&self.buffer, current);

@@ -7,6 +7,7 @@ use wade_graph::{Draft, RoomVersion};
 use crate::tests::{
     latecomers::ADA,
     model::{FOUNDER, Model, draft, member, message, topic},
+    synapse::corpus::{public_key, signed_token},
 };
 
 pub(super) const BOB: &str = "@bob:north";
@@ -249,6 +250,14 @@ pub(super) const ATTACKS: &[Attack] = &[
         let old = s.then([join(BOB), join(CAROL), join(MAL), rule(FOUNDER, "invite"), leave(BOB)]);
         s.then([invite(CAROL, BOB), join(BOB), ban(BOB, MAL)]);
         s.fork(&[&old], [invite(MAL, SOCK), join(SOCK)]);
+    }),
+    ("an outsider uses a withdrawn token to write an invite in a member's name", |s| {
+        let token = |keys| draft(FOUNDER, "m.room.third_party_invite", Some("token"), keys);
+        s.then([token(json!({"public_key": public_key()}))]);
+        let old = s.close([token(json!({}))]);
+        let proof = json!({"signed": signed_token(OUT)});
+        let content = json!({"membership": "invite", "third_party_invite": proof});
+        s.fork(&[&old], [draft(FOUNDER, "m.room.member", Some(OUT), content)]);
     }),
     ("a departed admin writes a second history", |s| {
         s.levels(json!({MAL: 100}));

@@ -6,10 +6,10 @@ use ruma::{OwnedEventId, server_name};
 use wade_graph::RoomVersion;
 use wade_store::{Limits, Sqlite, Store};
 
-use self::attacks::{ATTACKS, BOB, CAROL, MAL, OUT, Story, join, rule, say};
+use self::attacks::{ATTACKS, BOB, CAROL, MAL, OUT, Story, join, leave, rule, say};
 use super::{
     latecomers::ADA,
-    model::{FOUNDER, Model, member, topic},
+    model::{FOUNDER, Model, member, reissued, topic},
     server::Server,
 };
 
@@ -170,6 +170,23 @@ fn what_was_planted_does_not_count_when_the_room_is_opened_again() {
         server.restart();
         (server, ADA)
     });
+}
+
+#[test]
+fn a_founder_who_has_left_changes_nothing_by_repeating_the_first_join() {
+    for version in VERSIONS {
+        let mut story = Story::new(version);
+        story.close([]);
+        let left = story.then([leave(FOUNDER)]);
+        let create = [story.model.order[0].clone()];
+        let again = story.model.sign_after(join(FOUNDER), &create, &[]);
+        let again = story.model.adopt(reissued(version, &again, "depth", 100.into()));
+        let mut server = adas(&story);
+
+        push(&mut server, &story.model, &[&story.honest[..], &[again]].concat());
+
+        assert!(has_state_after(&server, &story.model, &left));
+    }
 }
 
 #[test]

@@ -211,11 +211,11 @@ fn third_party_invite(rng: &mut StdRng) -> Draft {
 }
 
 /// The identity server's.
-pub(super) fn public_key() -> String {
+pub(crate) fn public_key() -> String {
     Base64::<Standard, _>::new(identity(server_name!("id")).verify_key().as_bytes()).encode()
 }
 
-pub(super) fn signed_token(user: &str) -> Value {
+pub(crate) fn signed_token(user: &str) -> Value {
     let mut signed = serde_json::from_value(json!({"mxid": user, "token": "token"})).unwrap();
     sign_json("id", &identity(server_name!("id")).key_pair, &mut signed).unwrap();
     json!(signed)

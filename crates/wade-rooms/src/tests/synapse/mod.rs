@@ -1,6 +1,6 @@
 //! Ruling 2: the engine against Synapse's own functions, where the rules leave room to differ.
 
-mod corpus;
+pub(super) mod corpus;
 mod process;
 mod stories;
 
