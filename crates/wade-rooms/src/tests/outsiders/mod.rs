@@ -191,10 +191,11 @@ fn a_founder_who_has_left_changes_nothing_by_repeating_the_first_join() {
 
 #[test]
 fn heads_that_came_before_the_closing_are_set_aside_when_it_comes() {
-    for (version, is_partial) in VERSIONS.into_iter().flat_map(|v| [(v, false), (v, true)]) {
+    let cases = |v| [(v, false, 2), (v, true, 2), (v, false, 3), (v, true, 3)];
+    for (version, is_partial, length) in VERSIONS.into_iter().flat_map(cases) {
         let mut story = Story::new(version);
         let old = story.close([]);
-        story.fork(&[&old], [join(OUT), join(OUT), say(OUT)]);
+        story.fork(&[&old], [join(OUT), join(OUT), say(OUT)].into_iter().take(length));
         let mut server = joined_by(&story.model, &story.adas_join);
         if !is_partial {
             server.resync(&story.model);
