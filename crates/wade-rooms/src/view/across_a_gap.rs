@@ -55,12 +55,13 @@ impl View {
         // Our state may have changes that the event does not descend from, and that must not decide
         // its verdict. They are left out if merging the two branches brings them back.
         let safe = filled(scratch, version, ours, theirs)?;
-        let theirs = without_forbidden(scratch, version, theirs, safe, safe)?;
+        let (as_told, theirs) =
+            (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
         let digest = safe.digest(scratch)?;
         let is_harmless = theirs.digest(scratch)? == digest
             || resolve(scratch, version, &[ours, theirs])?.write(scratch)?.digest(scratch)?
                 == digest;
-        if is_at_join && !is_harmless {
+        if is_at_join && !(is_harmless && theirs.digest(scratch)? == as_told) {
             // Our state says nothing of what was allowed before our join.
             return Ok(None);
         }
