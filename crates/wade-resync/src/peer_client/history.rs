@@ -6,6 +6,8 @@ use std::{
 };
 
 use ruma::OwnedEventId;
+use serde_json::value::RawValue;
+use wade_graph::Verified;
 use wade_keys::{
     Route,
     verify::{parse, usable},
@@ -26,6 +28,28 @@ const EVENTS: usize = 100;
 pub const MAX_STARTING_POINTS: usize = 100;
 
 impl PeerClient {
+    /// A witness's key alone proves no change of state in history. But one that we lack is taken if it
+    /// would be as a new event: its server is out of reach, and the key fits that server's others.
+    async fn sift_history(&self, page: Vec<Box<RawValue>>) -> Result<Vec<Verified>> {
+        let (room, verifier) = (&self.room, &self.clients.verifier);
+        let mut verified = verifier.sift(&self.way_in(), room, page.clone()).await?;
+        let unproven = verified.iter().filter(|event| !event.is_proven());
+        let unproven = HashSet::<_>::from_iter(unproven.map(|event| event.id().to_owned()));
+        if unproven.is_empty() {
+            return Ok(verified);
+        }
+        let view = room.view();
+        let if_lacking = move |json: Box<RawValue>| {
+            let event = parse(view.version(), view.id(), &json).ok()?;
+            (unproven.contains(event.id()) && view.find(event.id()).ok()?.is_none()).then_some(json)
+        };
+        let lacking = verifier.map(page, if_lacking).await.into_iter().flatten().collect();
+        let proven = verifier.sift(&self.by(Route::MissingEvents).way_in(), room, lacking).await?;
+        verified.retain(|event| proven.iter().all(|better| better.id() != event.id()));
+        verified.extend(proven);
+        Ok(verified)
+    }
+
     /// Has the room store a page of the events `from` and their ancestors.
     pub async fn fetch_history(
         &self,
@@ -49,7 +73,7 @@ impl PeerClient {
         };
         let links = Vec::from_iter(verifier.map(events.clone(), link).await.into_iter().flatten());
         let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
-        let verified = verifier.sift(&source.way_in(), room, events).await?;
+        let verified = source.sift_history(events).await?;
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);

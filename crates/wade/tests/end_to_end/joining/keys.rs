@@ -110,6 +110,31 @@ async fn a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_r
 }
 
 #[tokio::test]
+async fn history_has_a_dead_servers_changes_of_state_if_a_witness_has_its_key() {
+    let world = World::new();
+    let (hub, mut gone, newcomer) = tokio::join!(world.wade(), world.wade(), world.wade());
+    let ((ada, room), dan, bob) =
+        tokio::join!(public_room(&hub), gone.user("dan"), newcomer.user("bob"));
+    promote(&ada, &room, &dan.id).await;
+    dan.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    let replaced = dan.set_topic(&room, "Old").await;
+    ada.sees(&room, &replaced).await;
+    gone.kill();
+    ada.set_topic(&room, "New").await;
+    // More than a joiner fetches.
+    for _ in 0..30 {
+        ada.say(&room, "Time passes").await;
+    }
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    scroll_back(&bob, &room).await;
+
+    bob.event(&room, &escape(&replaced)).await.ok();
+}
+
+#[tokio::test]
 async fn a_room_is_joined_through_a_resident_that_never_met_its_dead_founder() {
     let world = World::new();
     let (mut founder, elder, resident, newcomer) =
