@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key design decision: the problem and how we knew, the options with their figures, the choice, what
-failed, and whether it still stands. Bugs that changed no decision are rows of [one table](bugs.md). Measured runs
+failed, and whether it still stands. Each bug has a file in [bugs/](bugs), and the earliest are rows of [one table](bugs.md). Measured runs
 are in [docs/performance.md](../docs/performance.md), and Wade's own words in the [glossary](../docs/glossary.md).
 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.

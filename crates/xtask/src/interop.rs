@@ -15,6 +15,7 @@ use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_insta
 const MANIFESTS: &str = "crates/wade/tests/interop";
 const BRIDGE: &str = "bridge-requirements.txt";
 const SYNADM: &str = "synadm-requirements.txt";
+const STORIES: &str = "stories-requirements.txt";
 const PSYCOPG: &str = "psycopg-requirements.txt";
 
 pub(crate) fn test(filters: &[String]) -> Result<()> {
@@ -33,6 +34,7 @@ pub(crate) fn install() -> Result<()> {
     install_once("psycopg", &[PSYCOPG], postgres_driver)?;
     install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
     install_once("bridge", &[BRIDGE], |it| python_packages(it, BRIDGE))?;
+    install_once("stories", &[STORIES], |it| python_packages(it, STORIES))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
     let provider = ["provider/package.json", "provider/package-lock.json"];
     install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;

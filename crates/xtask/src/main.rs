@@ -3,6 +3,7 @@
 //! It only runs other programs, and depends on nothing that would make it slow to build.
 
 mod interop;
+mod known_issues;
 mod postgres;
 mod shell;
 
@@ -20,6 +21,7 @@ const USAGE: &str = "\
 usage: cargo xtask test              format, lints, and every test
        cargo xtask interop [FILTER]  only the tests against Synapse and real clients
        cargo xtask postgres [FILTER] only the end-to-end tests, on PostgreSQL
+       cargo xtask known-issues [FILTER]  only the stories of open bugs, which must still break
        cargo xtask scenario NAME     one of the lab's scenarios, with its report in target/lab/
        cargo demo [--exit]           join a generated room from a cold server, on a page";
 
@@ -29,6 +31,7 @@ fn main() -> ExitCode {
         Some((task, [])) if task == "test" => test(),
         Some((task, filters)) if task == "interop" => interop::test(filters),
         Some((task, filters)) if task == "postgres" => postgres::test(filters),
+        Some((task, filters)) if task == "known-issues" => known_issues::test(filters),
         Some((task, [name])) if task == "scenario" => scenario(name),
         Some((task, options)) if task == "demo" => demo(options),
         _ => Err(anyhow!("unknown task\n{USAGE}")),
@@ -49,6 +52,7 @@ fn test() -> Result<()> {
     run(&mut cargo("test --locked --workspace"))?;
     postgres::test(&[])?;
     interop::test(&[])?;
+    known_issues::test(&[])?;
     scenario("smoke")
 }
 

@@ -52,11 +52,14 @@ pub(crate) fn succeeds(command: &mut Command) -> bool {
     command.stdout(Stdio::null()).stderr(Stdio::null()).status().is_ok_and(|exit| exit.success())
 }
 
+pub(crate) fn is_root() -> bool {
+    command("id", "-u").output().is_ok_and(|output| output.stdout == b"0\n")
+}
+
 /// Installs a Debian package, if we are root on a system that has them. The caller checks whether
 /// that worked, and otherwise says what to install.
 pub(crate) fn try_to_install(package: &str) {
-    let is_root = command("id", "-u").output().is_ok_and(|output| output.stdout == b"0\n");
-    if is_root && succeeds(&mut command("apt-get", "--version")) {
+    if is_root() && succeeds(&mut command("apt-get", "--version")) {
         let mut install = command("apt-get", "install --yes --no-install-recommends");
         install.arg(package).env("DEBIAN_FRONTEND", "noninteractive");
         _ = run(&mut command("apt-get", "update")).and_then(|()| run(&mut install));

@@ -1,0 +1,19 @@
+//! Runs the stories of the bugs that are still open. Each is expected to break.
+
+use anyhow::Result;
+
+use crate::{
+    interop,
+    shell::{cargo, is_root, run},
+};
+
+pub(crate) fn test(filters: &[String]) -> Result<()> {
+    interop::install()?;
+    // With `--workspace` the features are those of the main test run, so nothing is built again.
+    let mut stories = cargo("test --locked --workspace --test known_issues -- --ignored");
+    if !is_root() {
+        // These listen on port 443, or mount a file system.
+        stories.args(["--skip", "as_root::"]);
+    }
+    run(stories.args(filters))
+}
