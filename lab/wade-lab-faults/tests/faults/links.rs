@@ -72,11 +72,20 @@ impl World {
     }
 
     async fn dial(&self, from: HostId, to: HostId) -> TcpStream {
+        self.try_to_dial(from, to).await.unwrap()
+    }
+
+    /// How a call fails. The relay may reset it even before the caller has learned that it is connected.
+    async fn failure_of_call(&self, from: HostId, to: HostId) -> std::io::Error {
+        async { self.try_to_dial(from, to).await?.read_u8().await }.await.unwrap_err()
+    }
+
+    async fn try_to_dial(&self, from: HostId, to: HostId) -> std::io::Result<TcpStream> {
         let (from, mut to) = (self.hosts[from.0], self.hosts[to.0].dial);
         to.set_port(to.port() + from.machine as u16);
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((*from.dial.ip(), 0).into()).unwrap();
-        socket.connect(to.into()).await.unwrap()
+        socket.connect(to.into()).await
     }
 
     async fn accept(&self, host: HostId) -> TcpStream {
@@ -240,7 +249,7 @@ async fn traffic_flows_only_when_the_last_of_two_partitions_heals() {
 async fn calling_a_dead_server_fails() {
     let mut world = World::perfect().await;
     world.listeners.clear();
-    let error = world.dial(A, B).await.read_u8().await.unwrap_err();
+    let error = world.failure_of_call(A, B).await;
     assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
     world.networks[0].check().unwrap();
 }
@@ -316,5 +325,5 @@ async fn a_stand_in_calls_and_is_called_over_its_link_and_one_stalled_call_holds
 #[tokio::test]
 async fn a_stand_in_that_does_not_listen_refuses() {
     let world = World::new(&[host(Link::PERFECT), stand_in(Link::SMALL)]).await;
-    assert!(world.dial(A, B).await.read_u8().await.is_err());
+    assert_ne!(world.failure_of_call(A, B).await.kind(), std::io::ErrorKind::ConnectionRefused);
 }
