@@ -154,8 +154,13 @@ async fn a_server_that_signed_on_an_old_disk_with_nobody_to_ask_mends_its_fork_a
         texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body").join(" ")
     };
     assert_eq!(timeline(&ada, &before).await, "One Two Three Four");
-    // It is too late to show the lost ones in order, so they are only in the history.
-    assert_eq!(timeline(&bob, &after).await, "Three Four");
+    // It is too late to show the lost ones in order, so the timeline begins with a gap that has them.
+    assert_eq!(timeline(&bob, &after).await, "Four");
+    let gap = &bob.sync(Some(&after)).await["rooms"]["join"][&room]["timeline"];
+    assert_eq!(gap["limited"], true);
+    let from = gap["prev_batch"].as_str().unwrap();
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&from={from}&to={after}")).await.ok();
+    assert_eq!(texts(&page["chunk"], "/content/body"), ["Two", "One", "Three"]);
     let mut history = bob.history(&room).await;
     history.sort();
     assert_eq!(history, ["Four", "One", "Three", "Two"]);
