@@ -52,13 +52,13 @@ known_issues! { clients:
     a_name_changed_during_a_join_never_reaches_the_room
         => "both requests succeeded, and the room still has her old name",
     a_repeated_upgrade_splits_the_room
-        => "members follow the tombstone into one room, and the alias and the directory lead",
+        => "members follow the tombstone into one room",
     a_room_made_private_stays_in_the_directory
         => "a caller without an account has read the topic",
     element_for_android_cannot_register_or_confirm_a_password
-        => "the token's fallback page got",
+        => "the right password got 400",
     old_signatures_fill_the_master_key_for_good
-        => "'A key with its signatures has at most",
+        => "A key with its signatures has at most",
     one_waiting_alias_holds_up_all_new_aliases
         => "Bob's createRoom had no answer within",
     quarantine_of_a_room_misses_most_ways_to_name_a_file
@@ -67,9 +67,9 @@ known_issues! { clients:
 
 known_issues! { extensions:
     a_policy_server_makes_us_believe_that_we_lost_our_disk
-        => "s the server still signs nothing, not even the policy server's dismissal",
+        => "the server still signs nothing",
     a_resident_that_refused_a_join_puts_the_user_in_later
-        => "the server signed a new join for a deactivated user, whose own attempt had been ",
+        => "the server signed a new join for a deactivated user",
     three_names_keep_a_restored_server_from_signing
         => "Alice's messages were still refused after two minutes",
     three_names_make_a_restored_server_sign_while_it_is_behind
@@ -80,28 +80,24 @@ known_issues! { faults:
     a_join_waits_behind_another_users_join
         => "a join through a healthy resident got",
     a_join_waits_for_a_resident_that_dies_in_mid_answer
-        => "the join got",
+        => "the join got 200 after",
     a_leave_is_undone_by_a_second_users_join
         => "Dee left, and is joined again for over",
     a_refusal_waits_for_a_silent_resident
         => "M_UNABLE_TO_AUTHORISE_JOIN after",
     a_restored_server_signs_before_it_has_its_own_events
-        => "rooms Alice's new message does not follow her last one, which a peer in reach ha",
+        => "Alice's new message does not follow her last one",
     a_returning_users_first_message_is_rejected
-        => "Dee's join and message were acknowledged. Alice is never shown the message, and ",
-    an_invitee_reads_shared_history_without_joining
-        => "Bob never joined. He reads the message while invited",
-    sync_shows_earlier_events_after_a_ban
-        => "Bob's timeline has Alice's events in the order",
+        => "Alice is never shown the message, and Dee is out",
 }
 
 known_issues! { federation:
     a_join_that_a_plain_resident_never_announced_reads_nothing
         => "the other server was not told of Bob's join for",
     a_knock_that_is_taken_back_stays_in_the_room
-        => "and the room still has him knocking",
+        => "the room still has him knocking",
     a_rejection_during_an_outage_never_reaches_the_room
-        => "and the room still has him invited",
+        => "the room still has him invited",
 }
 
 known_issues! { interop:
@@ -113,24 +109,77 @@ known_issues! { interop:
 
 known_issues! { load:
     a_backlog_after_a_join_costs_a_state_for_each_event
-        => "whole lists had come, which in the Riverbend room take",
+        => "the room was partial until",
+}
+
+known_issues! { reviews:
+    a_dead_moderators_change_never_counts
+        => "the dead moderator's topic never counts",
+    a_delegate_blanks_a_message_for_good
+        => "plain servers keep the message without its content",
+    a_device_that_was_lost_with_a_disk_stays_with_peers
+        => "Bob goes on encrypting for a device that no longer exists",
+    a_false_joins_acl_keeps_out_the_true_room
+        => "Bob's invite gives",
+    a_first_sync_lacks_a_room_that_the_user_was_kicked_from
+        => "a first sync says nothing of the kick",
+    a_forgery_in_a_dead_servers_name_outlasts_a_true_join
+        => "the forged past stands, and Mallory stays in the room",
+    a_join_that_is_lost_with_its_only_witness_splits_the_room
+        => "the user stays joined at home to a room that never heard of it",
+    a_knock_during_partial_state_is_missing_at_home
+        => "our full state lacks our own user's knock",
+    a_large_room_is_not_joined_again_after_an_empty_disk
+        => "the room with the large state was not joined again",
+    a_late_message_stays_unread_behind_a_receipt
+        => "Alice's receipt is on the last message, and the room has",
+    a_lazy_client_keeps_outdated_members_after_a_long_absence
+        => "the client goes on showing a member who has left",
+    a_lost_event_leaves_an_old_head_that_resets_the_state
+        => "our state differs from the resident's",
+    a_plain_server_that_lost_a_ban_is_not_told_again
+        => "a server that still acts as a member is not told of the ban again",
+    a_room_whose_name_was_redacted_has_no_heroes
+        => "the room has neither a name nor heroes",
+    a_second_users_join_waits_for_its_ancestors
+        => "a join that the resident had taken waited for its ancestors",
+    a_server_notice_can_be_rejected
+        => "the notice was rejected by setting the member event",
+    a_silent_delegate_delays_a_message
+        => "the message waited for the silent delegate",
+    a_sync_drops_all_but_the_newest_receipts
+        => "a client that was away never gets the older receipts",
+    a_user_may_shut_out_their_own_server
+        => "an ACL that shuts out our own server was sent",
+    an_event_counts_that_cites_made_up_power_levels
+        => "an event that cites made-up power levels counts in our state",
+    an_invite_waits_for_full_state
+        => "the invite waited for full state",
+    an_old_disk_is_shown_as_current
+        => "the state of the old disk is shown as current",
+    an_unstable_event_type_is_sent_under_its_stable_name
+        => "the event was sent with another type",
+    damage_to_the_write_ahead_log_is_served
+        => "a damaged value was served as if it were sound",
+    notifications_lack_invites
+        => "the invite is not among the notifications",
+    publishing_a_room_without_a_visibility_is_refused
+        => "a request that names no visibility is refused",
+    redacting_a_misspelt_user_reports_success
+        => "redacting a user who does not exist reports success",
+    typing_without_a_timeout_is_refused
+        => "typing without a timeout is refused",
 }
 
 known_issues! { rooms:
     a_false_depth_hides_others_history
-        => "messages, and",
+        => "Bob is shown 0 of Carol's 10 messages",
     a_redaction_that_crosses_a_demotion_splits_servers
-        => "'hello', None] on the two servers",
+        => "the message reads ['hello', None] on the two servers",
     a_withdrawn_invite_stays_after_the_server_has_left
         => "Carol is still shown the invite",
-    prev_batch_repeats_the_timeline
-        => "filling the gap gave",
     redacted_power_levels_split_the_state
         => "Carol is `None` at home and `join` away",
-    relations_give_the_text_of_a_redacted_message
-        => "/relations of a redacted message has its text",
     scrolling_forward_skips_an_absence
         => "the scroll reached the present and skipped",
-    sync_goes_backwards_after_an_unban
-        => "Bob's syncs had the room's events in the order",
 }
