@@ -113,6 +113,8 @@ known_issues! { load:
 }
 
 known_issues! { reviews:
+    a_crafted_change_of_state_counts_only_elsewhere
+        => "the room goes on, but without the change of profile",
     a_dead_moderators_change_never_counts
         => "the dead moderator's topic never counts",
     a_delegate_blanks_a_message_for_good
@@ -135,8 +137,12 @@ known_issues! { reviews:
         => "Alice's receipt is on the last message, and the room has",
     a_lazy_client_keeps_outdated_members_after_a_long_absence
         => "the client goes on showing a member who has left",
+    a_lone_resident_makes_our_user_leave
+        => "a server without power made the room's only admin leave",
     a_lost_event_leaves_an_old_head_that_resets_the_state
         => "our state differs from the resident's",
+    a_members_deep_invite_hides_a_ban
+        => "Bob is shown the member's invite, and not his ban",
     a_plain_server_that_lost_a_ban_is_not_told_again
         => "a server that still acts as a member is not told of the ban again",
     a_room_whose_name_was_redacted_has_no_heroes
@@ -153,6 +159,8 @@ known_issues! { reviews:
         => "an ACL that shuts out our own server was sent",
     an_event_counts_that_cites_made_up_power_levels
         => "an event that cites made-up power levels counts in our state",
+    an_event_refused_in_a_success_never_comes
+        => "the change was refused in a transaction that succeeded",
     an_invite_waits_for_full_state
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
