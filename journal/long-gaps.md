@@ -51,3 +51,9 @@ else, so its EDUs are taken in any case, and after a minute the busy room's even
 A shelved event is read from disk once more. Shelved messages are not shown early, so if later ones pass the gap, more of them go only into `/messages`.
 An honest gap that takes over eight minutes is bridged at its newer end while it is still being fetched. Messages in it may then
 soft-fail if their senders have since left.
+
+## What still fails
+
+`away-for-long` was run once, at `e31a172` on a busy machine. The server took in all but about 300 of 100,000 missed events within 80 s of the load's end, and the rest
+at about three a second. When the last had come, its state had 10 wrong entries and lacked 11, and it held 13 honest messages that it did not show. That breaks `converge`
+and `saved`. The cause is not traced, nor whether it would have healed later. Its peak memory was 922 MiB, of a small server's 1 GiB.
