@@ -127,11 +127,14 @@ impl Model {
         for id in self.order.iter().rev() {
             let event = &self[id].event;
             let follows_a_head = event.prev_events().iter().any(|parent| counted.contains(parent));
+            let is_allowed = || self.oracle.ruma_allows(&self[id], state);
             if cited.contains(id) {
                 cited.extend(event.prev_events());
-            } else if !(is_in_room(event.sender().server_name())
-                || follows_a_head && self.oracle.ruma_allows(&self[id], state))
-            {
+            } else if !match is_in_room(event.sender().server_name()) {
+                // An invite that needs no signature is no server's, whatever it claims (ruling 4).
+                true => event.author().is_some() || is_allowed(),
+                false => follows_a_head && is_allowed(),
+            } {
                 aside.insert(id.clone());
             }
         }
