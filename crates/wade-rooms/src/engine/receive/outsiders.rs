@@ -203,7 +203,9 @@ impl Engine {
             // One that was readmitted just now may descend from it.
             if self.tips.lasting().server_of(tip.hash()).is_some()
                 && (self.has_server_of(state, &tip)?
-                    || self.follows_a_head(&tip)? && self.lets_in(AuthMode::Full, state, &tip)?)
+                    || (self.follows_a_head(&tip)?
+                        || self.is_unsigned_in_a_members_name(state, &tip)?)
+                        && self.lets_in(AuthMode::Full, state, &tip)?)
                 && self.outsiders.readmitted.1.insert(tip.index)
             {
                 // It stays among the tips until it is cited, for a re-authorization to find it there.
@@ -212,6 +214,12 @@ impl Engine {
             }
         }
         Ok(has_any)
+    }
+
+    /// Such an invite would count if it came now and were allowed, so an earlier copy must too.
+    fn is_unsigned_in_a_members_name(&self, state: State, event: &Event) -> Result<bool> {
+        let claimed = Prefix::server(event.sender().server_name());
+        Ok(event.author().is_none() && state.tally(&self.buffer, claimed)?.joined > 0)
     }
 
     fn follows_a_head(&mut self, event: &Event) -> Result<bool> {
