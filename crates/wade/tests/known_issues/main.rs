@@ -2,7 +2,8 @@
 //! real servers and scripted peers, and ends in `holds`, `BROKEN` or `could not run`.
 //!
 //! Each test expects its story to break in one particular way, so it fails once the bug is gone.
-//! Then write the ordinary test for the fix, and delete the story and the README's line.
+//! Then write the ordinary test for the fix, and delete the story and the README's line. A story that
+//! shows more than an ordinary test could is listed under `fixed!` instead, and must hold.
 
 use std::{fs, path::Path, process::Command};
 
@@ -13,6 +14,20 @@ macro_rules! known_issues {
             #[test]
             #[ignore = "run by `cargo xtask known-issues`"]
             #[should_panic(expected = $words)]
+            fn $name() {
+                crate::play(stringify!($name));
+            }
+        )*}
+    };
+}
+
+/// Stories of bugs that are fixed.
+#[expect(unused_macros, reason = "there is no such story yet")]
+macro_rules! fixed {
+    ($folder:ident: $($name:ident,)*) => {
+        mod $folder {$(
+            #[test]
+            #[ignore = "run by `cargo xtask known-issues`"]
             fn $name() {
                 crate::play(stringify!($name));
             }
