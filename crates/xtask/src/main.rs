@@ -11,6 +11,7 @@ use std::{
     env, fs,
     os::unix::process::CommandExt,
     process::{Command, ExitCode},
+    thread,
 };
 
 use anyhow::{Result, anyhow, bail};
@@ -48,7 +49,13 @@ fn test() -> Result<()> {
     interop::install()?;
     postgres::install()?;
     run(&mut cargo("fmt --all --check"))?;
-    run(&mut cargo("clippy --locked --workspace --all-targets -- --deny warnings"))?;
+    // Side by side, since the optimized build ends with minutes on one core. No test runs meanwhile.
+    thread::scope(|scope| {
+        let optimized = scope.spawn(lab);
+        run(&mut cargo("clippy --locked --workspace --all-targets -- --deny warnings"))?;
+        run(&mut cargo("test --locked --workspace --no-run"))?;
+        optimized.join().expect("running a program does not panic")
+    })?;
     run(&mut cargo("test --locked --workspace"))?;
     postgres::test(&[])?;
     interop::test(&[])?;
