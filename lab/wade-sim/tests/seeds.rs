@@ -9,17 +9,11 @@ fn simulate(arguments: &[&str]) -> (String, bool) {
     (String::from_utf8_lossy(&output.stdout).into_owned(), output.status.success())
 }
 
-/// A known issue: a server that has been put out of the room goes on asking for states. In this seed it
-/// asks 3,800 times, which takes most of a seed's CPU time, and all of it on a busy machine.
-const KNOWN_FAILURE: &str = "seed 49 failed: the simulation ended with signal: 9 (SIGKILL)";
-
 /// `WADE_SEEDS=1000..2000` chooses others.
 #[test]
 fn no_seed_breaks_a_promise() {
     let (report, has_passed) = simulate(&[]);
-    let failures = report.lines().filter(|line| line.starts_with("seed "));
-    let is_known = failures.eq([KNOWN_FAILURE]) && report.contains(" 1 seeds failed");
-    assert!(has_passed || is_known, "{report}");
+    assert!(has_passed, "{report}");
     if std::env::var_os("WADE_SEEDS").is_none() {
         let ordeals = [
             "syncs with partial state",

@@ -39,7 +39,8 @@ const LINGER: Duration = Duration::from_secs(60);
 const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 
 /// Once our users have left, peers serve us only what shows why, or what brings us back. So after
-/// each push we search for this long, which allows for asking for a state instead of a parent.
+/// each push we search for this long, which allows for asking for a state instead of a parent. Then
+/// the driver rests until the next push. It does not end, since its searches' back-off would end with it.
 const SEARCH_WHILE_OUT: Duration = Duration::from_mins(5);
 
 /// Each may fetch and authorize 2,000 events, and a member can bring it about.
@@ -112,7 +113,7 @@ impl Driver {
     pub(super) async fn run(mut self) {
         let (mut watch, mut last_needed) = (self.room.watch(), Instant::now());
         let mut last_live = Instant::now();
-        while last_needed.elapsed() < LINGER && last_live.elapsed() < SEARCH_WHILE_OUT {
+        while last_needed.elapsed() < LINGER {
             let status = watch.borrow_and_update().clone();
             if status.is_live() || status.missing != self.wants {
                 last_live = Instant::now();
@@ -124,7 +125,15 @@ impl Driver {
             if is_new_resync && let Ok(witnesses) = Witnesses::named_in(&self.room).await {
                 self.sources.include(witnesses.all());
             }
+            let is_resting = is_needed && last_live.elapsed() >= SEARCH_WHILE_OUT;
+            // Our own tasks make commits too, and those are no push.
+            if is_resting && self.tasks.is_empty() {
+                let Ok(()) = watch.changed().await else { return };
+                (last_live, last_needed) = (Instant::now(), Instant::now());
+                continue;
+            }
             let due = self.gaps.next_due().into_iter().chain(self.states.next_due()).min();
+            let due = due.filter(|_| !is_resting);
             tokio::select! {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
