@@ -120,7 +120,8 @@ impl Directory {
         let mut found = Vec::new();
         for room in BTreeSet::from_iter(listed).iter().filter_map(|id| self.live_room(id)) {
             let summary = Summary::of(&room.view())?;
-            found.extend(passes(&query.filter, &summary.room).then_some(summary));
+            let is_shown = summary.is_for_anybody() && passes(&query.filter, &summary.room);
+            found.extend(is_shown.then_some(summary));
         }
         found.sort_by_cached_key(|Summary { room, .. }| {
             (Reverse(room.num_joined_members), room.room_id.clone())

@@ -48,6 +48,13 @@ impl From<RoomSummary> for Summary {
 }
 
 impl Summary {
+    /// Whether anybody could read the room, join it or knock on it.
+    pub(crate) fn is_for_anybody(&self) -> bool {
+        use JoinRuleSummary::{Knock, KnockRestricted, Public};
+        self.room.world_readable
+            || matches!(self.room.join_rule, Public | Knock | KnockRestricted(_))
+    }
+
     /// No authorization rule checks most of these fields, so one of the wrong type is left out.
     pub(crate) fn of(view: &View) -> wade_rooms::Result<Self> {
         let state = view.status().state;
@@ -99,12 +106,7 @@ impl Directory {
     pub(crate) async fn may_preview(&self, asker: &Asker, summary: &Summary) -> Result<bool> {
         let room = &summary.room;
         let allowed: &[OwnedRoomId] = match &room.join_rule {
-            _ if room.world_readable => return Ok(true),
-            JoinRuleSummary::Public
-            | JoinRuleSummary::Knock
-            | JoinRuleSummary::KnockRestricted(_) => {
-                return Ok(true);
-            }
+            _ if summary.is_for_anybody() => return Ok(true),
             JoinRuleSummary::Restricted(restricted) => &restricted.allowed_room_ids,
             _ => &[],
         };
