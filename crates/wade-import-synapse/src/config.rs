@@ -46,6 +46,13 @@ pub(crate) struct Config {
     pub takes_own_passwords: bool,
     /// Whether Synapse shuts out an account that is past its expiry date.
     pub expires_accounts: bool,
+    /// `None` if Synapse follows no retention policy, not even a room's own.
+    pub retention: Option<Retention>,
+}
+
+pub(crate) struct Retention {
+    /// For the messages of a room that has no policy.
+    pub default_lifetime_ms: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -65,6 +72,8 @@ struct Yaml {
     password_config: Option<Passwords>,
     #[serde(default)]
     account_validity: Value,
+    #[serde(default)]
+    retention: Value,
     #[serde(default)]
     matrix_authentication_service: Value,
     #[serde(default)]
@@ -134,8 +143,30 @@ impl Config {
                 && passwords.enabled.is_none_or(|enabled| enabled == true)
                 && passwords.localdb_enabled != Some(false),
             expires_accounts: yaml.account_validity["enabled"] == true,
+            retention: (yaml.retention["enabled"] == true).then(|| Retention {
+                default_lifetime_ms: milliseconds(
+                    &yaml.retention["default_policy"]["max_lifetime"],
+                ),
+            }),
         })
     }
+}
+
+/// A duration is a number of milliseconds, or a text such as `30d`.
+fn milliseconds(duration: &Value) -> Option<i64> {
+    const DAY: i64 = 86_400_000;
+    const UNITS: [(char, i64); 6] = [
+        ('s', 1000),
+        ('m', 60_000),
+        ('h', 3_600_000),
+        ('d', DAY),
+        ('w', 7 * DAY),
+        ('y', 365 * DAY),
+    ];
+    let Some(text) = duration.as_str() else { return duration.as_i64() };
+    let with_unit = UNITS.into_iter().find_map(|(unit, ms)| Some((text.strip_suffix(unit)?, ms)));
+    let (count, unit) = with_unit.unwrap_or((text, 1));
+    Some(count.trim().parse::<i64>().ok()?.saturating_mul(unit))
 }
 
 impl Database {

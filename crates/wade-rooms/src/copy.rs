@@ -110,6 +110,12 @@ impl RoomCopy {
         Ok(())
     }
 
+    /// Replaces stored events with their redacted forms for good, unless authorization needs them whole.
+    pub fn erase(&mut self, events: &[Arc<Event>]) -> Result<()> {
+        self.commit()?;
+        self.copier.engine().erase_all(events)
+    }
+
     pub fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
         self.changes += edits.len();
         self.copier.engine().edit_state(state, edits)

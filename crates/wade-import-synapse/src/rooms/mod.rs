@@ -5,6 +5,7 @@
 //! Synapse's heads and compared with Synapse's own, and what was [`undelivered`] is queued.
 
 mod events;
+mod hidden;
 mod redactions;
 mod states;
 mod timeline;
@@ -82,6 +83,7 @@ fn copy_room(
     let mut undelivered = Undelivered::read(steps, id)?;
     let passed = timeline::copy(&mut events, &mut undelivered, progress)?;
     redactions::keep_in_force(&mut events)?;
+    hidden::erase(&mut events, steps.config)?;
 
     let heads = "SELECT event_id FROM event_forward_extremities WHERE room_id = $1";
     let heads: Vec<(OwnedEventId,)> = steps.source.all(heads, &[id.into()])?;

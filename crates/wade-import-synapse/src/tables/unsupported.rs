@@ -18,8 +18,8 @@ const LISTS: &[(&str, &str)] = &[
     ),
 ];
 
-/// The same for what Synapse hides from clients, and we would show.
-const HIDDEN: &[(&str, &str)] = &[
+/// The same for the rules by which Synapse hides messages.
+const HIDING: &[(&str, &str)] = &[
     ("erasures of deactivated users", "SELECT user_id FROM erased_users"),
     (
         "redactions that came with a ban",
@@ -29,8 +29,8 @@ const HIDDEN: &[(&str, &str)] = &[
 ];
 
 pub(super) fn list(steps: Steps<'_>) -> Result<()> {
-    let shown = "WADE SHOWS THE MESSAGES THAT THEY HID, to whoever history visibility allows";
-    for (lists, reason) in [(LISTS, NO_SUCH_FEATURE), (HIDDEN, shown)] {
+    let erased = "what they hid is erased, but Wade hides nothing that comes or is due later";
+    for (lists, reason) in [(LISTS, NO_SUCH_FEATURE), (HIDING, erased)] {
         for (what, sql) in lists {
             steps.leave_behind(what, reason, &format!("{sql} ORDER BY 1"))?;
         }

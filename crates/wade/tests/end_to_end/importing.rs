@@ -3,11 +3,11 @@
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 use rusqlite::Connection;
-use serde_json::json;
+use serde_json::{Value, json};
 use wade_lab_room::{Form, Room, RoomSpec};
 
 use crate::{
-    harness::{Server, World},
+    harness::{Server, World, escape, texts},
     media::download_path,
 };
 
@@ -49,12 +49,22 @@ const ADAS_TOKEN: &str = "syt_YWRh_VIBZGdYbeJYfJWDLqJIf_2bpnN5";
 
 /// A server that has taken over from a database of Synapse 1.163, after `change` was made to that.
 async fn after_synapse(world: &World, synapse: &Path, change: &str) -> Server {
+    after_synapse_with(world, synapse, change, json!({})).await
+}
+
+async fn after_synapse_with(
+    world: &World,
+    synapse: &Path,
+    change: &str,
+    retention: Value,
+) -> Server {
     let (mut server, database) = (Server::new(world), synapse.join("synapse.db"));
     let saved = include_bytes!("../samples/synapse-with-hidden-redactions.sqlite.zst");
     fs::write(&database, zstd::decode_all(&saved[..]).unwrap()).unwrap();
     Connection::open(database).unwrap().execute_batch(change).unwrap();
     let settings = json!({
         "server_name": NAME,
+        "retention": retention,
         "signing_key": format!("ed25519 a {}", "A".repeat(43)),
         "database": { "name": "sqlite3", "args": { "database": "synapse.db" } },
     });
@@ -81,7 +91,6 @@ async fn what_synapse_showed_redacted_stays_redacted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an import shows a message that had expired")]
 async fn what_synapse_hid_as_expired_stays_hidden() {
     const MESSAGE: &str = "1FXCfu211jK6SdPS2iRLxGdy_PkThRHGXPRK77EGwyY";
     let (world, change) =
@@ -89,7 +98,7 @@ async fn what_synapse_hid_as_expired_stays_hidden() {
     let server = after_synapse(&world, &world.folder("synapse"), &change).await;
     let path = format!("/rooms/%21bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4/event/%24{MESSAGE}");
     let body = &server.client().with_token(ADAS_TOKEN).get(&path).await.body["content"]["body"];
-    assert!(body.is_null(), "known issue: an import shows a message that had expired");
+    assert!(body.is_null(), "an import shows a message that had expired");
 }
 
 #[tokio::test]
@@ -109,5 +118,27 @@ async fn an_import_follows_no_link_out_of_the_media_folder() {
     for (id, status) in [("aaaaplain", 200), ("aaaasame", 200), ("aaaasecret", 404)] {
         let answer = ada.get(&download_path(&format!("{NAME}/{id}"))).await;
         assert_eq!(answer.status, status, "{id}");
+    }
+}
+
+/// Ada's two messages that are not in purged history have the stream orderings 19 and 20.
+#[tokio::test]
+async fn what_synapse_hid_with_a_ban_an_erasure_or_a_retention_policy_is_erased() {
+    const ROOM: &str = "!bCTc6hejETc0iTQmmYB__sv-IjIa0BxFVfM_QkrI8b4";
+    let ban =
+        format!("INSERT INTO room_ban_redactions VALUES ('{ROOM}', '@ada:{NAME}', '$ban', 20)");
+    let erasure = format!("INSERT INTO erased_users VALUES ('@ada:{NAME}')");
+    let old = "UPDATE events SET origin_server_ts = 9000000000000;
+               UPDATE events SET origin_server_ts = 1 WHERE stream_ordering = 19";
+    let policy = |is_on| json!({ "enabled": is_on, "default_policy": { "max_lifetime": "1y" } });
+    for (change, is_on, shown) in
+        [(&*ban, false, 1), (&erasure, false, 0), (old, true, 1), (old, false, 2)]
+    {
+        let world = World::new();
+        let server =
+            after_synapse_with(&world, &world.folder("synapse"), change, policy(is_on)).await;
+        let path = format!("/rooms/{}/messages?dir=b&limit=10", escape(ROOM));
+        let page = server.client().with_token(ADAS_TOKEN).get(&path).await.ok();
+        assert_eq!(texts(&page["chunk"], "/content/body").len(), shown, "{change}");
     }
 }

@@ -60,6 +60,13 @@ impl Engine {
         Ok(!due.is_empty())
     }
 
+    /// Erases those of `events` that can be, with no redaction. Nothing may be uncommitted.
+    pub(crate) fn erase_all(&mut self, events: &[Arc<Event>]) -> Result<()> {
+        let mut edits = Edits::new(self);
+        events.iter().filter(|it| is_erasable(it)).try_for_each(|it| edits.erase(it))?;
+        self.commit_edits(edits)
+    }
+
     fn has_pending_redaction(&self, target: EventHash) -> Result<bool> {
         for redaction in self.cache().store.redactions(self.cache().number, target)? {
             if self.pending.get(self.buffer.event(redaction)?.id()).is_some() {
