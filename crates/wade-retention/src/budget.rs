@@ -71,8 +71,10 @@ impl Holding {
 /// Which room is to give up rows, and those before which row, so that `excess` of the `used` bytes go.
 pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize, LogIndex)> {
     let (target, all) = (used.saturating_sub(excess), rooms.iter().map(|it| it.bytes).sum::<u64>());
-    // Uploads and all else that cannot expire have half of the budget at most at the rooms' cost.
-    let share = share_of(all.saturating_sub(excess).max(target / 2), rooms);
+    // Uploads, and rooms that can give nothing however many they are, have half of the budget at most
+    // at the cost of the other rooms.
+    let share = share_of(all.saturating_sub(excess), rooms.iter())
+        .max(share_of(target / 2, rooms.iter().filter(|room| room.can_give())));
     let over = rooms.iter().enumerate().filter(|(_, room)| room.bytes > share && room.can_give());
     let (at, room) = over.max_by_key(|(_, room)| room.bytes)?;
     // The rows that are shown are only a part of what it holds, so this is too few rather than too many.
@@ -81,10 +83,10 @@ pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize
 }
 
 /// The most that each room may hold, if they are all to fit in `space`.
-fn share_of(mut space: u64, rooms: &[Holding]) -> u64 {
-    let mut sizes = Vec::from_iter(rooms.iter().map(|room| room.bytes));
+fn share_of<'r>(mut space: u64, rooms: impl Iterator<Item = &'r Holding>) -> u64 {
+    let mut sizes = Vec::from_iter(rooms.map(|room| room.bytes));
     sizes.sort_unstable();
-    for (bytes, left) in sizes.into_iter().zip((1..=rooms.len() as u64).rev()) {
+    for (&bytes, left) in sizes.iter().zip((1..=sizes.len() as u64).rev()) {
         if bytes > space / left {
             return space / left;
         }
@@ -130,17 +132,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(
-        expected = "known issue: what cannot expire in many rooms costs another its history"
-    )]
     fn no_room_pays_for_many_that_cannot() {
         let mut rooms = Vec::from_iter((0..20).map(|_| room(&[(0, 9_000)], 0)));
         rooms.push(room(&[(0, 10_000)], 10_000));
         let chosen = choose(&rooms, 90_000_000, 190_000_000);
-        assert_eq!(
-            chosen, None,
-            "known issue: what cannot expire in many rooms costs another its history"
-        );
+        assert_eq!(chosen, None, "what cannot expire in many rooms costs another its history");
     }
 
     #[test]
