@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::ControlFlow};
 
 use serde_json::{Value, json};
+use wade_graph::Prefix;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_media::{Media, MediaUri};
 use wade_rooms::{LogEntry, Room, Rooms, View};
@@ -14,9 +15,6 @@ use crate::{
     page::{Direction, Page, with_next},
     rooms, users,
 };
-
-/// Where a message, an avatar or a sticker names a file.
-const URI_FIELDS: [&str; 2] = ["/url", "/info/thumbnail_url"];
 
 pub(crate) async fn of_user(
     (store, media): (Store, Media),
@@ -125,13 +123,22 @@ async fn uploads(store: &Store, request: &Incoming) -> Result<Vec<MediaRecord>> 
     Ok(store.read(move |store| store.uploads_of(&user)).await?)
 }
 
-/// Those that the room's unencrypted events name.
+/// Those that the room's unencrypted events name. Its state may be older than its history.
 async fn mentioned_in(room: &Room) -> Result<BTreeSet<MediaUri>> {
+    let in_state = room.read(|view| -> wade_rooms::Result<_> {
+        let entries = view.status().state.known().entries(view, Prefix::ALL);
+        let mut events = entries.map(|it| Ok(it?.event)).collect::<wade_rooms::Result<Vec<_>>>()?;
+        events.sort_unstable();
+        let mut found = BTreeSet::new();
+        view.visit_shown(events, |shown| -> wade_rooms::Result<_> {
+            found.extend(MediaUri::all_in(shown.event.content().get()));
+            Ok(())
+        })?;
+        Ok(found)
+    });
     let visit = |_: &View, entry: &LogEntry, found: &mut BTreeSet<_>| {
-        let content: Value = entry.event.content_as().unwrap_or_default();
-        let uri = |field| MediaUri::parse(content.pointer(field)?.as_str()?);
-        found.extend(URI_FIELDS.into_iter().filter_map(uri));
+        found.extend(MediaUri::all_in(entry.event.content().get()));
         Ok(ControlFlow::Continue(()))
     };
-    Ok(history::search(room, BTreeSet::new(), visit).await?)
+    Ok(history::search(room, in_state.await?, visit).await?)
 }

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use wade_graph::{AuthEvents, Draft, Lookup, Slot};
 use wade_http::{Incoming, Json, MatrixError, Result};
-use wade_rooms::{LogEntry, Room, Rooms, View};
+use wade_rooms::{Error, LogEntry, Room, Rooms, View};
+use wade_store::Store;
 use wade_tasks::spawn;
 
 use crate::{admin::Admin, history};
@@ -65,12 +66,15 @@ struct Job {
 }
 
 pub(crate) async fn start(
-    (rooms, redactions): (Rooms, Redactions),
+    (store, rooms, redactions): (Store, Rooms, Redactions),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (user, body): (OwnedUserId, Body) = (request.path_arg(0)?, request.json()?);
     let mut rooms = rooms.all();
+    if !is_known(&store, &rooms, &user, user.server_name() == admin.user_id.server_name()).await? {
+        return Err(MatrixError::not_found("No such user"));
+    }
     rooms.retain(|room| body.rooms.is_empty() || body.rooms.iter().any(|id| id == room.id()));
     admin.did(format_args!("is redacting the messages of {user}"));
     let limit = body.limit.unwrap_or(DEFAULT_LIMIT);
@@ -98,18 +102,39 @@ pub(crate) async fn status(
     progress.map(Json).ok_or_else(|| MatrixError::not_found("No such job since the server started"))
 }
 
+/// Whether `user` has an account here, or may ever have been in one of `rooms`.
+async fn is_known(store: &Store, rooms: &[Room], user: &UserId, is_ours: bool) -> Result<bool> {
+    let (slot, user) = (Slot::member(user), user.to_owned());
+    if store.read(move |store| store.account(&user)).await?.is_some() {
+        return Ok(true);
+    }
+    for room in rooms {
+        match room.read(move |view| view.status().state.lookup(view, slot)).await? {
+            Lookup::Absent => {}
+            Lookup::Unknown if is_ours => {}
+            Lookup::Unknown | Lookup::Found(_) => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
 impl Job {
     async fn run_in(&self, room: &Room, progress: &mut Progress) -> wade_rooms::Result<()> {
         let (user, admin) = (self.user.clone(), self.admin.clone());
-        let sender = room.read(move |view| redactor(view, &user, admin)).await?;
+        let senders = room.read(move |view| redactors(view, &user, admin)).await?;
         for message in self.messages_in(room).await? {
-            let outcome = match &sender {
-                Some(sender) => {
-                    let sent = room.send(self.draft(sender, &message), None).await;
-                    sent.map_err(|error| error.to_string())
+            let mut outcome =
+                Err("no admin of this server is in the room and may redact it".to_owned());
+            for sender in &senders {
+                match room.send(self.draft(sender, &message), None).await {
+                    // A user who has been muted may not even redact their own messages.
+                    Err(Error::Unauthorized(_)) => {}
+                    sent => {
+                        outcome = sent.map_err(|error| error.to_string());
+                        break;
+                    }
                 }
-                None => Err("no admin of this server is in the room and may redact it".to_owned()),
-            };
+            }
             match outcome {
                 Ok(_) => progress.redacted += 1,
                 Err(why) => drop(progress.failed_redactions.insert(message.to_string(), why)),
@@ -152,21 +177,22 @@ impl Job {
     }
 }
 
-/// Who sends the redactions: the user themselves, or else `admin`, or else another admin. No other
+/// Who may send the redactions: the user themselves, or else `admin`, or else another admin. No other
 /// user is ever spoken for. It takes no power to redact a user of one's own server.
-fn redactor(
+fn redactors(
     view: &View,
     user: &UserId,
     admin: OwnedUserId,
-) -> wade_rooms::Result<Option<OwnedUserId>> {
+) -> wade_rooms::Result<Vec<OwnedUserId>> {
+    let mut found = Vec::new();
     let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
     let powers = AuthEvents::select(view, view.status().state, &slots, &AuthEvents::default())?;
     for candidate in [user.to_owned(), admin].into_iter().chain(view.store().admins()?) {
         let is_ours = user.server_name() == view.status().us;
         if view.is_joined(&candidate)? && (is_ours || powers.may_redact(view.version(), &candidate))
         {
-            return Ok(Some(candidate));
+            found.push(candidate);
         }
     }
-    Ok(None)
+    Ok(found)
 }

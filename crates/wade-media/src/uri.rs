@@ -30,6 +30,16 @@ impl MediaUri {
         Self::new(server_name.try_into().ok()?, media_id.to_owned()).ok()
     }
 
+    /// Every `mxc://` URI in `text`, which may be JSON with HTML in it.
+    pub fn all_in(text: &str) -> impl Iterator<Item = Self> {
+        text.split("mxc://").skip(1).filter_map(|rest| {
+            let (server_name, rest) = rest.split_once('/')?;
+            let id =
+                rest.split(|c: char| !c.is_ascii_alphanumeric() && !"-_".contains(c)).next()?;
+            Self::new(server_name.try_into().ok()?, id.to_owned()).ok()
+        })
+    }
+
     /// Any user who knows the ID may download the file, so it cannot be guessed.
     pub(crate) fn random(server_name: OwnedServerName) -> Self {
         Self { server_name, media_id: Alphanumeric.sample_string(&mut rand::rng(), 24) }

@@ -50,3 +50,19 @@ async fn a_file_in_quarantine_is_served_to_nobody_and_a_deleted_one_leaves_the_d
     }
     assert_eq!(count_files(&home), 0);
 }
+
+#[tokio::test]
+async fn the_quarantine_of_a_room_covers_every_way_to_name_a_file() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, eve) = (home.user("ada").await, hub.user("eve").await);
+    let room = eve.create_public_room().await;
+    let avatar = json!({ "avatar_url": "mxc://a.test/avatar" });
+    eve.put(&format!("/profile/{}/avatar_url", eve.id), avatar).await.ok();
+    ada.join(&room, hub.name()).await;
+    ada.state(&room).await;
+    let html = r#"<img src="mxc://a.test/in-line_1"><img src='mxc://[::1]:8448/inline2'>"#;
+    let edit = json!({ "m.new_content": { "url": "mxc://a.test/edit" }, "formatted_body": html });
+    ada.send(&room, "m.room.message", edit).await;
+    assert_eq!(last_word(&wade(&home, &format!("media quarantine {room}")).await), "4");
+}

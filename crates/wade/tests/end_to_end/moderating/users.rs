@@ -110,3 +110,20 @@ async fn all_messages_of_a_user_are_redacted_by_themselves_or_by_an_admin_who_ma
     wade(&home, &redact_mal).await;
     both_read(&["Stop"]).await;
 }
+
+#[tokio::test]
+async fn a_muted_users_messages_are_redacted_by_an_admin_and_a_misspelt_name_is_refused() {
+    let home = World::new().wade().await;
+    let (ada, eve) = (home.user("ada").await, home.user("eve").await);
+    wade(&home, "users promote ada").await;
+    let room = ada.create_public_room().await;
+    eve.join(&room, home.name()).await;
+    eve.say(&room, "Spam").await;
+    ada.set_state(&room, "m.room.power_levels", json!({ "users": { &eve.id: -1 } })).await;
+    wade(&home, "users redact eve").await;
+    assert!(ada.history(&room).await.is_empty());
+    for name in ["evw", "@eve:other.test"] {
+        let complaint = try_wade(&home, &format!("users redact {name}")).await.unwrap_err();
+        assert!(complaint.contains("No such user"), "{complaint}");
+    }
+}
