@@ -114,12 +114,16 @@ impl Store {
 }
 
 impl Batch {
-    /// Remembers a device's tokens, which are about to be replaced, among its last `kept`.
+    /// Remembers a device's tokens, which are about to be replaced, among its last `kept`. The pair
+    /// that it last refreshed with stays, since it may have had no answer since.
     pub fn retire_tokens(&mut self, user: &UserId, device: &DeviceId, kept: u32) {
         self.push(
             "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2
              AND token_hash NOT IN (SELECT token_hash FROM retired_tokens
-                WHERE user_id = ?1 AND device_id = ?2 ORDER BY position DESC LIMIT ?3)",
+                WHERE user_id = ?1 AND device_id = ?2 ORDER BY position DESC LIMIT ?3)
+             AND position NOT IN (SELECT r.position FROM devices d
+                JOIN retired_tokens r ON r.token_hash = d.previous_refresh_hash
+                WHERE d.user_id = ?1 AND d.device_id = ?2)",
             params![user, device, kept],
         );
         for sql in [

@@ -237,7 +237,6 @@ async fn element_call_finds_livekit_in_both_places_where_it_looks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: after many lost refreshes a token gets a hard logout")]
 async fn a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost() {
     let server = World::new().wade().await;
     server.user("ada").await;
@@ -251,6 +250,6 @@ async fn a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost() {
     let refusal = client.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
     assert_eq!(
         refusal["soft_logout"], true,
-        "known issue: after many lost refreshes a token gets a hard logout"
+        "after many lost refreshes a token gets a hard logout"
     );
 }
