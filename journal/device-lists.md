@@ -60,4 +60,5 @@ A user can invent a token, so the versions jump only once in a run, and one-time
 Yes, with these limits. None was measured at full size.
 - Whoever joins a large encrypted room gets all its members in `changed`, once.
 - Copies of other servers' keys do not outlast a restart, so a query then fails for a server that is down. Clients retry.
-- A server that fetched a list while it was a stranger is remembered only if fewer than sixteen strangers are.
+- A server that fetched a list while it was a stranger is remembered only if fewer than sixteen strangers are. After that the list is announced to every
+  server that enters one of its user's tracked rooms.

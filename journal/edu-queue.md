@@ -49,6 +49,10 @@ the rest are first moved to a later position, which costs one commit. The same r
 
 ## What failed
 
+An EDU that is refused for two minutes is put aside, and its sender's later ones overtake it. Nothing tells a refusal that will end from one that will not,
+so keeping the order means that one EDU can stop its sender's keys for all of a server's users for good. Holding back only those for the same recipient comes to the same,
+since one EDU carries a room key for all of them. Olm decrypts messages in any order, so the order is what we give up.
+
 The first plan was to return a device's whole backlog in one sync, to keep the token simple. That can be
 of any size, so it was dropped before it was built.
 

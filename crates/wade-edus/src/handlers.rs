@@ -9,7 +9,6 @@ use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use wade_http::{MatrixError, Result};
-use wade_limits::sizes;
 
 type Handler =
     Arc<dyn Fn(OwnedServerName, &RawValue) -> Result<BoxFuture<'static, Result<()>>> + Send + Sync>;
@@ -25,6 +24,8 @@ impl EduHandlers {
     /// anything durable is on disk, and bear being given the same EDU again. If it fails with
     /// status 429 or 5xx, so does the transaction, and the origin repeats it. Any other failure
     /// means that the EDU is invalid.
+    ///
+    /// An EDU may be as large as a transaction, so `C` must take memory of about its text's size.
     pub fn register<C, F>(
         &self,
         edu_type: &'static str,
@@ -34,18 +35,12 @@ impl EduHandlers {
         F: Future<Output = Result<()>> + Send + 'static,
     {
         self.register_raw(edu_type, move |origin, content| {
-            // The content may become a tree. The slack is for JSON that is not canonical.
-            if content.get().len() > 4 * sizes::EDU {
-                tracing::warn!(%origin, edu_type, "an EDU is too large to be read");
-                return Err(MatrixError::too_large("It is too large"));
-            }
             let content = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
             Ok(handler(origin, content))
         });
     }
 
-    /// The same for EDUs that must not be lost, whatever their size. `handler` is given the text,
-    /// and must read it in memory of about that size.
+    /// The same for a `handler` that reads the text itself.
     pub fn register_raw<F>(
         &self,
         edu_type: &'static str,
@@ -114,6 +109,7 @@ mod tests {
     use parking_lot::Mutex;
     use ruma::server_name;
     use serde_json::{json, value::to_raw_value};
+    use wade_limits::sizes;
 
     use super::*;
 
@@ -134,7 +130,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: a large EDU of receipts is acknowledged and dropped")]
     async fn an_edu_that_is_too_large_is_either_taken_or_refused() {
         let (handlers, is_taken) = (EduHandlers::default(), Arc::new(Mutex::new(false)));
         let record = is_taken.clone();
@@ -147,7 +142,7 @@ mod tests {
         let is_refused = handlers.dispatch(server_name!("a.test"), edus).await.is_err();
         assert!(
             is_refused || *is_taken.lock(),
-            "known issue: a large EDU of receipts is acknowledged and dropped"
+            "a large EDU of receipts is acknowledged and dropped"
         );
     }
 }

@@ -7,40 +7,8 @@ use serde::{
     de::{IgnoredAny, MapAccess, SeqAccess, Visitor},
 };
 use serde_json::value::RawValue;
-use wade_http::Result;
+pub(crate) use wade_http::each_field;
 use wade_limits::encryption as limits;
-
-/// Calls `visit` with each field of `json`, until it fails. What is not an object has no fields.
-pub(crate) fn each_field<'j>(
-    json: &'j str,
-    visit: impl FnMut(&str, &'j RawValue) -> Result<()>,
-) -> Result<()> {
-    struct Fields<'o, F>(F, &'o mut Result<()>);
-
-    impl<'j, F: FnMut(&str, &'j RawValue) -> Result<()>> Visitor<'j> for Fields<'_, F> {
-        type Value = ();
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("an object")
-        }
-
-        fn visit_map<M: MapAccess<'j>>(mut self, mut map: M) -> Result<(), M::Error> {
-            while self.1.is_ok()
-                && let Some((name, value)) = map.next_entry::<&RawValue, _>()?
-            {
-                // A name with half of a surrogate pair is no string, and is passed over alone.
-                if let Ok(name) = serde_json::from_str::<String>(name.get()) {
-                    *self.1 = self.0(&name, value);
-                }
-            }
-            Ok(())
-        }
-    }
-
-    let mut outcome = Ok(());
-    serde_json::Deserializer::from_str(json).deserialize_map(Fields(visit, &mut outcome)).ok();
-    outcome
-}
 
 /// Whether `json` is an object that those whom we pass it on to will be able to parse.
 pub(crate) fn is_shallow_object(json: &RawValue) -> bool {

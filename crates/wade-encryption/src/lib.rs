@@ -4,6 +4,7 @@
 //! keeps backups that it cannot read. Clients and other servers ask much the same of it, so both
 //! APIs use this crate. It never sees a private key or a plain text, and never changes a room.
 
+mod answers;
 mod backups;
 mod checks;
 mod device_lists;

@@ -106,7 +106,7 @@ impl OneTimeKeys {
     ) -> Result<ClaimAnswer> {
         checks::users(claims.len(), limits::USERS_PER_REQUEST)?;
         let (local, remote) = self.peers.partition(claims);
-        let (local, (answers, failures)) = tokio::join!(
+        let (local, (answers, failures, _turn)) = tokio::join!(
             self.claim_local(local, false),
             self.peers.ask(claimer, remote, wait, claim::Request::new)
         );

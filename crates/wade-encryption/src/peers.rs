@@ -10,15 +10,15 @@ use futures_util::future::join_all;
 use http::StatusCode;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde_json::{Value, json, value::RawValue};
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
 use wade_net::{Error, FederationRequest, Limits, Transport};
 use wade_rooms::Rooms;
 
-use crate::checks;
+use crate::{
+    answers::{AnswerBudget, Held, Holder, Turn},
+    checks,
+};
 
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that did not answer, in the form that clients are told.
@@ -30,26 +30,20 @@ pub(crate) struct Answer<T> {
     pub json: Box<RawValue>,
 }
 
-/// The bytes that one server's answers may still have.
-struct Allowance<'a> {
-    own: usize,
-    /// What all the servers share. They use it one at a time.
-    spare: &'a Mutex<usize>,
-}
-
 #[derive(Clone)]
 pub(crate) struct Peers {
     server_name: OwnedServerName,
     rooms: Rooms,
     transport: Transport,
     strangers_contacted: Arc<RateLimiter<OwnedUserId>>,
+    budget: AnswerBudget,
 }
 
 impl Peers {
     pub(crate) fn new(server_name: OwnedServerName, rooms: Rooms, transport: Transport) -> Self {
         let strangers_contacted =
             RateLimiter::new(limits::STRANGERS_CONTACTED, RateLimits::Enforced).into();
-        Self { server_name, rooms, transport, strangers_contacted }
+        Self { server_name, rooms, transport, strangers_contacted, budget: AnswerBudget::new() }
     }
 
     pub(crate) fn is_local(&self, user: &UserId) -> bool {
@@ -104,41 +98,47 @@ impl Peers {
         users: ByUser<T>,
         wait: Option<Duration>,
         request: fn(ByUser<T>) -> R,
-    ) -> (Vec<Answer<T>>, Failures) {
+    ) -> (Vec<Answer<T>>, Failures, Turn) {
         let wait = wait.unwrap_or(limits::DEFAULT_WAIT).min(limits::LONGEST_WAIT);
         let failure = |status: u16| json!({ "status": status, "message": "No usable answer" });
         let refused = self.charge_for_strangers(asker, &users).into_keys();
         let mut failures = Failures::from_iter(refused.map(|server| (server, failure(429))));
-        let (all_users, mut by_server) = (users.len(), BTreeMap::<_, Vec<_>>::new());
+        let mut by_server = BTreeMap::<_, Vec<_>>::new();
         for (user, question) in
             users.into_iter().filter(|(user, _)| !failures.contains_key(user.server_name()))
         {
             by_server.entry(user.server_name().to_owned()).or_default().push((user, question));
         }
-        let (spare, mut asking) = (&Mutex::new(sizes::DEVICE_KEYS), Vec::new());
-        let least = limits::ANSWER_BYTES_BY_SERVER / by_server.len().max(1);
+        let (holder, mut asking) = (self.budget.holder(), Vec::new());
         for (turn, (server, users)) in (0..).zip(by_server) {
-            let own = least.max(limits::ANSWER_BYTES / all_users * users.len());
+            let holder = &holder;
             asking.push(async move {
                 if turn > 0 {
                     sleep(limits::ASKING_INTERVAL * turn).await;
                 }
-                let (allowance, mut answers) = (Allowance { own, spare }, Vec::new());
-                let asking = self.ask_in_parts(&server, &users, request, allowance, &mut answers);
+                let mut answers = Vec::new();
+                let asking = self.ask_in_parts(&server, &users, request, holder, &mut answers);
                 let outcome = timeout(wait, asking).await.unwrap_or(Err(Error::TimedOut));
                 (server, answers, outcome)
             });
         }
-        let mut all_answers = Vec::new();
-        for (server, answers, outcome) in join_all(asking).await {
-            all_answers.extend(answers);
+        let outcomes = join_all(asking).await;
+        let bytes = outcomes.iter().flat_map(|(_, it, _)| it).map(|(_, held)| held.bytes).sum();
+        let (turn, mut all_answers) = (holder.complete(bytes).await, Vec::new());
+        for (server, answers, mut outcome) in outcomes {
+            for (asked, held) in answers {
+                match held.take().await {
+                    Some(json) => all_answers.push(Answer { asked, json }),
+                    None => outcome = Err(Error::bad_answer("there is no room for it")),
+                }
+            }
             if let Err(error) = outcome {
                 tracing::debug!(%server, %error, "a server did not give its users' keys");
                 let status = error.refusal().map_or(503, |refusal| refusal.status.as_u16());
                 failures.insert(server, failure(status));
             }
         }
-        (all_answers, failures)
+        (all_answers, failures, turn)
     }
 
     /// A question or an answer that is too large is halved, so that one user hides nobody else's keys.
@@ -147,22 +147,15 @@ impl Peers {
         server: &ServerName,
         users: &[(OwnedUserId, T)],
         request: fn(ByUser<T>) -> R,
-        mut allowance: Allowance<'_>,
-        answers: &mut Vec<Answer<T>>,
+        holder: &Holder,
+        answers: &mut Vec<(ByUser<T>, Held)>,
     ) -> Result<(), Error> {
         let most = checks::users_per_peer_request(self.is_stranger(server));
         let (mut parts, mut outcome) = (VecDeque::from_iter(users.chunks(most)), Ok(()));
         while let Some(part) = parts.pop_front() {
             let asked = || ByUser::from_iter(part.iter().cloned());
-            let mut answer = self.send(server, request(asked()), &mut allowance.own).await;
-            if matches!(answer, Err(Error::BadAnswer(_))) && allowance.own < sizes::DEVICE_KEYS {
-                let mut spare = allowance.spare.lock().await;
-                if *spare > allowance.own {
-                    answer = self.send(server, request(asked()), &mut spare).await;
-                }
-            }
-            match answer {
-                Ok(json) => answers.push(Answer { asked: asked(), json }),
+            match self.send(server, request(asked())).await {
+                Ok(json) => answers.push((asked(), holder.hold(server, json))),
                 Err(error) if !may_be_too_large(&error) => return Err(error),
                 Err(error) if part.len() == 1 => outcome = Err(error),
                 Err(_) => parts.extend(part.chunks(part.len().div_ceil(2))),
@@ -171,21 +164,18 @@ impl Peers {
         outcome
     }
 
-    /// Takes the answer's size from `allowance`.
     async fn send(
         &self,
         server: &ServerName,
         request: impl FederationRequest,
-        allowance: &mut usize,
     ) -> Result<Box<RawValue>, Error> {
-        let size = Limits::up_to(sizes::DEVICE_KEYS.min(*allowance));
+        let size = Limits::up_to(sizes::DEVICE_KEYS);
         let answer = self.transport.send_raw(server, request, size).await?;
         let json: Box<RawValue> =
             serde_json::from_slice(answer.body()).map_err(Error::bad_answer)?;
         if !json.get().starts_with('{') {
             return Err(Error::bad_answer("it is not an object"));
         }
-        *allowance = allowance.saturating_sub(json.get().len());
         Ok(json)
     }
 }

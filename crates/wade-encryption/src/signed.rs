@@ -1,6 +1,6 @@
 //! A device key or cross-signing key: a JSON object that users and their devices sign.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue as Json, UserId,
@@ -83,6 +83,16 @@ impl Signed {
         self.edit(|tree| {
             let signatures = object_in(object_in(tree, "signatures"), user.as_str());
             signatures.insert(key_id.to_owned(), signature.into());
+        });
+    }
+
+    /// Drops the signatures by `user` with any key but this one and those of `devices`.
+    pub(crate) fn keep_signatures_of(&mut self, user: &UserId, devices: &[&Self]) {
+        let keys = devices.iter().copied().chain([&*self]).filter_map(Self::signing_key);
+        let known = BTreeSet::from_iter(keys.map(|(id, _)| id));
+        self.edit(|tree| {
+            object_in(object_in(tree, "signatures"), user.as_str())
+                .retain(|id, _| known.contains(id));
         });
     }
 

@@ -32,7 +32,6 @@ const EDU_TYPE: &str = "m.presence";
 const MAX_STATUS_BYTES: usize = 1024;
 /// About 10 MiB. Further users of other servers count as offline.
 const MAX_USERS: usize = 20_000;
-const MAX_PER_EDU: usize = 100;
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 /// Another server's user is offline after this long without a word. We repeat ours a little sooner.
 /// Both are what Synapse expects.
@@ -194,7 +193,10 @@ impl Presence {
     }
 
     async fn receive(self, origin: OwnedServerName, edu: PresenceContent) -> Result<()> {
-        for update in edu.push.into_iter().take(MAX_PER_EDU) {
+        if self.0.sharing.is_stranger(&origin) {
+            return Ok(());
+        }
+        for update in edu.push {
             let PresenceUpdate { user_id, presence, status_msg, last_active_ago, .. } = update;
             require_own_user(&origin, &user_id)?;
             let (sharing, user) = (self.0.sharing.clone(), user_id.clone());

@@ -1,16 +1,16 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName,
-    OwnedUserId, RoomId, UserId,
+    OwnedUserId, RoomId, ServerName, UserId,
     events::receipt::{self, ReceiptThread, ReceiptType},
 };
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 use wade_edus::EduHandlers;
-use wade_http::{MatrixError, Result};
+use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, receipts::Receipt};
 
@@ -21,8 +21,9 @@ const EDU_TYPE: &str = "m.receipt";
 const MAX_OWN_THREADS: u32 = 1000;
 /// Other servers' users' receipts only put a picture beside a message.
 const MAX_REMOTE_THREADS: u32 = 20;
-/// Each takes a read and a write. Synapse gathers a few seconds' worth into one EDU.
-const MAX_PER_EDU: usize = 500;
+const PER_COMMIT: usize = 500;
+/// One receipt, with its list of events. Real ones have about 100 bytes.
+const MAX_BYTES: usize = 64 << 10;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -31,12 +32,8 @@ pub struct Receipts {
     sharing: Sharing,
 }
 
-/// The EDU has one of these for each room. Only public receipts are federated.
-#[derive(Deserialize)]
-struct RoomReceipts {
-    #[serde(rename = "m.read", default)]
-    read: BTreeMap<OwnedUserId, ReceiptData>,
-}
+/// One receipt of an EDU: its room, its user, the event that it names, and the rest.
+type Claimed = (Arc<OwnedRoomId>, OwnedUserId, String, receipt::Receipt);
 
 /// Unlike ruma's, it takes any string for an event ID, as Synapse does.
 #[derive(Deserialize)]
@@ -49,7 +46,10 @@ impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let receipts = Self { store, sharing };
         let receiver = receipts.clone();
-        handlers.register(EDU_TYPE, move |origin, edu| receiver.clone().receive(origin, edu));
+        handlers.register_raw(EDU_TYPE, move |origin, content| {
+            let claimed = claimed_in(&origin, content)?;
+            Ok(receiver.clone().receive(origin, claimed))
+        });
         receipts
     }
 
@@ -90,24 +90,19 @@ impl Receipts {
         self.sharing.send([room_id], EDU_TYPE, &json!({ room_id: { "m.read": read } }))
     }
 
-    async fn receive(
-        self,
-        origin: OwnedServerName,
-        edu: BTreeMap<OwnedRoomId, RoomReceipts>,
-    ) -> Result<()> {
-        let all = edu.into_iter().flat_map(|(room, receipts)| {
-            receipts.read.into_iter().map(move |(user, data)| (room.clone(), user, data))
-        });
-        let mut batch = Batch::default();
-        for (room, user, data) in all.take(MAX_PER_EDU) {
-            match self.check(&origin, room, user, data).await {
-                Ok(receipt) => batch.set_receipt(&receipt, MAX_REMOTE_THREADS),
-                Err(error) if error.status().is_server_error() => return Err(error),
-                Err(error) => tracing::debug!(%origin, %error, "a receipt is invalid"),
+    async fn receive(self, origin: OwnedServerName, all: Vec<Claimed>) -> Result<()> {
+        for some in all.chunks(PER_COMMIT) {
+            let mut batch = Batch::default();
+            for claimed in some {
+                match self.check(&origin, claimed.clone()).await {
+                    Ok(receipt) => batch.set_receipt(&receipt, MAX_REMOTE_THREADS),
+                    Err(error) if error.status().is_server_error() => return Err(error),
+                    Err(error) => tracing::debug!(%origin, %error, "a receipt is invalid"),
+                }
             }
-        }
-        if !batch.is_empty() {
-            self.store.commit(batch).await?;
+            if !batch.is_empty() {
+                self.store.commit(batch).await?;
+            }
         }
         Ok(())
     }
@@ -116,15 +111,11 @@ impl Receipts {
     async fn check(
         &self,
         origin: &OwnedServerName,
-        room_id: OwnedRoomId,
-        user_id: OwnedUserId,
-        ReceiptData { data, mut event_ids }: ReceiptData,
+        (room_id, user_id, event_id, data): Claimed,
     ) -> Result<Receipt> {
         let room = self.sharing.remote_room(origin, &room_id, &user_id).await?;
-        let event_id = event_ids.pop().filter(|id| id.len() <= ID_MAX_BYTES && !id.contains('\0'));
-        let event_id = event_id.ok_or_else(|| MatrixError::invalid_param("It names no event"))?;
         Ok(Receipt {
-            room_id,
+            room_id: room.id().to_owned(),
             user_id,
             is_private: false,
             thread: thread_name(&data.thread)?,
@@ -136,6 +127,28 @@ impl Receipts {
             time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
         })
     }
+}
+
+/// The well-formed receipts of `origin`'s own users. Only public receipts are federated.
+fn claimed_in(origin: &ServerName, content: &RawValue) -> Result<Vec<Claimed>> {
+    let (mut all, parse) = (Vec::new(), |room: &Arc<OwnedRoomId>, user: &str, json: &str| {
+        let user = UserId::parse(user).ok().filter(|user| user.server_name() == origin)?;
+        let json = Some(json).filter(|json| json.len() <= MAX_BYTES)?;
+        let ReceiptData { data, mut event_ids } = serde_json::from_str(json).ok()?;
+        let event = event_ids.pop().filter(|id| id.len() <= ID_MAX_BYTES && !id.contains('\0'))?;
+        Some((room.clone(), user, event, data))
+    });
+    each_field(content.get(), |room, by_type| {
+        let Ok(room) = RoomId::parse(room).map(Arc::new) else { return Ok(()) };
+        each_field(by_type.get(), |receipt_type, by_user| match receipt_type {
+            "m.read" => each_field(by_user.get(), |user, it| {
+                all.extend(parse(&room, user, it.get()));
+                Ok(())
+            }),
+            _ => Ok(()),
+        })
+    })?;
+    Ok(all)
 }
 
 fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {

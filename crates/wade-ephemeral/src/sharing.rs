@@ -42,10 +42,14 @@ impl Sharing {
         is_member.then_some(room).ok_or_else(not_in_room)
     }
 
+    pub(crate) fn is_stranger(&self, server: &ServerName) -> bool {
+        self.rooms.is_stranger(server)
+    }
+
     /// The small rooms that another server's user is in. This blocks.
     pub(crate) fn small_rooms_of(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
         let mut ids = Vec::new();
-        for room in self.rooms.all() {
+        for room in self.rooms.shared_with(user.server_name()) {
             let view = room.view();
             if is_remote_member(&view, user)? && is_small(view.status()) {
                 ids.push(room.id().to_owned());

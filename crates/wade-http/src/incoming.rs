@@ -14,7 +14,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use wade_graph::escaping::{Rewriter, escape};
 use wade_limits::{Address, has_too_many_items};
 
-use crate::{Coding, MatrixError, Result};
+use crate::{Coding, Fields, MatrixError, Result};
 
 /// Simplified sliding sync (MSC4186): a long poll that is a `POST` only because it needs a body.
 pub const SLIDING_SYNC_PATH: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
@@ -113,9 +113,27 @@ impl Incoming {
         Ok(self)
     }
 
+    /// Has `amend` change the fields of the body, if that is an object.
+    pub(crate) fn amended(mut self, amend: fn(&mut Fields)) -> Result<Self> {
+        self.check_density()?;
+        let body = self.http.body();
+        if let Ok(mut fields) = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
+            amend(&mut fields);
+            self.set_body(serde_json::to_vec(&fields).map_err(MatrixError::internal)?.into());
+        }
+        Ok(self)
+    }
+
     /// Parses the query alone.
     pub fn query<T: DeserializeOwned>(&self) -> Result<T> {
         Ok(Query::try_from_uri(self.http.uri()).map_err(MatrixError::invalid_param)?.0)
+    }
+
+    /// Parses the body as a browser's form, which is written like a query.
+    pub fn form<T: DeserializeOwned>(&self) -> Result<T> {
+        let uri = [b"/?", &self.http.body()[..]].concat();
+        let uri = uri.try_into().map_err(MatrixError::invalid_param)?;
+        Ok(Query::try_from_uri(&uri).map_err(MatrixError::invalid_param)?.0)
     }
 
     /// Parses the path's argument at `position`, counting from 0.

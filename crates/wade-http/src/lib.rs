@@ -24,6 +24,7 @@ mod connection;
 mod cors;
 mod error;
 mod events;
+mod fields;
 mod incoming;
 mod property_path;
 mod reply;
@@ -39,6 +40,7 @@ pub use self::{
     cors::allow_browsers,
     error::{MatrixError, Result},
     events::EventStream,
+    fields::{Fields, each_field},
     incoming::{Incoming, SLIDING_SYNC_PATH, is_read_only},
     property_path::split_property_path,
     reply::{Coding, Json, Reply, WithStatus},

@@ -16,8 +16,8 @@ use tracing::Instrument;
 use wade_tasks::spawn;
 
 use crate::{
-    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies, Served,
-    UnreadBody,
+    Caller, Connection, Connections, Fields, Incoming, MatrixError, Reply, Result, Satisfies,
+    Served, UnreadBody,
     admission::{Admitted, admit},
     incoming::is_read_only,
 };
@@ -40,19 +40,32 @@ type Endpoint =
 pub struct Routes<S> {
     state: Arc<S>,
     body_limit: Option<usize>,
+    amend: Option<fn(&mut Fields)>,
     router: Router,
     table: Vec<Route>,
 }
 
 impl<S: Send + Sync + 'static> Routes<S> {
     pub fn new(state: S) -> Self {
-        Self { state: Arc::new(state), body_limit: None, router: Router::new(), table: Vec::new() }
+        Self {
+            state: Arc::new(state),
+            body_limit: None,
+            amend: None,
+            router: Router::new(),
+            table: Vec::new(),
+        }
     }
 
     /// The routes that `add` adds take bodies of up to `limit` bytes. Any other route takes only
     /// as much as its [caller's limit](Caller::BODY_LIMIT), which is small.
     pub fn with_body_limit(self, limit: usize, add: impl FnOnce(Self) -> Self) -> Self {
         Self { body_limit: self.body_limit, ..add(Self { body_limit: Some(limit), ..self }) }
+    }
+
+    /// The routes that `add` adds have their bodies changed by `amend` before they are parsed. That
+    /// is for what clients send and Synapse takes, and ruma's types do not.
+    pub fn amending(self, amend: fn(&mut Fields), add: impl FnOnce(Self) -> Self) -> Self {
+        Self { amend: self.amend, ..add(Self { amend: Some(amend), ..self }) }
     }
 
     /// Serves a ruma endpoint under every path it has had.
@@ -146,12 +159,13 @@ impl<S: Send + Sync + 'static> Routes<S> {
         A: Reply,
     {
         let (state, is_safe) = (Arc::clone(&self.state), is_read_only(&method, path));
-        let body_limit = self.body_limit.unwrap_or(C::BODY_LIMIT);
+        let (body_limit, amend) = (self.body_limit.unwrap_or(C::BODY_LIMIT), self.amend);
         let endpoint: Endpoint = Arc::new(move |connection, head, body| {
             let (state, (body, unread)) = (Arc::clone(&state), split(body));
             Box::pin(async move {
                 let Admitted { caller, request, payer, claim } =
                     admit::<S, C>(&state, &connection, head, body, body_limit).await?;
+                let request = amend.into_iter().try_fold(request, Incoming::amended)?;
                 let handling = Box::pin(async move {
                     let (_claim, coding) = (claim, request.best_coding());
                     // A change has been made by then, and may itself have ended the session.

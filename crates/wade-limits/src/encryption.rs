@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{KIB, MIB, Quota, Rate, sizes};
+use crate::{Budget, KIB, MIB, Quota, Rate, sizes};
 
 /// A device key or a cross-signing key, with its signatures. Real ones have under 1 KiB, and each
 /// device that signs a master key adds about 120 bytes.
@@ -59,16 +59,26 @@ pub const TO_DEVICE_FROM_STRANGERS: Rate = Rate {
 /// until the device has synced, or the server shares a room with us.
 pub const TO_DEVICE_WAITING_FROM_STRANGERS: Quota =
     Quota { name: "stranger_inbox_bytes", each: 4 * MIB, light: 64 * KIB, total: 16 * MIB };
+/// What strangers may add beyond that, in an EDU that another device has room for. Otherwise a device
+/// that never syncs would keep every later invitation's keys from its user's other devices.
+pub const TO_DEVICE_OVERFLOW: Rate = Rate {
+    quota: Quota { name: "stranger_inbox_overflow", each: MIB, light: 64 * KIB, total: 8 * MIB },
+    period: Duration::from_hours(24),
+};
 /// The messages in one sync, as the specification recommends.
 pub const TO_DEVICE_PER_SYNC: u32 = 100;
 /// How many of a source's last message IDs are kept, to recognize a repeat. A server repeats only
 /// its last transaction, which has at most 100.
 pub const TO_DEVICE_IDS: u32 = 1000;
+/// The same for a stranger, and for how many strangers: those that have sent something last.
+pub const TO_DEVICE_IDS_OF_A_STRANGER: u32 = 200;
+pub const STRANGERS_WITH_TO_DEVICE_IDS: u32 = 4096;
 
 /// Strangers that are remembered to have one user's device list. They are the servers that ask
 /// in the moment before their join reaches us.
 pub const STRANGERS_PER_DEVICE_LIST: usize = 16;
 /// Changes of device lists that a room in partial state keeps for users who may not be members.
+/// Once it has so many, all its members count as changed when its state is full.
 pub const CHANGES_OF_UNKNOWN_MEMBERS: usize = 1000;
 /// The JSON of other servers' users' keys that is kept in memory: about 10,000 devices.
 pub const REMOTE_KEYS_BYTES: u64 = 8 * MIB as u64;
@@ -88,11 +98,13 @@ pub const USERS_PER_REQUEST: usize = 10_000;
 pub const USERS_PER_PEER_REQUEST: usize = 1000;
 /// The same for a server that shares no room with us, and can only be sending an invitation.
 pub const USERS_PER_STRANGER_REQUEST: usize = 100;
-/// The answers of all servers to one query or claim, which they share by their numbers of users. Those
-/// that need more have the size of one answer between them.
-pub const ANSWER_BYTES: usize = 16 * MIB;
-/// Each server has at least an equal share of this, since one user may well have dozens of devices.
-pub const ANSWER_BYTES_BY_SERVER: usize = 8 * MIB;
+/// The answers that wait for the other servers of their query or claim: of one, and of all together.
+/// The server that has sent the most loses its largest.
+pub const ANSWERS_TO_ONE_REQUEST: Budget =
+    Budget::shared("key_answer_bytes_of_a_request", 24 * MIB);
+pub const ANSWERS: Budget = Budget::shared("key_answer_bytes", 48 * MIB);
+/// Requests with more in answers than this read them one after another.
+pub const SMALL_ANSWERS_BYTES: usize = 256 * KIB;
 /// Users whose one-time keys one claim takes at once, so that they share a commit.
 pub const CLAIMS_AT_ONCE: usize = 8;
 /// Signed keys in one upload. Clients send one or two, and each may take a request and a commit.

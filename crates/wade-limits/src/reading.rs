@@ -40,3 +40,7 @@ pub const SEARCH_MATCHES: usize = 1000;
 
 /// Searches that run at once. They have threads of their own, so they delay only each other.
 pub const SEARCHES_AT_ONCE: usize = 2;
+
+/// The public receipts of one room that a sync, or a round of a bridge's transactions, carries: the
+/// newest. Members choose how many there are, and each of our clients would be sent them all.
+pub const RECEIPTS_PER_ROOM: u32 = 10_000;

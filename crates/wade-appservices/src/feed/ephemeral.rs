@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use ruma::{OwnedRoomId, RoomId, presence::PresenceState};
 use serde_json::json;
 use wade_ephemeral::{Presence, Typing};
+use wade_limits::reading::RECEIPTS_PER_ROOM;
 use wade_store::{
     Result, Store,
     change_index::{Kind, Kinds},
@@ -16,9 +17,6 @@ use super::{
     transaction::{Section, Step, raw},
 };
 use crate::Appservice;
-
-/// After an outage, only so many of a room's newest receipts are sent.
-const RECEIPTS_PER_ROOM: u32 = 1000;
 
 pub(super) struct Ephemeral {
     typing: Typing,

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use ruma::OwnedRoomId;
 use wade_graph::{Change, Entry, Graph, Membership, Pdu, Prefix, RoomState, State};
 use wade_rooms::{LogIndex, Result, View};
+use wade_store::StreamPosition;
 
 use crate::Appservice;
 
@@ -37,6 +38,19 @@ impl Interest {
         }
         Ok(!namespaces.aliases.is_empty()
             && view.store().aliases_of(view.id())?.iter().any(|it| self.appservice.has_alias(it)))
+    }
+
+    /// The rows before this came while the room had such a name, as far as they came after `since`.
+    pub(super) fn by_name_until(&self, view: &View, since: StreamPosition) -> Result<LogIndex> {
+        if self.by_name(view)? {
+            return Ok(LogIndex::MAX);
+        } else if self.appservice.registration.namespaces.aliases.is_empty() {
+            return Ok(LogIndex::MIN);
+        }
+        let former = view.store().former_aliases_of(view.id(), since)?.into_iter();
+        let until = former.filter(|(it, _)| self.appservice.has_alias(it)).map(|(_, at)| at).max();
+        let mark = until.map(|position| view.mark(position)).transpose()?.flatten();
+        Ok(mark.map_or(LogIndex::MIN, |mark| mark.log_end))
     }
 
     /// Whether one of its users has sent the event, or is its target.

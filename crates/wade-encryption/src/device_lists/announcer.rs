@@ -22,7 +22,7 @@ use wade_rooms::{Destinations, Room, Rooms, View};
 use wade_store::{Batch, Store, encryption::Reader};
 
 use super::{
-    recipients::{Reach, has_room_for_a_stranger, recipients},
+    recipients::{Reach, recipients},
     tracking::{is_tracked, joined_rooms},
     updates::{device_update, signing_update},
 };
@@ -38,7 +38,7 @@ enum Occasion {
     FullState,
     /// A server that holds an old copy may be in one of the user's rooms.
     StaleReader,
-    /// The user has joined a room whose servers may have fetched the list as strangers, unrecorded.
+    /// A server in one of the user's rooms may have fetched the list as a stranger, unrecorded.
     UnknownReaders,
 }
 
@@ -89,6 +89,9 @@ impl Announcer {
         for user in self.store.read(Store::users_with_stale_readers).await? {
             self.announce(user, Occasion::StaleReader).await?;
         }
+        for user in self.store.read(Store::users_with_unrecorded_readers).await? {
+            self.announce(user, Occasion::UnknownReaders).await?;
+        }
         changed.notify_one();
         let mut has_renewed = false;
         loop {
@@ -129,10 +132,11 @@ impl Announcer {
                     .collect()
             }
         };
+        let has_newcomers = !newcomers.is_empty();
         for user in self.stale_at(newcomers).await? {
             self.announce(user, Occasion::StaleReader).await?;
         }
-        if before.is_none_or(|before| before.local_members == 0) {
+        if has_newcomers {
             let store = self.store.clone();
             for user in room.read(move |view| with_unknown_readers(&store, view)).await? {
                 self.announce(user, Occasion::UnknownReaders).await?;
@@ -268,11 +272,11 @@ fn our_members(view: &View) -> Result<Vec<OwnedUserId>> {
     Ok(users)
 }
 
-/// Our users in a room whose lists more strangers may have fetched than we have recorded.
+/// Our users in a room whose lists more strangers have fetched than we have recorded.
 fn with_unknown_readers(store: &Store, view: &View) -> Result<Vec<OwnedUserId>> {
     let mut users = Vec::new();
-    for user in our_members(view)? {
-        if !has_room_for_a_stranger(&store.device_list_readers(&user)?) {
+    for user in store.users_with_unrecorded_readers()? {
+        if view.is_joined(&user)? {
             users.push(user);
         }
     }

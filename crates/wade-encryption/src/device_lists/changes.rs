@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
 use serde::Serialize;
 use wade_graph::{Change, Entry, Graph, Membership, Prefix, RoomState, Slot, State};
+use wade_limits::encryption as limits;
 use wade_rooms::{Result, View};
 use wade_store::{
     StreamPosition,
@@ -107,7 +108,15 @@ impl DeviceLists {
         }
 
         let Some((before, after)) = before.zip(after) else { return Ok(()) };
-        if window.has_rejoined(view, before, after)? {
+        // The changes of those who were not known to be members have been kept for full state.
+        let has_turned_full = before.is_partial() && !after.is_partial();
+        let mut reported = Vec::new();
+        if has_turned_full || kinds.has(Kind::DeviceLists) {
+            let since = if has_turned_full { StreamPosition(0) } else { window.since };
+            reported = self.store.device_list_changes(view.id().as_str(), since)?;
+        }
+        let may_lack_some = has_turned_full && reported.len() >= limits::CHANGES_OF_UNKNOWN_MEMBERS;
+        if may_lack_some || window.has_rejoined(view, before, after)? {
             for member in after.known().entries(view, Prefix::MEMBERS) {
                 let member = member?;
                 if is_present(&member) {
@@ -115,14 +124,9 @@ impl DeviceLists {
                 }
             }
         }
-        // The changes of those who were not known to be members have been kept for full state.
-        let has_turned_full = before.is_partial() && !after.is_partial();
-        if has_turned_full || kinds.has(Kind::DeviceLists) {
-            let since = if has_turned_full { StreamPosition(0) } else { window.since };
-            for user in self.store.device_list_changes(view.id().as_str(), since)? {
-                let member = after.known().get(view, Slot::member(&user))?;
-                changed.extend(member.filter(is_present).map(|_| user));
-            }
+        for user in reported {
+            let member = after.known().get(view, Slot::member(&user))?;
+            changed.extend(member.filter(is_present).map(|_| user));
         }
         Ok(())
     }

@@ -87,6 +87,9 @@ impl DeviceLists {
                 if is_stranger
                     && !recipients::has_room_for_a_stranger(&store.device_list_readers(&user)?)
                 {
+                    if !store.has_unrecorded_readers(&user)? {
+                        batch.add_unrecorded_reader(&user);
+                    }
                     continue;
                 }
                 let version = store.device_list_version(&user)?.version;

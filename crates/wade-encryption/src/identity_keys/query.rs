@@ -80,7 +80,7 @@ impl IdentityKeys {
     ) -> Result<(ByUser<UserKeys>, Failures)> {
         let (mut found, mut missing) = self.device_lists.cached(asker, users).await?;
         let all_devices = missing.keys().map(|user| (user.clone(), Vec::new())).collect();
-        let (answers, failures) =
+        let (answers, failures, _turn) =
             self.peers.ask(asker, all_devices, wait, query::Request::new).await;
         for answer in answers {
             for (user, keys) in self.store.read(move |_| UserKeys::in_answer(answer)).await? {

@@ -136,9 +136,13 @@ fn sign_own_key(
         }
     };
     let held = held.ok_or(Failure::UnknownKey)?;
-    let signatures = copy.signatures_by(user, signers);
+    let signatures = copy.signatures_by(user, signers.iter().copied());
     if signatures.is_empty() || !held.is_same_key(copy) {
         return Err(Failure::InvalidSignature);
+    }
+    if is_master {
+        // Nobody can check those of a device that is gone, and they would fill the key.
+        held.keep_signatures_of(user, &signers);
     }
     signatures
         .into_iter()

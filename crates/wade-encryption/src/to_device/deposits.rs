@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 use serde_json::{json, value::RawValue};
 use wade_http::Result;
-use wade_limits::encryption as limits;
+use wade_limits::{Exceeded, encryption as limits};
 use wade_store::{Batch, Store};
 
 use crate::{json, peers::Peers};
 
 /// Begins the source of a message from a server that shares no room with us.
-const STRANGER: &str = "stranger ";
+pub(super) const STRANGER: &str = "stranger ";
 
 pub(super) struct Messages<'m> {
     pub sender: &'m UserId,
@@ -28,6 +28,10 @@ pub(super) struct Deposits {
     pub stored_bytes: usize,
     /// What the devices will be sent.
     pub copied_bytes: usize,
+    /// What they add for devices that have too much waiting from strangers.
+    pub overflow_bytes: usize,
+    overflow: Option<Exceeded>,
+    is_welcome_anywhere: bool,
 }
 
 /// A recipient or a content that is malformed is passed over alone. Any member of a room can have
@@ -62,7 +66,10 @@ pub(super) fn deposits(store: &Store, peers: &Peers, messages: &Messages<'_>) ->
         }
         for_all.map_or(Ok(()), |content| deposits.add(store, messages, user, &others, content))
     })?;
-    Ok(deposits)
+    match deposits.overflow.take() {
+        Some(refusal) if !deposits.is_welcome_anywhere => Err(refusal.into()),
+        _ => Ok(deposits),
+    }
 }
 
 impl Deposits {
@@ -82,13 +89,20 @@ impl Deposits {
         let mut source = String::new();
         if messages.is_from_stranger {
             source = format!("{STRANGER}{}", messages.sender);
+            let mut full = 0;
             for device in devices {
                 let (mut own, mut all) = (event.len(), event.len());
                 for (other, bytes) in store.to_device_bytes(user, device, STRANGER)? {
                     own += if other == source { bytes as usize } else { 0 };
                     all += bytes as usize;
                 }
-                limits::TO_DEVICE_WAITING_FROM_STRANGERS.check(own, all)?;
+                match limits::TO_DEVICE_WAITING_FROM_STRANGERS.check(own, all) {
+                    Ok(()) => self.is_welcome_anywhere = true,
+                    Err(refusal) => (self.overflow, full) = (Some(refusal), full + 1),
+                }
+            }
+            if full > 0 {
+                self.overflow_bytes += event.len() + full * limits::TO_DEVICE_ROW_BYTES;
             }
         }
         self.batch.add_to_device(user, devices, &source, &event);

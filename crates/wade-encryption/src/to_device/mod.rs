@@ -19,11 +19,11 @@ use wade_http::{MatrixError, Result};
 use wade_limits::{RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
-use self::deposits::{Deposits, Messages, deposits};
+use self::deposits::{Deposits, Messages, STRANGER, deposits};
 use crate::{checks, memo::Memo, peers::Peers};
 
-/// The source under which the message IDs of all servers that share no room with us are kept.
-const STRANGERS: &str = "";
+/// The source under which earlier builds kept the message IDs of all strangers.
+const ALL_STRANGERS: &str = "";
 
 #[derive(Clone)]
 pub struct ToDevice {
@@ -35,6 +35,7 @@ pub struct ToDevice {
     from_users: Arc<RateLimiter<OwnedUserId>>,
     from_members: Arc<RateLimiter<OwnedServerName>>,
     from_strangers: Arc<RateLimiter<OwnedServerName>>,
+    overflow: Arc<RateLimiter<OwnedServerName>>,
 }
 
 /// The content of an `m.direct_to_device` EDU.
@@ -56,12 +57,15 @@ impl ToDevice {
     ) -> Self {
         let from_users =
             RateLimiter::new(limits::TO_DEVICE_FROM_USERS, RateLimits::Enforced).into();
-        let [from_members, from_strangers] =
-            [limits::TO_DEVICE_FROM_MEMBERS, limits::TO_DEVICE_FROM_STRANGERS]
-                .map(|rate| RateLimiter::new(rate, RateLimits::Enforced).into());
+        let [from_members, from_strangers, overflow] = [
+            limits::TO_DEVICE_FROM_MEMBERS,
+            limits::TO_DEVICE_FROM_STRANGERS,
+            limits::TO_DEVICE_OVERFLOW,
+        ]
+        .map(|rate| RateLimiter::new(rate, RateLimits::Enforced).into());
         let oldest = Memo::new(Kind::ToDevice);
         let to_device =
-            Self { store, peers, edus, oldest, from_users, from_members, from_strangers };
+            Self { store, peers, edus, oldest, from_users, from_members, from_strangers, overflow };
         let receiver = to_device.clone();
         handlers.register_raw("m.direct_to_device", move |origin, content| {
             let edu = serde_json::from_str(content.get()).map_err(MatrixError::bad_json)?;
@@ -97,8 +101,9 @@ impl ToDevice {
             this.from_users.charge(&user, cost);
             Ok(Some((batch, edus)))
         };
-        let Some((batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
-        self.commit_once(batch, sender.as_str(), id, sender, edus).await
+        let Some((mut batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
+        batch.add_to_device_id(sender.as_str(), &id, limits::TO_DEVICE_IDS);
+        self.commit_once(batch, sender, edus).await
     }
 
     /// A repeat costs nothing, so each attempt at a transaction that is over a rate gets further.
@@ -114,7 +119,8 @@ impl ToDevice {
         let (this, user) = (self.clone(), sender.clone());
         let prepare = move |store: &Store| -> Result<_> {
             // The server may have entered or left its only room since its first attempt.
-            for source in [user.server_name().as_str(), STRANGERS] {
+            let origin = user.server_name().as_str();
+            for source in [origin, &format!("{STRANGER}{origin}"), ALL_STRANGERS] {
                 if store.has_to_device_id(source, &id)? {
                     return Ok(Deposits::default());
                 }
@@ -126,35 +132,35 @@ impl ToDevice {
                 &Messages { sender, event_type, contents, is_from_stranger },
             )
         };
-        let Deposits { batch, stored_bytes, copied_bytes } = self.store.read(prepare).await?;
+        let Deposits { mut batch, stored_bytes, copied_bytes, overflow_bytes, .. } =
+            self.store.read(prepare).await?;
         if batch.is_empty() {
             return Ok(());
         }
-        let source = if is_from_stranger {
+        if is_from_stranger {
             let share = limits::TO_DEVICE_FROM_STRANGERS.quota.each;
             let cost = stored_bytes.max(copied_bytes.min(share));
             self.from_strangers.check_up_to_a_share(&origin, cost)?;
+            if overflow_bytes > 0 {
+                self.overflow.check_up_to_a_share(&origin, overflow_bytes)?;
+                self.overflow.charge(&origin, overflow_bytes);
+            }
             self.from_strangers.charge(&origin, cost);
-            STRANGERS
+            let source = format!("{STRANGER}{origin}");
+            batch.add_to_device_id(&source, &id, limits::TO_DEVICE_IDS_OF_A_STRANGER);
+            batch.add_to_device_stranger(&source, limits::STRANGERS_WITH_TO_DEVICE_IDS);
         } else {
             self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
             self.from_members.check_up_to_a_share(&origin, stored_bytes)?;
             self.from_users.charge(&sender, stored_bytes);
             self.from_members.charge(&origin, stored_bytes);
-            origin.as_str()
-        };
-        self.commit_once(batch, source, id, &sender, Vec::new()).await
+            batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);
+        }
+        self.commit_once(batch, &sender, Vec::new()).await
     }
 
-    async fn commit_once(
-        &self,
-        mut batch: Batch,
-        source: &str,
-        id: [u8; 16],
-        sender: &UserId,
-        edus: Vec<Durable>,
-    ) -> Result<()> {
-        batch.add_to_device_id(source, &id, limits::TO_DEVICE_IDS);
+    /// The batch's message ID is in conflict if a repeat has just been committed.
+    async fn commit_once(&self, batch: Batch, sender: &UserId, edus: Vec<Durable>) -> Result<()> {
         match self.edus.commit(batch, sender, edus).await {
             Ok(_) | Err(wade_store::Error::Conflict) => Ok(()),
             Err(error) => Err(error.into()),

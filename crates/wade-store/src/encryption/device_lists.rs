@@ -72,6 +72,16 @@ impl Store {
         self.values(sql, params![server])
     }
 
+    /// The users whose lists some server has fetched that is not among their readers.
+    pub fn users_with_unrecorded_readers(&self) -> Result<Vec<OwnedUserId>> {
+        self.values("SELECT user_id FROM lists_with_unrecorded_readers", params![])
+    }
+
+    pub fn has_unrecorded_readers(&self, user: &UserId) -> Result<bool> {
+        let sql = "SELECT user_id FROM lists_with_unrecorded_readers WHERE user_id = ?1";
+        Ok(self.value::<OwnedUserId>(sql, params![user])?.is_some())
+    }
+
     /// The users whose changes were recorded for `scope`, a room or a local user, after `since`.
     pub fn device_list_changes(
         &self,
@@ -115,6 +125,11 @@ impl Batch {
                 has_asked = device_list_readers.has_asked | excluded.has_asked",
             params![user, server, reader.version, reader.has_asked, reader.is_stranger],
         );
+    }
+
+    pub fn add_unrecorded_reader(&mut self, user: &UserId) {
+        let sql = "INSERT INTO lists_with_unrecorded_readers VALUES (?1) ON CONFLICT DO NOTHING";
+        self.push(sql, params![user]);
     }
 
     /// Has the syncs of `room`'s members say that `user`'s devices have changed.

@@ -169,6 +169,23 @@ impl Batch {
         );
     }
 
+    /// Counts `source` among the strangers, of which only the last `kept` keep their IDs.
+    pub fn add_to_device_stranger(&mut self, source: &str, kept: u32) {
+        self.push_at_position(
+            "INSERT INTO to_device_strangers VALUES (?1, ?2)
+             ON CONFLICT (source) DO UPDATE SET position = excluded.position",
+            params![source],
+        );
+        for sql in [
+            "DELETE FROM to_device_ids WHERE source = (SELECT source FROM to_device_strangers
+                ORDER BY position DESC, source DESC LIMIT 1 OFFSET ?1)",
+            "DELETE FROM to_device_strangers WHERE source = (SELECT source FROM to_device_strangers
+                ORDER BY position DESC, source DESC LIMIT 1 OFFSET ?1)",
+        ] {
+            self.push(sql, params![kept]);
+        }
+    }
+
     /// The batch ends in a conflict if `digest` is among the last `kept` of `source`.
     pub fn add_to_device_id(&mut self, source: &str, digest: &[u8], kept: u32) {
         self.push(

@@ -47,6 +47,9 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("claimed_keys.sql"),
     include_str!("edu_senders.sql"),
     include_str!("early_invites.sql"),
+    include_str!("former_aliases.sql"),
+    include_str!("to_device_strangers.sql"),
+    include_str!("unrecorded_readers.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

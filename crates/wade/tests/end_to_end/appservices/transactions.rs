@@ -239,3 +239,34 @@ async fn a_backlog_of_large_messages_for_a_bridge_comes_whole_though_it_takes_se
     let received = texts(&scene.bridge.all(list).into(), "/content/number");
     assert_eq!(received, Vec::from_iter(numbers.iter().flat_map(|it| devices.map(|_| &**it))));
 }
+
+#[tokio::test]
+async fn after_an_outage_it_is_sent_a_room_up_to_where_its_alias_went() {
+    for is_upgraded in [false, true] {
+        let scene = Scene::new("").await;
+        let Scene { bridge, bot, ada, .. } = &scene;
+        let ((other, _), room) = (scene.bridged_room().await, ada.create_public_room().await);
+        let alias = format!("/directory/room/{}", escape(&scene.id("#irc_weir")));
+        bot.put(&alias, json!({ "room_id": room })).await.ok();
+        bridge.set_failing(true);
+        ada.set_topic(&other, "Held up").await;
+        bridge.fails_once_more().await;
+
+        ada.say(&room, "With the alias").await;
+        match is_upgraded {
+            true => {
+                ada.post(&format!("/rooms/{room}/upgrade"), json!({ "new_version": "12" })).await
+            }
+            false => bot.delete(&alias).await,
+        }
+        .ok();
+        ada.say(&room, "Without it").await;
+        bridge.set_failing(false);
+        for topic in ["Back", "Done"] {
+            bridge.receives_event(&ada.set_topic(&other, topic).await).await;
+        }
+        let mut messages = bridge.messages();
+        messages.retain(|it| it != "This room has been replaced");
+        assert_eq!(messages, ["With the alias"]);
+    }
+}

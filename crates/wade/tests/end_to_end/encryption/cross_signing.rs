@@ -127,3 +127,27 @@ async fn element_is_told_that_it_can_set_up_cross_signing() {
     let versions = server.client().get("/_matrix/client/versions").await.ok();
     assert_eq!(versions["unstable_features"]["org.matrix.e2e_cross_signing"], true);
 }
+
+#[tokio::test]
+async fn the_master_key_keeps_the_signatures_of_those_devices_that_still_exist() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let master = Identity::upload(&ada).await.master;
+    let mut remaining = Vec::new();
+    for logs_out in [false, true, false] {
+        let (device, key) = (ada.on_another_device().await, Key::new());
+        upload_device_keys(&device, &key.public()).await;
+        let key_id = format!("ed25519:{}", device.device_id);
+        let mut signed = key.sign(&ada, &master.object(&ada, "master"));
+        signed["signatures"][&ada.id] = json!({ &key_id: signed["signatures"][&ada.id][key.id()] });
+        let upload = json!({ &ada.id: { master.public(): signed } });
+        device.post("/keys/signatures/upload", upload).await.ok();
+        match logs_out {
+            true => drop(device.post("/logout", json!({})).await.ok()),
+            false => remaining.push(key_id),
+        }
+    }
+    remaining.sort();
+    let signatures = &query(&ada, &ada).await["master_keys"][&ada.id]["signatures"][&ada.id];
+    assert_eq!(Vec::from_iter(signatures.as_object().unwrap().keys().cloned()), remaining);
+}

@@ -279,3 +279,45 @@ async fn a_key_that_fits_no_edu_keeps_no_other_list_from_being_announced() {
     upload_device_keys(&bob, "Bob's key").await;
     peer.is_sent_edu_with("Bob's key").await;
 }
+
+#[tokio::test]
+async fn a_stranger_that_fetched_a_list_hears_of_a_change_on_joining_however_many_had_asked() {
+    let world = World::new();
+    let (home, reader) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, bob) = (home.user("ada").await, home.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, home.name()).await;
+    let fetch = get_devices::v1::Request::new(ada.id.parse().unwrap());
+    for _ in 0..wade_limits::encryption::STRANGERS_PER_DEVICE_LIST {
+        Puppet::new(&world).await.ask(home.name(), fetch.clone()).await.ok();
+    }
+    reader.ask(home.name(), fetch).await.ok();
+    let mut syncs = Syncs::from_now(&bob).await;
+    upload_device_keys(&ada, "new").await;
+    syncs.until_listed("changed", &ada.id).await;
+    reader.join(&room, home.name()).await;
+    assert!(json!(reader.is_sent_edu("m.device_list_update").await).to_string().contains(&ada.id));
+}
+
+#[tokio::test]
+async fn a_change_by_an_omitted_member_is_told_at_full_state_however_many_others_came_before() {
+    let world = World::new();
+    let (home, (hub, gate), peer) =
+        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
+    let (ada, room) = (
+        home.user("ada").await,
+        hub.user("bob").await.create_room(json!({ "preset": "public_chat", "name": "Hall" })).await,
+    );
+    peer.join(&room, hub.name()).await;
+    hub.user("cat").await.join(&room, hub.name()).await;
+    gate.hold("/state_ids/");
+    ada.join(&room, hub.name()).await;
+    let mut syncs = Syncs::from_now(&ada).await;
+    let others = (0..wade_limits::encryption::CHANGES_OF_UNKNOWN_MEMBERS)
+        .map(|n| format!("@u{n}:{}", peer.name()));
+    for user in others.chain([peer.user().to_string()]) {
+        push_edu(&peer, &home, "m.device_list_update", json!({ "user_id": user })).await.ok();
+    }
+    gate.release();
+    syncs.until_listed("changed", peer.user().as_str()).await;
+}

@@ -256,7 +256,6 @@ async fn a_repeated_upload_does_not_bring_back_a_key_that_was_claimed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: each key query that is under way holds its own answers")]
 async fn many_queries_at_once_take_little_memory() {
     let world = World::new();
     let (server, mut queries) = (world.wade().await, Vec::new());
@@ -280,7 +279,7 @@ async fn many_queries_at_once_take_little_memory() {
         () = until_over => {}
     }
     let is_bounded = server.peak_memory_mib() < most;
-    assert!(is_bounded, "known issue: each key query that is under way holds its own answers");
+    assert!(is_bounded, "each key query that is under way holds its own answers");
 }
 
 #[tokio::test]
@@ -292,7 +291,7 @@ async fn one_request_may_go_to_more_unknown_servers_than_the_rate_has_at_once() 
 }
 
 /// Whether a query about a thousand users gets the keys of one who is alone on their server and has
-/// that many `bytes` of them, while another server sits on the room that is left for large answers.
+/// that many `bytes` of them, while another server gives no usable answer, and hangs when asked again.
 async fn is_heard_beside_a_hog(bytes: usize) -> bool {
     let (world, asked) = (World::new(), watch::Sender::new(0));
     let (count, hogging) = (asked.clone(), asked.subscribe());
@@ -316,6 +315,7 @@ async fn is_heard_beside_a_hog(bytes: usize) -> bool {
     );
     let crowd = (0..1000).map(|number| format!("@user{number}:127.0.0.2:1"));
     let users = crowd.chain([&hog, &honest].map(|it| it.user().to_string()));
+    let users = users.chain([format!("@second:{}", hog.name())]);
     let query = json!({ "device_keys": Value::from_iter(users.map(|it| (it, json!([])))) });
     let answer = server.user("ada").await.post("/keys/query", query).await.ok();
     answer["device_keys"][honest.user().as_str()]["D0"].is_object()
@@ -327,8 +327,7 @@ async fn a_small_server_has_room_for_many_devices_in_a_query_about_many_users() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a server that hangs keeps back another's large answer")]
 async fn a_server_that_hangs_keeps_back_no_large_answer_of_another() {
     let is_heard = is_heard_beside_a_hog(4_000_000).await;
-    assert!(is_heard, "known issue: a server that hangs keeps back another's large answer");
+    assert!(is_heard, "a server that hangs keeps back another's large answer");
 }

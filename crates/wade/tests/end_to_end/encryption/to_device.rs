@@ -304,7 +304,6 @@ async fn one_login_too_many_ends_only_a_device_that_has_no_keys_and_no_messages(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: strangers can make another's message come twice")]
 async fn a_strangers_repeat_is_recognized_whatever_other_strangers_have_sent() {
     let world = World::new();
     let (server, honest, other) =
@@ -319,13 +318,10 @@ async fn a_strangers_repeat_is_recognized_whatever_other_strangers_have_sent() {
     }
     push_all(&honest, &server, &key).await.ok();
     let received = drained(&bob).await;
-    assert_eq!(received, ["key"], "known issue: strangers can make another's message come twice");
+    assert_eq!(received, ["key"], "strangers can make another's message come twice");
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: an abandoned device keeps a stranger's message from the rest"
-)]
 async fn an_abandoned_device_keeps_no_strangers_message_from_the_other_devices() {
     let world = World::new();
     let (server, stranger) = tokio::join!(world.wade(), Puppet::new(&world));
@@ -338,6 +334,21 @@ async fn an_abandoned_device_keeps_no_strangers_message_from_the_other_devices()
     assert_eq!(
         drained(&bob).await,
         ["key"],
-        "known issue: an abandoned device keeps a stranger's message from the rest"
+        "an abandoned device keeps a stranger's message from the rest"
     );
+}
+
+#[tokio::test]
+async fn a_device_that_syncs_lets_a_stranger_add_only_a_little_to_one_that_does_not() {
+    let world = World::new();
+    let (server, stranger) = tokio::join!(world.wade(), Puppet::new(&world));
+    let bob = server.user("bob").await;
+    let abandoned = bob.on_another_device().await;
+    let mut taken = 0;
+    for id in (0..14).map(|number| number.to_string()) {
+        let both = json!({ &bob.device_id: {}, &abandoned.device_id: padded(&id, 500_000) });
+        let edus = [direct(&stranger, "eve", &id, json!({ &bob.id: both }))];
+        taken += usize::from(push_all(&stranger, &server, &edus).await.status == 200);
+    }
+    assert_eq!(taken, 10, "4 MiB may wait, and 1 MiB more comes each day");
 }
