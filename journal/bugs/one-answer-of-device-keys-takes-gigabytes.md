@@ -12,3 +12,5 @@ MiB.
 
 **Cost.** A server whose answer is over its part is asked twice. A query whose honest answers come to over 24 MiB, which is about 30,000
 devices, lists some servers as failures.
+
+Those parts have since been [replaced by leases](key-queries-exhausted-memory.md).

@@ -5,6 +5,7 @@
 
 mod account;
 mod account_data;
+mod amendments;
 mod appservices;
 mod devices;
 mod directory;

@@ -7,9 +7,9 @@ use http::Method;
 use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
-    account, account_data, appservices, devices, directory, discovery, encryption, filters, media,
-    presence, profile, push, receipts, reports, rooms, services::Services, sync, third_party,
-    typing, voip,
+    account, account_data, amendments, appservices, devices, directory, discovery, encryption,
+    filters, media, presence, profile, push, receipts, reports, rooms, services::Services, sync,
+    third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -48,17 +48,22 @@ fn account(routes: Api) -> Api {
         .serve(account::login::logout)
         .serve(account::login::logout_all)
         .serve(account::login::whoami)
-        .serve(account::manage::change_password)
-        .serve(account::manage::deactivate)
+        .amending(amendments::auth, |routes| {
+            routes
+                .serve(account::manage::change_password)
+                .serve(account::manage::deactivate)
+                .serve_with_raw(account::register::register)
+        })
         .serve(account::manage::openid)
-        .serve_with_raw(account::register::register)
         .serve(account::register::availability)
         .serve(account::register::check_token)
         .serve_raw(Method::GET, account::shared_secret::PATH, account::shared_secret::nonce)
         .serve_raw(Method::POST, account::shared_secret::PATH, account::shared_secret::register)
         .serve(account::sso::redirect)
         .serve(account::sso::redirect_to_provider)
-        .serve(account::sso::fallback)
+        .serve(account::fallback::page)
+        .serve_raw(Method::POST, account::fallback::OLD_PATH, account::fallback::take_token)
+        .serve_raw(Method::POST, account::fallback::PATH, account::fallback::take_token)
         .serve_raw(Method::GET, account::sso::LOG_IN_PATH, account::sso::log_in)
         .serve_raw(Method::GET, account::sso::CONFIRM_PATH, account::sso::confirm)
         .serve_raw(Method::GET, account::sso::CALLBACK_PATH, account::sso::callback)
@@ -84,8 +89,9 @@ fn devices(routes: Api) -> Api {
         .serve(devices::get_all)
         .serve(devices::get_one)
         .serve(devices::update)
-        .serve(devices::delete_one)
-        .serve(devices::delete_many)
+        .amending(amendments::auth, |routes| {
+            routes.serve(devices::delete_one).serve(devices::delete_many)
+        })
         .serve(devices::whois)
 }
 
@@ -94,7 +100,9 @@ fn directory(routes: Api) -> Api {
         .serve(directory::published::list)
         .serve(directory::published::search)
         .serve(directory::published::get_visibility)
-        .serve(directory::published::set_visibility)
+        .amending(amendments::visibility, |routes| {
+            routes.serve(directory::published::set_visibility)
+        })
         .serve(directory::spaces::hierarchy)
         .serve(directory::users::search)
         .serve(directory::summary::summary)
@@ -125,7 +133,7 @@ fn encryption(routes: Api) -> Api {
         .serve(encryption::backups::delete_all)
         .serve(encryption::backups::delete_room)
         .serve(encryption::backups::delete_one)
-        .serve(encryption::cross_signing::upload_keys)
+        .amending(amendments::auth, |routes| routes.serve(encryption::cross_signing::upload_keys))
         .serve(encryption::cross_signing::upload_signatures)
         .serve(encryption::keys::upload)
         .serve(encryption::keys::query)
@@ -230,9 +238,9 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::relations::by_both_types)
         .serve(rooms::relations::threads)
         .serve(rooms::search::search)
-        .serve(rooms::send::send_message)
+        .serve_with_raw(rooms::send::send_message)
         .serve(rooms::send::redact)
-        .serve(rooms::send::send_state)
+        .serve_with_raw(rooms::send::send_state)
         .serve(rooms::state::get_one)
         .serve(rooms::state::get_all)
         .serve(rooms::state::members)
@@ -263,7 +271,7 @@ fn third_party(routes: Api) -> Api {
 }
 
 fn typing(routes: Api) -> Api {
-    routes.serve(typing::set)
+    routes.amending(amendments::typing, |routes| routes.serve(typing::set))
 }
 
 fn voip(routes: Api) -> Api {

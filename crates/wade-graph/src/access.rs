@@ -65,7 +65,10 @@ impl ServerAcl {
     /// Like Synapse, it skips what has the wrong type and keeps the rest.
     pub fn set_by(pdu: &Pdu) -> Self {
         // Content that cannot be read allows nobody.
-        let content = pdu.content_as::<Value>().unwrap_or_default();
+        Self::from_content(&pdu.content_as().unwrap_or_default())
+    }
+
+    pub fn from_content(content: &Value) -> Self {
         let globs = |list: &str| {
             let globs = content[list].as_array().into_iter().flatten().filter_map(Value::as_str);
             globs.map(str::to_owned)

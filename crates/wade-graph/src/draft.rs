@@ -15,6 +15,9 @@ use crate::{
     },
 };
 
+/// ruma reads some unstable event types as their stable ones. This before such a name hides it from ruma.
+const VERBATIM: char = '\0';
+
 /// What the sender chooses. A redaction names its target in `content.redacts` in every version.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -34,6 +37,16 @@ pub struct Citations {
 }
 
 impl Draft {
+    /// The `kind` of a draft whose event is to have exactly that type.
+    pub fn kind_named(name: &str) -> TimelineEventType {
+        if is_renamed(name) { format!("{VERBATIM}{name}").into() } else { name.into() }
+    }
+
+    fn type_name(&self) -> String {
+        let name = self.kind.to_string();
+        name.strip_prefix(VERBATIM).filter(|it| is_renamed(it)).unwrap_or(&name).to_owned()
+    }
+
     /// `sender` gives `target` a membership. `content` holds anything else, such as a reason.
     pub fn membership(
         sender: &UserId,
@@ -55,7 +68,7 @@ impl Draft {
     }
 
     pub fn slot(&self) -> Option<Slot> {
-        Some(Slot::new(&self.kind.to_string(), self.state_key.as_deref()?))
+        Some(Slot::new(&self.type_name(), self.state_key.as_deref()?))
     }
 
     /// The parts of the state that the event must cite.
@@ -93,7 +106,7 @@ impl Draft {
             ("room_id", room_id.map(|id| id.as_str().into())),
             ("sender", Some(self.sender.as_str().into())),
             ("state_key", self.state_key.as_deref().map(Into::into)),
-            ("type", Some(self.kind.to_string().into())),
+            ("type", Some(self.type_name().into())),
         ];
         let mut object: CanonicalJsonObject =
             fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
@@ -105,6 +118,10 @@ impl Draft {
         let event = Unverified::from_object(version, object)?.into_verified();
         storable::check_our_own(version, &event).map(|()| event)
     }
+}
+
+fn is_renamed(name: &str) -> bool {
+    TimelineEventType::from(name).to_string() != name
 }
 
 /// Synapse reads each field of the content with serde_json. If one of its reserved keys begins an

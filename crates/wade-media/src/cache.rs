@@ -9,13 +9,12 @@ use wade_store::{
     Batch, Store,
     media::{MediaKey, MediaRecord},
 };
-use wade_tasks::spawn;
+use wade_tasks::{Turns, spawn};
 
 use crate::{
     answer::MediaFile,
     folder::{Draft, Folder},
     not_found, now_ms,
-    turns::Turns,
 };
 
 /// A use is recorded at most this often, so that a popular file does not cost a commit each time.

@@ -20,7 +20,6 @@ mod multipart;
 mod previews;
 mod remote;
 mod thumbnail;
-mod turns;
 mod uploads;
 mod uri;
 

@@ -23,13 +23,14 @@ use wade_limits::{
     media::{PREVIEWS, PREVIEWS_AT_ONCE, PREVIEWS_AT_ONCE_PER_USER, PREVIEWS_CACHED},
 };
 use wade_net::{Url, WebClient};
+use wade_tasks::Turns;
 
 use self::{
     fetch::{Fetched, Kind, fetch, web_url},
     page::Page,
     picture::Picture,
 };
-use crate::{Labels, Media, MediaUri, turns::Turns};
+use crate::{Labels, Media, MediaUri};
 
 /// Everybody in a room asks for a link's preview when they read it, and the site sees one visit.
 const LIFETIME: Duration = Duration::from_hours(1);

@@ -14,13 +14,13 @@ use wade_limits::{
     },
 };
 use wade_net::{Download, Error, Refusal, Transport};
+use wade_tasks::Turns;
 
 use crate::{
     folder::{Draft, Folder, Source},
     labels::Labels,
     multipart::SecondPart,
     not_found,
-    turns::Turns,
     uploads::not_yet_uploaded,
     uri::MediaUri,
 };

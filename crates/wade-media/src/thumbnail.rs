@@ -15,12 +15,12 @@ use ruma::{OwnedUserId, UInt, UserId, api::error::ErrorCode, media::Method};
 use tokio::{sync::Semaphore, task};
 use wade_http::{MatrixError, Result};
 use wade_limits::media::{DECODED_IMAGE_BYTES, DECODERS, IMAGE_SIDE};
+use wade_tasks::Turns;
 
 use crate::{
     answer::MediaFile,
     folder::{Draft, Folder},
     labels::Labels,
-    turns::Turns,
 };
 
 /// The sides of the squares that are cropped, for avatars.

@@ -13,11 +13,9 @@ use wade_limits::media::{
     FILE_OVERHEAD, RESERVATION_LIFETIME, RESERVATIONS_PER_USER, TRANSFERS_PER_USER,
 };
 use wade_store::{Batch, Store, media::MediaRecord};
+use wade_tasks::Turns;
 
-use crate::{
-    answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, turns::Turns,
-    uri::MediaUri,
-};
+use crate::{answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, uri::MediaUri};
 
 pub struct Uploads {
     server_name: OwnedServerName,

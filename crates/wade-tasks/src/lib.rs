@@ -15,9 +15,11 @@
 mod backoff;
 mod handshakes;
 mod spawn;
+mod turns;
 
 pub use self::{
     backoff::Backoff,
     handshakes::shake_hands,
     spawn::{blocking, failed_service, joined, spawn, spawn_service, spawn_worker},
+    turns::Turns,
 };

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
-use ruma::api::client::{account::register::v3::Request, uiaa::AuthData};
+use ruma::api::client::{
+    account::register::v3::Request,
+    uiaa::{AuthData, RegistrationToken},
+};
 use tokio::time::Instant;
 use wade_http::{MatrixError, Result};
 use wade_limits::strangers;
@@ -47,7 +50,19 @@ impl Applications {
             request.initial_device_display_name.take().or(earlier.initial_device_display_name);
         request.inhibit_login |= earlier.inhibit_login;
         request.refresh_token |= earlier.refresh_token;
-        Ok(Some(session.to_owned()))
+        let session = session.to_owned();
+        if earlier.auth.is_some()
+            && matches!(request.auth, Some(AuthData::FallbackAcknowledgement(_)))
+        {
+            request.auth = earlier.auth;
+        }
+        Ok(Some(session))
+    }
+
+    /// Keeps the valid `token` that was given on the fallback page. Says whether the session is known.
+    pub(super) fn add_token(&self, session: &str, token: &str) -> bool {
+        let auth = AuthData::RegistrationToken(RegistrationToken::new(token.to_owned()));
+        self.0.lock().get_mut(session).map(|mut kept| kept.1.auth = Some(auth)).is_some()
     }
 
     /// Keeps `request` under `session`, or under a new one. A client never chooses the name, which

@@ -2,9 +2,11 @@
 
 mod applications;
 mod appservice;
+pub(crate) mod fallback;
 mod interactive;
 pub(crate) mod login;
 pub(crate) mod manage;
+mod page;
 pub(crate) mod register;
 pub(crate) mod shared_secret;
 pub(crate) mod sso;

@@ -48,7 +48,7 @@ impl Registration {
         }
     }
 
-    async fn admit_token<'a>(
+    pub(super) async fn admit_token<'a>(
         &self,
         token: &'a str,
         accounts: &Accounts,
@@ -70,7 +70,7 @@ impl Registration {
     }
 }
 
-enum Admitted<'a> {
+pub(super) enum Admitted<'a> {
     User,
     /// A user with a token that an admin has made.
     Counted {

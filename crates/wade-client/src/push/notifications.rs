@@ -1,4 +1,4 @@
-//! `/notifications`: what has notified a user lately, in all the rooms that they are in.
+//! `/notifications`: what has notified a user lately, in all the rooms that they are in or invited to.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -8,8 +8,10 @@ use ruma::{
     push::Action,
 };
 use serde::Serialize;
-use wade_http::{Json, MatrixError, Result};
-use wade_poll::{Poller, Snapshot};
+use serde_json::value::to_raw_value;
+use wade_graph::Membership;
+use wade_http::{Fields, Json, MatrixError, Result};
+use wade_poll::{Poller, Snapshot, Source, UserRoom};
 use wade_push::{Notification, Notifications, Recipient};
 use wade_rooms::{Display, Room};
 
@@ -31,13 +33,27 @@ pub(crate) struct Response {
 #[derive(Serialize)]
 struct Listed {
     room_id: OwnedRoomId,
-    event: ClientEvent,
+    event: Event,
     actions: Vec<Action>,
     read: bool,
     ts: MilliSecondsSinceUnixEpoch,
 }
 
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Event {
+    Held(Box<ClientEvent>),
+    /// An invite to a room whose graph we do not hold.
+    Outside(Fields),
+}
+
+enum Found<'s> {
+    InLog(&'s Room, Notification),
+    Invite(Listed),
+}
+
 /// The list is in the order of events' times, then of their rooms' numbers, then of the log.
+/// An invite comes first among those of its time.
 type Order = [u64; 3];
 
 pub(crate) async fn list(
@@ -49,8 +65,8 @@ pub(crate) async fn list(
     let limit = request.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
     let (limit, only_highlights) =
         (limit.clamp(1, MAX_LIMIT), request.only.as_deref() == Some("highlight"));
-    let is_wanted = move |order: &Order, found: &Notification| {
-        from.is_none_or(|from| *order < from) && (found.is_highlight || !only_highlights)
+    let is_wanted = move |order: &Order, is_highlight: bool| {
+        from.is_none_or(|from| *order < from) && (is_highlight || !only_highlights)
     };
 
     let user = session.user_id.clone();
@@ -59,7 +75,10 @@ pub(crate) async fn list(
         let mut found = notifications.of(&session.user_id, |it| recent(it, snapshot, is_wanted))?;
         found.sort_unstable_by_key(|(order, ..)| Reverse(*order));
         let next_token = found.get(limit).map(|_| token(found[limit - 1].0));
-        let listed = found.into_iter().take(limit).map(|(_, room, it)| listed(room, &session, it));
+        let listed = found.into_iter().take(limit).map(|(_, found)| match found {
+            Found::InLog(room, it) => listed(room, &session, it),
+            Found::Invite(listed) => Ok(Some(listed)),
+        });
         let notifications = listed.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(Json(Response { notifications, next_token }))
     })
@@ -69,18 +88,56 @@ pub(crate) async fn list(
 fn recent<'s>(
     recipient: &mut Recipient,
     snapshot: &'s Snapshot,
-    is_wanted: impl Fn(&Order, &Notification) -> bool,
-) -> Result<Vec<(Order, &'s Room, Notification)>> {
+    is_wanted: impl Fn(&Order, bool) -> bool,
+) -> Result<Vec<(Order, Found<'s>)>> {
     let mut all = Vec::new();
+    for room in snapshot.rooms.by_id.values() {
+        let Some(listed) = invite(recipient, room)? else { continue };
+        let order = [listed.ts.get().into(), u64::MAX, room.record.position.0];
+        let is_highlight = listed.actions.iter().any(Action::is_highlight);
+        all.extend(is_wanted(&order, is_highlight).then_some((order, Found::Invite(listed))));
+    }
     for room in snapshot.rooms.by_id.values().filter_map(|room| room.joined()) {
         let view = room.view();
         let Some(mark) = view.mark(snapshot.now.position)? else { continue };
         for found in recipient.recent(&view, mark)? {
             let order = [found.time.get().into(), view.number().0.into(), found.log_index.0];
-            all.extend(is_wanted(&order, &found).then_some((order, room, found)));
+            all.extend(
+                is_wanted(&order, found.is_highlight).then_some((order, Found::InLog(room, found))),
+            );
         }
     }
     Ok(all)
+}
+
+/// The user's invite to a room, if that is open and notifies.
+fn invite(recipient: &Recipient, UserRoom { record, source }: &UserRoom) -> Result<Option<Listed>> {
+    const FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
+    let (Membership::Invite, Some(id)) = (record.membership, &record.event_id) else {
+        return Ok(None);
+    };
+    let (actions, event, ts) = match source {
+        Source::Graph(room) => {
+            let view = room.view();
+            let Some(event) = view.find(id)? else { return Ok(None) };
+            let (actions, ts) =
+                (recipient.invite(view.id(), event.json())?, event.origin_server_ts());
+            let shown = ClientEvent::new(view.shown(event)?, view.version(), Context::Alone);
+            (actions, Event::Held(shown.into()), Some(ts))
+        }
+        Source::Outside(outside) => {
+            let mut event: Fields = serde_json::from_str(outside.pdu.get()).unwrap_or_default();
+            event.retain(|name, _| FIELDS.contains(&name.as_str()));
+            for (name, value) in [("event_id", id.as_str()), ("room_id", record.room_id.as_str())] {
+                event.extend(to_raw_value(value).map(|value| (name.to_owned(), value)));
+            }
+            let ts =
+                event.get("origin_server_ts").and_then(|it| serde_json::from_str(it.get()).ok());
+            (recipient.invite(&record.room_id, &outside.pdu)?, Event::Outside(event), ts)
+        }
+    };
+    let room_id = record.room_id.clone();
+    Ok(actions.zip(ts).map(|(actions, ts)| Listed { room_id, event, actions, read: false, ts }))
 }
 
 /// `None` if the event has just been withdrawn.
@@ -92,7 +149,7 @@ fn listed(room: &Room, session: &Session, found: Notification) -> Result<Option<
     let viewer = Viewer::joined(&view, session.clone(), Default::default());
     Ok(Some(Listed {
         room_id: room.id().to_owned(),
-        event: viewer.present(entry.event, Context::Alone)?,
+        event: Event::Held(viewer.present(entry.event, Context::Alone)?.into()),
         actions: found.actions,
         read: found.is_read,
         ts: found.time,

@@ -79,12 +79,7 @@ impl Aliases {
         Self { server_name, store, rooms, lookups, appservices, naming: Arc::default() }
     }
 
-    /// `None` if the alias is taken.
-    pub(super) async fn claim<'d>(
-        &'d self,
-        session: &Session,
-        alias: &'d RoomAliasId,
-    ) -> Result<Option<Claim<'d>>> {
+    fn check_name(&self, session: &Session, alias: &RoomAliasId) -> Result<()> {
         if alias.server_name() != self.server_name {
             return Err(MatrixError::invalid_param("That alias is not on this server"));
         }
@@ -92,7 +87,16 @@ impl Aliases {
         if !is_sound(alias.alias()) || alias.as_str().len() > ruma::ID_MAX_BYTES {
             return Err(MatrixError::invalid_param("That is not a valid alias"));
         }
-        self.appservices.check_may_manage(session.appservice(), alias)?;
+        self.appservices.check_may_manage(session.appservice(), alias)
+    }
+
+    /// `None` if the alias is taken.
+    pub(super) async fn claim<'d>(
+        &'d self,
+        session: &Session,
+        alias: &'d RoomAliasId,
+    ) -> Result<Option<Claim<'d>>> {
+        self.check_name(session, alias)?;
         let claim = Claim { store: &self.store, alias, _naming: self.naming.lock().await };
         Ok(self.own(alias).await?.is_none().then_some(claim))
     }
@@ -240,11 +244,13 @@ pub(crate) async fn create(
     request: create::Request,
 ) -> Result<create::Response> {
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
-    let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
+    aliases.check_name(&session, &request.room_alias)?;
     match session.appservice() {
         Some(it) => check_may_name(it, &find(&rooms, &request.room_id).await?).await?,
         None => drop(state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?),
     }
+    // Only now, since that check may wait for the room's state, and a claim holds up all others.
+    let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }

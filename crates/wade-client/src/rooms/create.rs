@@ -22,7 +22,7 @@ use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
 
-use super::{Aliases, Memberships, Successors, content_from, send::check_state_kind};
+use super::{Aliases, Memberships, Successors, content_from, send::check_state};
 use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and authorized.
@@ -46,7 +46,8 @@ pub(crate) async fn create(
     if is_published {
         directory.check_may_publish(&creator).await?;
     }
-    let mut drafts = blueprint.drafts(memberships.introduction(&creator, None).await?)?;
+    let introduction = memberships.introduction(&creator, None).await?;
+    let mut drafts = blueprint.drafts(introduction.clone())?;
     let mut invites_abroad = Vec::new();
     for invitee in &request.invite {
         let mut content = memberships.invitation(&creator, invitee, None).await?;
@@ -76,6 +77,7 @@ pub(crate) async fn create(
     if is_published {
         directory.publish(room.id(), &creator).await?;
     }
+    memberships.renew_introduction(room.id(), &creator, &introduction).await;
     successors.carry_over(&creator, room.id()).await;
     // One invite that fails keeps back no other. The room exists by now, so the error names it.
     let mut outcome = Ok(());
@@ -217,10 +219,11 @@ impl<'r> Blueprint<'r> {
         }
         let Initial { kind, state_key, content } =
             serde_json::from_str(event.get()).map_err(MatrixError::bad_json)?;
-        check_state_kind(&kind)?;
         let mut content = content_from(&content)?;
         content.remove(AUTHORISER);
-        Ok(Draft { sender: self.creator.to_owned(), kind, state_key: Some(state_key), content })
+        let draft =
+            Draft { sender: self.creator.to_owned(), kind, state_key: Some(state_key), content };
+        check_state(&draft).map(|()| draft)
     }
 
     fn state(&self, kind: Kind, content: Value) -> Draft {

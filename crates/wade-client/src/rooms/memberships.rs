@@ -47,10 +47,40 @@ impl Memberships {
         &self,
         id: &RoomId,
         user: &UserId,
-        mut via: Vec<OwnedServerName>,
+        via: Vec<OwnedServerName>,
         own_content: CanonicalJsonObject,
     ) -> Result<()> {
-        let mut content = self.introduction(user, None).await?;
+        let introduction = self.introduction(user, None).await?;
+        self.enter(id, user, via, introduction.clone(), own_content).await?;
+        self.renew_introduction(id, user, &introduction).await;
+        Ok(())
+    }
+
+    /// A profile that changed while the user was entering a room was not announced there.
+    pub(super) async fn renew_introduction(
+        &self,
+        id: &RoomId,
+        user: &UserId,
+        sent: &CanonicalJsonObject,
+    ) {
+        let renewed = async {
+            let has_changed = self.introduction(user, None).await? != *sent;
+            let Some(room) = self.rooms.get(id).filter(|_| has_changed) else { return Ok(()) };
+            self.announce_profile_in(&room, user).await
+        };
+        if let Err(error) = renewed.await {
+            tracing::warn!(room = %id, %user, "a profile was not announced: {error}");
+        }
+    }
+
+    async fn enter(
+        &self,
+        id: &RoomId,
+        user: &UserId,
+        mut via: Vec<OwnedServerName>,
+        mut content: CanonicalJsonObject,
+        own_content: CanonicalJsonObject,
+    ) -> Result<()> {
         // We sign the event, so an authoriser that the client named would pass for our word.
         content.extend(own_content.into_iter().filter(|(name, _)| name != AUTHORISER));
         let room = self.rooms.caught_up(id).await;

@@ -9,12 +9,12 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 use wade_federation::Remote;
-use wade_graph::{AuthEvents, Draft, Slot};
-use wade_http::{MatrixError, Result};
+use wade_graph::{AuthEvents, Draft, Membership, ServerAcl, Slot};
+use wade_http::{Incoming, MatrixError, Result};
 use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
-use super::{Aliases, Memberships, StateWait, content_from, find, relations, texts};
+use super::{Aliases, Memberships, Notices, StateWait, content_from, find, relations, texts};
 use crate::{session::Session, suspension};
 
 /// Other servers refuse an event that is dated past the validity of our key, and everything after it
@@ -25,11 +25,12 @@ pub(crate) async fn send_message(
     (rooms, state_wait, remote, indexer): (Rooms, StateWait, Remote, Indexer),
     session: Session,
     request: send_message::Request,
+    raw: Incoming,
 ) -> Result<send_message::Response> {
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
-    let draft =
-        Draft { sender: session.user_id.clone(), kind: kind.into(), state_key: None, content };
+    let kind = Draft::kind_named(&raw.path_args()[1]);
+    let draft = Draft { sender: session.user_id.clone(), kind, state_key: None, content };
     // A client with messages queued may not wait for the answer to its join, and would drop them.
     remote.arrival_in(&request.room_id).await;
     let room =
@@ -61,27 +62,32 @@ pub(crate) async fn redact(
 }
 
 pub(crate) async fn send_state(
-    (rooms, state_wait, remote, aliases, memberships): (
+    (rooms, state_wait, remote, aliases, (memberships, notices)): (
         Rooms,
         StateWait,
         Remote,
         Aliases,
-        Memberships,
+        (Memberships, Notices),
     ),
     session: Session,
     request: send_state::Request,
+    raw: Incoming,
 ) -> Result<send_state::Response> {
     let date = date(&session, request.timestamp)?;
     let draft = Draft {
         sender: session.user_id,
-        kind: request.event_type.into(),
+        kind: Draft::kind_named(&raw.path_args()[1]),
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     let room = room.dated(date);
-    check_state_kind(&draft.kind)?;
+    check_state(&draft)?;
+    let is_own = draft.state_key.as_deref() == Some(draft.sender.as_str());
+    if is_own && draft.stated_membership() == Some(Membership::Leave) {
+        notices.check_may_leave(&draft.sender, room.id()).await?;
+    }
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
         aliases.check_canonical(&room, &draft).await?;
     }
@@ -109,9 +115,18 @@ fn date(
     Ok(asked)
 }
 
-/// A redaction with a state key would pass by [`check_redaction`], and still redact.
-pub(super) fn check_state_kind(kind: &TimelineEventType) -> Result<()> {
-    match kind {
+/// Refuses state that the authorization rules would let pass, or would refuse with a worse reason.
+pub(super) fn check_state(draft: &Draft) -> Result<()> {
+    let acl = || ServerAcl::from_content(&serde_json::json!(draft.content));
+    match draft.kind {
+        // No other server would ever take the event that undoes it.
+        TimelineEventType::RoomServerAcl
+            if draft.state_key.as_deref() == Some("")
+                && !acl().allows(draft.sender.server_name()) =>
+        {
+            Err(MatrixError::bad_json("That ACL would shut out your own server"))
+        }
+        // It would pass by `check_redaction`, and still redact.
         TimelineEventType::RoomRedaction => Err(MatrixError::bad_json("A redaction is not state")),
         TimelineEventType::RoomCreate => Err(MatrixError::bad_json("A room is created only once")),
         _ => Ok(()),

@@ -1,16 +1,20 @@
 //! What follows a user into a room that replaces one of theirs: their tags, their push rules, and
 //! whether it is a direct chat. The specification leaves this open, and clients expect it of Synapse.
 
+use std::sync::Arc;
+
 use ruma::{
     OwnedRoomId, RoomId, UserId,
     events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
     push::{PushCondition, Ruleset},
 };
 use serde_json::{Map, Value};
+use tokio::sync::OwnedSemaphorePermit;
 use wade_account_data::{AccountData, Key};
 use wade_http::Result;
 use wade_push::PushRules;
-use wade_rooms::Rooms;
+use wade_rooms::{Room, Rooms};
+use wade_tasks::Turns;
 
 use super::{predecessor, state_content};
 
@@ -18,11 +22,24 @@ use super::{predecessor, state_content};
 pub(crate) struct Successors {
     rooms: Rooms,
     account_data: AccountData,
+    upgrading: Arc<Turns<OwnedRoomId>>,
 }
 
 impl Successors {
     pub(crate) fn new(rooms: Rooms, account_data: AccountData) -> Self {
-        Self { rooms, account_data }
+        Self { rooms, account_data, upgrading: Turns::new(1).into() }
+    }
+
+    /// The room that has replaced `old`, if one of our users is in it. No other upgrade of `old`
+    /// begins until the permit is dropped.
+    pub(super) async fn claim(&self, old: &Room) -> Result<(Option<Room>, OwnedSemaphorePermit)> {
+        let turn = self.upgrading.take(old.id().to_owned()).await;
+        let tombstone = old.read(|view| state_content(view, StateEventType::RoomTombstone)).await?;
+        let named = tombstone["replacement_room"].as_str().and_then(|id| RoomId::parse(id).ok());
+        let new = named.and_then(|id| self.rooms.get(&id)).filter(|it| it.status().is_live());
+        let Some(new) = new else { return Ok((None, turn)) };
+        let agrees = new.read(predecessor).await?.as_deref() == Some(old.id());
+        Ok((agrees.then_some(new), turn))
     }
 
     /// To be called once `user` has entered the room. That stands, even if this fails.

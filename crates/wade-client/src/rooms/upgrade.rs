@@ -1,7 +1,8 @@
 //! Replacing a room by one of another version (Client-Server API, "Room Upgrades").
 //!
 //! The new room is made whole before the tombstone points to it. So an upgrade that is cut short
-//! leaves the old room as it was, and can be asked for again.
+//! leaves the old room as it was, and can be asked for again. Once there is a tombstone, a repeat
+//! does what is left to do, and names the same room.
 
 use futures_util::{StreamExt, stream};
 use ruma::{
@@ -56,6 +57,7 @@ pub(crate) async fn upgrade(
     let old = state_wait.find_joined(&rooms, &request.room_id, &user).await?;
     // The bans are among the members, so these must all be known.
     let state = state_wait.full_state(&old).await?;
+    let (successor, _turn) = successors.claim(&old).await?;
     let trial = old.build(draft(&user, Kind::RoomTombstone, json!({}))).await?;
 
     let upgrade = Upgrade { user: user.clone(), version, creators: request.additional_creators };
@@ -65,19 +67,30 @@ pub(crate) async fn upgrade(
     }
     let introduction = memberships.introduction(&user, None).await?;
     let plan = old.read(move |view| upgrade.plan(view, state, predecessor, introduction)).await?;
-    let new = match rooms.create(version, user.clone(), plan.creation, plan.first).await {
-        Err(Error::Unauthorized(why)) => {
-            return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
+    let new = if let Some(new) = successor {
+        let create = new.read(|view| view.status().state.event(view, Kind::RoomCreate)).await?;
+        if new.version() != version || create.is_none_or(|create| create.sender() != user) {
+            let why = format!("This room has already been replaced by {}", new.id());
+            return Err(MatrixError::bad_request(ErrorCode::BadState, why));
         }
-        created => created?,
-    };
-    let copies = stream::iter(plan.copies).map(|copy| send_if_allowed(&new, copy));
-    let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
-    results.into_iter().collect::<Result<()>>()?;
-    state_wait.set_state(&new, plan.levels).await?;
+        new
+    } else {
+        let new = match rooms.create(version, user.clone(), plan.creation, plan.first).await {
+            Err(Error::Unauthorized(why)) => {
+                return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
+            }
+            created => created?,
+        };
+        let copies = stream::iter(plan.copies).map(|copy| send_if_allowed(&new, copy));
+        let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
+        results.into_iter().collect::<Result<()>>()?;
+        state_wait.set_state(&new, plan.levels).await?;
 
-    let tombstone = json!({ "body": "This room has been replaced", "replacement_room": new.id() });
-    state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
+        let tombstone =
+            json!({ "body": "This room has been replaced", "replacement_room": new.id() });
+        state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
+        new
+    };
     aliases.move_all(old.id(), new.id()).await?;
     directory.replace_published(old.id(), new.id()).await?;
     successors.carry_over(&user, new.id()).await;
@@ -152,7 +165,10 @@ impl Upgrade {
                 first.push(draft(user, kind, content));
             }
         }
-        closing.push(draft(user, Kind::RoomPowerLevels, silenced(old_levels(old)?)));
+        let silenced = silenced(old_levels(old)?);
+        if silenced != old_levels(old)? {
+            closing.push(draft(user, Kind::RoomPowerLevels, silenced));
+        }
         Ok(Plan {
             creation: canonical(creation.into()),
             first,

@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 
 use ruma::{EventId, OwnedRoomId, RoomId, UserId};
 use serde_json::{Value, json};
+use wade_limits::reading::RECEIPTS_PER_ROOM;
 use wade_poll::Changed;
 use wade_store::{Result, Store, StreamPosition, change_index::Kind, receipts::Receipt};
 
 use super::response::BasicEvent;
-
-/// Of other users' receipts, a room's entry has only the newest. Clients show a few dozen.
-const MAX_PER_ROOM: u32 = 250;
 
 /// The receipts since a token, or all that there are.
 #[derive(Default)]
@@ -30,7 +28,8 @@ impl ReceiptsUpdate {
     ) -> Result<Self> {
         let after = since.unwrap_or_default();
         let rooms = changed.rooms.iter().filter(|(id, it)| it.has(Kind::Receipts) && wanted(id));
-        let mut all = store.public_receipts(rooms.map(|(id, _)| (&**id, after)), MAX_PER_ROOM)?;
+        let mut all =
+            store.public_receipts(rooms.map(|(id, _)| (&**id, after)), RECEIPTS_PER_ROOM)?;
         if changed.user.has(Kind::Receipts) {
             all.extend(store.receipts_of(user, after)?);
         }
@@ -40,7 +39,8 @@ impl ReceiptsUpdate {
     /// All the receipts of some rooms.
     pub(super) fn all(store: &Store, user: &UserId, rooms: &[&RoomId]) -> Result<Self> {
         let start = StreamPosition::default();
-        let mut all = store.public_receipts(rooms.iter().map(|&id| (id, start)), MAX_PER_ROOM)?;
+        let mut all =
+            store.public_receipts(rooms.iter().map(|&id| (id, start)), RECEIPTS_PER_ROOM)?;
         match rooms {
             [] => {}
             [room] => all.extend(store.receipts_in(user, room)?),

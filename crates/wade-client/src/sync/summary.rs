@@ -24,10 +24,10 @@ impl Summary {
     /// `None` if the client has it already, and during partial state (ruling 7).
     pub(super) fn of(window: &Window) -> Result<Option<Self>> {
         let is_same = window.start.followed().is_some_and(|start| start.state == window.end.state);
-        let Some(state) = window.end.state.full().filter(|_| !is_same || window.ask.full_state)
-        else {
+        let Some(state) = window.end.state.full() else { return Ok(None) };
+        if is_same && !window.ask.full_state && !has_just_lost_a_name(window)? {
             return Ok(None);
-        };
+        }
         let is_named = has(window, StateEventType::RoomName, "name")?
             || has(window, StateEventType::RoomCanonicalAlias, "alias")?;
         let heroes = if is_named { None } else { Some(heroes(window, state)?) };
@@ -40,9 +40,26 @@ impl Summary {
     }
 }
 
+/// A redaction takes a room's name away and leaves its state the same.
+fn has_just_lost_a_name(window: &Window) -> Result<bool> {
+    let (view, Some(start)) = (&window.viewer.view, window.start.followed()) else {
+        return Ok(false);
+    };
+    for kind in [StateEventType::RoomName, StateEventType::RoomCanonicalAlias] {
+        if let Some(event) = window.end.state.event(view, kind)?
+            && let Some(redaction) = view.shown(event)?.redacted_because
+            && view.log_entry(redaction.index)?.is_some_and(|it| it.log_index >= start.log_end)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn has(window: &Window, kind: StateEventType, field: &str) -> Result<bool> {
-    let event = window.end.state.event(&window.viewer.view, kind)?;
-    let content: Value = event.and_then(|event| event.content_as()).unwrap_or_default();
+    let view = &window.viewer.view;
+    let shown = window.end.state.event(view, kind)?.map(|event| view.shown(event)).transpose()?;
+    let content: Value = shown.and_then(|shown| shown.event.content_as()).unwrap_or_default();
     Ok(content[field].as_str().is_some_and(|text| !text.is_empty()))
 }
 

@@ -240,3 +240,43 @@ async fn registrations_that_are_never_finished_take_little_memory() {
     }
     assert!(server.memory_mib() < before + 45);
 }
+
+#[tokio::test]
+async fn a_password_is_confirmed_with_the_deprecated_user_field_after_an_empty_attempt() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let phone = ada.on_another_device().await;
+    let delete = async |auth: Value| {
+        ada.post("/delete_devices", json!({ "devices": [phone.device_id], "auth": auth })).await
+    };
+    assert_eq!(delete(json!({})).await.status, 401);
+    let auth =
+        |password| json!({ "type": "m.login.password", "user": ada.id, "password": password });
+    assert_eq!(delete(auth("wrong")).await.status, 401);
+    delete(auth(PASSWORD)).await.ok();
+    phone.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+}
+
+#[tokio::test]
+async fn a_registration_token_can_be_given_on_the_fallback_page() {
+    let mut server = Server::new(&World::new());
+    server.set("registration.mode", "token").start().await;
+    let client = server.client();
+    let begun = client.post("/register", json!({ "username": "ada", "password": PASSWORD })).await;
+    let session = begun.body["session"].as_str().unwrap();
+    let path = format!(
+        "/_matrix/client/v3/auth/m.login.registration_token/fallback/web?session={session}"
+    );
+    let page = async |method, form: String| {
+        let page = client.exchange(method, &path, None, form.into()).await.unwrap();
+        String::from_utf8(page.into_body().into()).unwrap()
+    };
+    let finish = async || client.post("/register", json!({ "auth": { "session": session } })).await;
+
+    assert!(page(Method::GET, String::new()).await.contains("<form"));
+    assert!(page(Method::POST, "token=a+guess".into()).await.contains("not valid"));
+    assert_eq!(finish().await.status, 401);
+    let token = format!("token={}", server.admin_token());
+    assert!(page(Method::POST, token).await.contains("onAuthDone"));
+    assert!(finish().await.text("user_id").starts_with("@ada:"));
+}

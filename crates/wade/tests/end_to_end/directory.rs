@@ -133,3 +133,24 @@ async fn an_invite_from_another_server_says_who_is_inviting() {
     let shown = &bob.sync(None).await["rooms"]["invite"][&room]["invite_state"]["events"];
     assert_eq!(texts(shown, "/content/displayname"), ["ada", "bob"]);
 }
+
+#[tokio::test]
+async fn a_published_room_is_listed_only_while_anybody_could_enter_or_read_it() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_room(json!({ "visibility": "public" })).await;
+    for (rule, count) in [("invite", 0), ("knock", 1), ("restricted", 0), ("public", 1)] {
+        ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": rule, "allow": [] })).await;
+        let page = server.client().get("/publicRooms").await.ok();
+        assert_eq!(texts(&page["chunk"], "/room_id").len(), count, "{rule}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_names_no_visibility_publishes_the_room() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let path = format!("/directory/list/room/{}", ada.create_public_room().await);
+    ada.put(&path, json!({})).await.ok();
+    assert_eq!(ada.get(&path).await.text("visibility"), "public");
+}

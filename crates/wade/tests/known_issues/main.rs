@@ -59,27 +59,6 @@ fn play(name: &str) {
     assert_eq!(output.status.code(), Some(0), "the story could not be told");
 }
 
-known_issues! { clients:
-    a_bridge_misses_events_if_the_alias_goes_meanwhile
-        => "a message that was sent while the room had its alias never reached the bridge",
-    a_muted_users_messages_cannot_be_redacted
-        => "the spam is still there",
-    a_name_changed_during_a_join_never_reaches_the_room
-        => "both requests succeeded, and the room still has her old name",
-    a_repeated_upgrade_splits_the_room
-        => "members follow the tombstone into one room",
-    a_room_made_private_stays_in_the_directory
-        => "a caller without an account has read the topic",
-    element_for_android_cannot_register_or_confirm_a_password
-        => "the right password got 400",
-    old_signatures_fill_the_master_key_for_good
-        => "A key with its signatures has at most",
-    one_waiting_alias_holds_up_all_new_aliases
-        => "Bob's createRoom had no answer within",
-    quarantine_of_a_room_misses_most_ways_to_name_a_file
-        => "an edit, an inline image, a member's avatar",
-}
-
 known_issues! { extensions:
     a_policy_server_makes_us_believe_that_we_lost_our_disk
         => "the server still signs nothing",
@@ -160,18 +139,10 @@ known_issues! { reviews:
         => "Bob is shown the member's invite, and not his ban",
     a_plain_server_that_lost_a_ban_is_not_told_again
         => "a server that still acts as a member is not told of the ban again",
-    a_room_whose_name_was_redacted_has_no_heroes
-        => "the room has neither a name nor heroes",
     a_second_users_join_waits_for_its_ancestors
         => "a join that the resident had taken waited for its ancestors",
-    a_server_notice_can_be_rejected
-        => "the notice was rejected by setting the member event",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
-    a_sync_drops_all_but_the_newest_receipts
-        => "a client that was away never gets the older receipts",
-    a_user_may_shut_out_their_own_server
-        => "an ACL that shuts out our own server was sent",
     an_event_counts_that_cites_made_up_power_levels
         => "an event that cites made-up power levels counts in our state",
     an_event_refused_in_a_success_never_comes
@@ -180,18 +151,8 @@ known_issues! { reviews:
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
         => "the state of the old disk is shown as current",
-    an_unstable_event_type_is_sent_under_its_stable_name
-        => "the event was sent with another type",
     damage_to_the_write_ahead_log_is_served
         => "a damaged value was served as if it were sound",
-    notifications_lack_invites
-        => "the invite is not among the notifications",
-    publishing_a_room_without_a_visibility_is_refused
-        => "a request that names no visibility is refused",
-    redacting_a_misspelt_user_reports_success
-        => "redacting a user who does not exist reports success",
-    typing_without_a_timeout_is_refused
-        => "typing without a timeout is refused",
 }
 
 known_issues! { rooms:

@@ -1,15 +1,13 @@
 //! The endpoints and pages that a browser passes during single sign-on.
 
 mod cookie;
-mod page;
 
 use std::sync::Arc;
 
 use http::StatusCode;
 use ruma::api::{
-    client::{
-        session::{sso_login::v3 as redirect, sso_login_with_provider::v3 as redirect_to_provider},
-        uiaa::{AuthType, get_uiaa_fallback_page::v3 as fallback},
+    client::session::{
+        sso_login::v3 as redirect, sso_login_with_provider::v3 as redirect_to_provider,
     },
     error::ErrorCode,
 };
@@ -19,7 +17,7 @@ use wade_limits::Address;
 use wade_net::Url;
 use wade_sso::{Begun, ClientUrl, Finished, Purpose, SingleSignOn};
 
-use self::page::Page;
+use super::page::Page;
 use crate::rate_limit::Limiters;
 
 pub(crate) const LOG_IN_PATH: &str = "/_wade/sso/login";
@@ -44,14 +42,8 @@ pub(crate) async fn redirect_to_provider(
     Ok(Page::redirect(login_url(&sso, &request.redirect_url, Some(&provider.id))?))
 }
 
-/// Only `m.login.sso` has a page. Clients ask for passwords and tokens themselves.
-pub(crate) async fn fallback(
-    sso: Option<SingleSignOn>,
-    _: Anyone,
-    request: fallback::Request,
-) -> Result<Page> {
-    let sso = enabled(sso.filter(|_| request.auth_type == AuthType::Sso))?;
-    Ok(Page::redirect(own_url(&sso, CONFIRM_PATH, &[("session", &request.session)])?))
+pub(super) fn fallback(sso: Option<SingleSignOn>, session: &str) -> Result<Page> {
+    Ok(Page::redirect(own_url(&enabled(sso)?, CONFIRM_PATH, &[("session", session)])?))
 }
 
 #[derive(Deserialize)]

@@ -1,7 +1,7 @@
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 use super::{Scene, ephemeral, send_edu};
-use crate::harness::{Puppet, content};
+use crate::harness::{Puppet, World, content};
 
 #[tokio::test]
 async fn public_receipts_cross_servers_and_private_ones_reach_only_their_user() {
@@ -77,4 +77,40 @@ async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
     let events = ada.sync(None).await["rooms"]["join"][&room]["ephemeral"]["events"].take();
     assert!(events[0]["content"].as_object().unwrap().keys().eq([&message]), "{events}");
     assert!(events[1]["content"]["odd"].is_object(), "{events}");
+}
+
+/// How many of the receipts in one EDU of `count` a running client is given. The room has partial
+/// state, in which any user of a member may have one.
+async fn receipts_shown_of(count: usize) -> usize {
+    let world = World::new();
+    let (home, (hub, gate), peer) =
+        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
+    let (ada, room) = (home.user("ada").await, hub.user("bob").await.create_public_room().await);
+    peer.join(&room, hub.name()).await;
+    gate.hold("/state_ids/");
+    ada.join(&room, hub.name()).await;
+    let said = ada.say(&room, "Hello").await;
+    let since = ada.sync(None).await["next_batch"].as_str().unwrap().to_owned();
+
+    let receipt = json!({ "event_ids": [said], "data": { "ts": 1 } });
+    let read =
+        (0..count).map(|number| (format!("@reader{number}:{}", peer.name()), receipt.clone()));
+    let mut read = Value::from_iter(read);
+    read[peer.user().as_str()] = "malformed".into();
+    send_edu(&peer, &home, "m.receipt", json!({ &room: { "m.read": read } })).await;
+    let sync = ada.sync(Some(&since)).await;
+    ephemeral(&sync, &room, "m.receipt")[&said]["m.read"].as_object().map_or(0, Map::len)
+}
+
+#[tokio::test]
+async fn every_receipt_of_a_large_edu_reaches_a_client() {
+    assert_eq!(receipts_shown_of(3000).await, 3000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a sync has only so many of a room's receipts")]
+async fn a_client_is_given_any_number_of_receipts() {
+    let count = wade_limits::reading::RECEIPTS_PER_ROOM as usize + 1;
+    let shown = receipts_shown_of(count).await;
+    assert_eq!(shown, count, "known issue: a sync has only so many of a room's receipts");
 }

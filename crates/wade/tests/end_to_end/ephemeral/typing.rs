@@ -32,7 +32,7 @@ async fn nobody_is_left_typing_for_ever_by_a_restart() {
 #[tokio::test]
 async fn a_peer_speaks_only_for_its_own_members_and_only_while_the_acl_allows() {
     let Scene { world, hub, room, ada, bob, _other } = Scene::new().await;
-    let peer = Puppet::new(&world).await;
+    let peer = Puppet::on_another_host(&world).await;
     let claim = async |user: &str| {
         let edu = json!({ "room_id": room, "user_id": user, "typing": true });
         send_edu(&peer, &hub, "m.typing", edu).await;
@@ -43,7 +43,7 @@ async fn a_peer_speaks_only_for_its_own_members_and_only_while_the_acl_allows() 
     assert!(claim(&bob.id).await.is_null());
     assert!(claim(&format!("@nobody:{}", peer.name())).await.is_null());
 
-    ada.set_state(&room, "m.room.server_acl", json!({ "allow": [] })).await;
+    ada.set_state(&room, "m.room.server_acl", json!({ "allow": ["127.0.0.1"] })).await;
     assert!(claim(peer.user().as_str()).await.is_null());
     ada.set_state(&room, "m.room.server_acl", json!({ "allow": ["*"] })).await;
     assert_eq!(claim(peer.user().as_str()).await, json!([peer.user()]));
@@ -74,4 +74,13 @@ async fn in_a_room_of_more_than_a_hundred_servers_typing_stays_at_home() {
     bob.sync_until("Bob sees Ada type", |sync| is_typing(sync, &small).then_some(())).await;
     assert!(!is_typing(&bob.sync(None).await, &large));
     assert!(is_typing(&ada.sync(None).await, &large));
+}
+
+#[tokio::test]
+async fn typing_needs_no_timeout() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    ada.put(&format!("/rooms/{room}/typing/{}", ada.id), json!({ "typing": true })).await.ok();
+    assert_eq!(ephemeral(&ada.sync(None).await, &room, "m.typing")["user_ids"], json!([ada.id]));
 }

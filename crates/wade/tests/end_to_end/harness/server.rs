@@ -97,6 +97,13 @@ impl Server {
         dump.unwrap_or_default() + &String::from_utf8_lossy(&Vec::from_iter(files))
     }
 
+    /// Names it `localhost`. An ACL ignores ports, and can then tell it from all other servers.
+    pub(crate) fn on_another_host(mut self) -> Self {
+        let name = self.name().replace("127.0.0.1", "localhost");
+        self.set("server_name", name);
+        self
+    }
+
     /// Takes effect at the next start.
     pub(crate) fn set(&mut self, setting: &'static str, value: impl Serialize) -> &mut Self {
         self.settings.insert(setting, toml::Value::try_from(value).unwrap());

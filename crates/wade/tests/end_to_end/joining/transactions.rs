@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Pen, pdu, public_room, push, scroll_back, state_ids};
-use crate::harness::{Puppet, World};
+use crate::harness::{Puppet, Server, World};
 
 #[tokio::test]
 async fn bad_events_change_nothing_and_hold_up_no_good_one() {
@@ -51,7 +51,8 @@ async fn bad_events_change_nothing_and_hold_up_no_good_one() {
 #[tokio::test]
 async fn nothing_is_taken_from_a_banned_server_or_an_overfull_transaction() {
     let world = World::new();
-    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (hub, puppet) =
+        tokio::join!(Server::new(&world).on_another_host().started(), Puppet::new(&world));
     let (ada, room) = public_room(&hub).await;
     let pen = Pen::of(&puppet, &hub, &ada, &room).await;
     let spam = pen.message("Spam", &ada.say(&room, "First").await);

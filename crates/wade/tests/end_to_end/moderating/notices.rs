@@ -16,6 +16,9 @@ async fn a_user_has_one_room_for_notices_and_must_join_it_before_leaving_it() {
     let room = invited_to().await;
     let leave = format!("/rooms/{room}/leave");
     ada.post(&leave, json!({})).await.refused(403, "M_CANNOT_LEAVE_SERVER_NOTICE_ROOM");
+    let member = format!("/rooms/{room}/state/m.room.member/{}", ada.id);
+    let by_state = ada.put(&member, json!({ "membership": "leave" })).await;
+    by_state.refused(403, "M_CANNOT_LEAVE_SERVER_NOTICE_ROOM");
 
     ada.join(&room, server.name()).await;
     let account_data = &ada.sync(None).await["rooms"]["join"][&room]["account_data"];

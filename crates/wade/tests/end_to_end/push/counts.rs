@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::{Scene, counts, unread};
-use crate::harness::{escape, texts};
+use crate::harness::{World, escape, texts};
 
 #[tokio::test]
 async fn counts_follow_receipts_redactions_and_the_users_own_messages() {
@@ -79,4 +79,22 @@ async fn notifications_are_listed_newest_first_in_pages() {
     let rest = list(&format!("from={}", page["next_token"].as_str().unwrap())).await;
     assert_eq!((ids(&rest), rest.get("next_token")), (vec![events[0].clone()], None));
     assert_eq!(ids(&list("only=highlight").await), [&*events[1]]);
+}
+
+#[tokio::test]
+async fn open_invites_are_among_the_notifications() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob, cat) = (home.user("ada").await, home.user("bob").await, away.user("cat").await);
+    let mut rooms = Vec::new();
+    for host in [&bob, &cat] {
+        rooms.push(host.create_room(json!({ "invite": [ada.id] })).await);
+    }
+    let first = ada.get("/notifications?limit=1").await.ok();
+    let next = format!("/notifications?from={}", first["next_token"].as_str().unwrap_or_default());
+    let pages = [ada.get(&next).await.ok(), first];
+    assert_eq!(pages.map(|it| texts(&it["notifications"], "/event/room_id")).concat(), rooms);
+    ada.leave(&rooms[0]).await;
+    let left = ada.get("/notifications").await.ok();
+    assert_eq!(texts(&left["notifications"], "/event/sender"), [cat.id]);
 }

@@ -12,7 +12,7 @@ const HEADS: &str = "/org.riverbendcommons.heads/";
 #[tokio::test]
 async fn heads_and_events_are_only_for_servers_in_the_room_that_its_acl_allows() {
     let Scene { world, room, hub, plain, .. } = &Scene::new().await;
-    let peer = Puppet::new(world).await;
+    let peer = Puppet::on_another_host(world).await;
     let known = vec![hub.user.say(room, "Hello").await.parse().unwrap()];
     let ask = async |member: &Member| {
         let room: OwnedRoomId = room.parse().unwrap();
@@ -26,7 +26,7 @@ async fn heads_and_events_are_only_for_servers_in_the_room_that_its_acl_allows()
     assert_eq!(ask(hub).await, [200, 200]);
     assert_eq!(ask(plain).await, [404, 404], "its extensions are off");
 
-    hub.user.set_state(room, "m.room.server_acl", json!({ "deny": ["*"] })).await;
+    hub.user.set_state(room, "m.room.server_acl", json!({ "allow": ["127.0.0.1"] })).await;
     assert_eq!(ask(hub).await, [403, 403]);
 }
 

@@ -66,3 +66,23 @@ async fn a_canonical_alias_must_lead_to_the_room() {
     ada.delete(&path(&here)).await.ok();
     assert_eq!(ada.get(&state).await.ok(), json!({}));
 }
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_rooms_state_holds_up_no_other_alias() {
+    let world = World::new();
+    let (home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, eve) = (home.user("ada").await, home.user("eve").await);
+    let room = hub.user("bob").await.create_public_room().await;
+    gate.hold("/state_ids/");
+    ada.join(&room, hub.name()).await;
+    let alias = path(&format!("#big:{}", home.name()));
+    let others = async {
+        for number in 0..5 {
+            ada.create_room(json!({ "room_alias_name": format!("garden{number}") })).await;
+        }
+    };
+    tokio::select! {
+        answer = eve.put(&alias, json!({ "room_id": room })) => panic!("it came first: {answer:?}"),
+        () = others => {}
+    }
+}

@@ -205,3 +205,21 @@ async fn an_invite_shows_the_whole_create_event_and_no_history() {
         guest.get(&format!("/rooms/{room}/messages")).await.refused(403, "M_FORBIDDEN");
     }
 }
+
+#[tokio::test]
+async fn a_name_that_is_changed_during_a_join_reaches_the_room() {
+    let world = World::new();
+    let (home, (hub, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, hub.user("bob").await);
+    let room = bob.create_public_room().await;
+    gate.hold("/send_join/");
+    let meanwhile = async {
+        gate.is_asked("/send_join/").await;
+        let path = format!("/profile/{}/displayname", ada.id);
+        ada.put(&path, json!({ "displayname": "Ada L." })).await.ok();
+        gate.release();
+    };
+    tokio::join!(ada.join(&room, hub.name()), meanwhile);
+    let member = ada.content(&room, &format!("m.room.member/{}", ada.id)).await.ok();
+    assert_eq!(member["displayname"], "Ada L.");
+}

@@ -145,3 +145,31 @@ async fn a_transaction_id_of_any_length_and_a_nul_anywhere_are_accepted() {
         assert_eq!(event["unsigned"]["transaction_id"], id);
     }
 }
+
+#[tokio::test]
+async fn an_event_has_the_type_that_its_client_gave_it() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    for kind in ["org.matrix.call", "m.call"].map(|it| format!("{it}.sdp_stream_metadata_changed"))
+    {
+        for sent in
+            [ada.send(&room, &kind, json!({})).await, ada.set_state(&room, &kind, json!({})).await]
+        {
+            assert_eq!(ada.event(&room, &sent).await.text("type"), kind);
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_acl_that_shuts_out_our_own_server_is_refused() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let path = format!("/rooms/{}/state/m.room.server_acl", ada.create_public_room().await);
+    for acl in [json!({ "allow": ["*"], "deny": ["127.*"] }), json!({ "deny": ["spam.test"] })] {
+        ada.put(&path, acl.clone()).await.refused(400, "M_BAD_JSON");
+        let state = json!([{ "type": "m.room.server_acl", "content": acl }]);
+        ada.post("/createRoom", json!({ "initial_state": state })).await.refused(400, "M_BAD_JSON");
+    }
+    ada.put(&path, json!({ "allow": ["*"], "deny": ["spam.test"] })).await.ok();
+}

@@ -96,3 +96,22 @@ async fn a_users_settings_follow_into_the_real_successor_and_into_no_impostor() 
     assert_eq!(bob.get(&rule(&new)).await.ok()["actions"], Value::Array(Vec::new()));
     bob.get(&rule(&false_heir)).await.refused(404, "M_NOT_FOUND");
 }
+
+#[tokio::test]
+async fn an_upgrade_that_is_repeated_names_the_same_room() {
+    let hub = World::new().wade().await;
+    let ada = hub.user("ada").await;
+    let old = ada.create_room(json!({ "room_version": "10", "room_alias_name": "hall" })).await;
+    let (new, double_click) = tokio::join!(upgrade(&ada, &old, "11"), upgrade(&ada, &old, "11"));
+    let closed = ada.state(&old).await;
+    assert_eq!([double_click, upgrade(&ada, &old, "11").await], [&*new; 2]);
+    let another = json!({ "new_version": "12" });
+    ada.post(&format!("/rooms/{old}/upgrade"), another).await.refused(400, "M_BAD_STATE");
+    assert_eq!(ada.state(&old).await, closed);
+    let alias = format!("/directory/room/{}", escape(&format!("#hall:{}", hub.name())));
+    assert_eq!(ada.get(&alias).await.text("room_id"), new);
+
+    // A replacement that has been given up is no obstacle.
+    ada.leave(&new).await;
+    assert_ne!(upgrade(&ada, &old, "12").await, new);
+}

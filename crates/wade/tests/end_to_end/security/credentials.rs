@@ -40,6 +40,7 @@ const PUBLIC: &[&str] = &[
     "GET /login/sso/redirect",
     "GET /login/sso/redirect/{}",
     "GET /auth/{}/fallback/web",
+    "POST /auth/{}/fallback/web",
     "GET /_wade/sso/login",
     "GET /_wade/sso/confirm",
     "GET /_wade/sso/callback/{}",

@@ -59,14 +59,18 @@ struct Marked {
 impl Stage {
     async fn new(flaw: Flaw, hub_speaks: Speaks) -> Self {
         let world = World::new();
-        let member = async |speaks| {
-            let (mut server, gate) = world.behind_a_gate(speaks);
+        let member = async |speaks, will_ban: bool| {
+            let (server, gate) = world.behind_a_gate(speaks);
+            let mut server = if will_ban { server.on_another_host() } else { server };
             server.set("federation.relay_above", 0).set("rooms.partial_state_wait_s", 0);
             server.set("federation.catch_up_wait_ms", 0);
             Member::of(server.started().await, gate).await
         };
-        let (hub, victim, puppet) =
-            tokio::join!(member(hub_speaks), member(Speaks::Wade), Puppet::new(&world));
+        let (hub, victim, puppet) = tokio::join!(
+            member(hub_speaks, false),
+            member(Speaks::Wade, flaw == Flaw::BannedServer),
+            Puppet::new(&world)
+        );
         let levels = json!({ "events": { "m.room.server_acl": 0 } });
         let options = json!({
             "preset": "public_chat", "name": "Workshop", "room_version": "12",
@@ -130,7 +134,7 @@ impl Stage {
         self.puppet.is_pushed(is_it).await.into_iter().find(is_it).unwrap()
     }
 
-    /// All the servers have one host, so this bans them all.
+    /// All the other servers have one host, so this bans them all.
     async fn ban(&self) {
         if self.flaw == Flaw::BannedServer {
             let acl = json!({ "allow": ["*"], "deny": ["127.0.0.1"] });

@@ -62,13 +62,14 @@ async fn a_kicked_server_hears_of_the_kick_and_of_nothing_until_it_is_back() {
 
 #[tokio::test]
 async fn a_server_that_the_acl_shuts_out_hears_of_that_and_of_nothing_after() {
-    let Scene { hub, ada, room, peer, .. } = &Scene::new().await;
+    let Scene { world, hub, ada, room, .. } = &Scene::new().await;
+    let peer = Puppet::on_another_host(world).await;
     peer.join(room, hub.name()).await;
     peer.go_down();
     ada.say(room, "before").await;
     peer.refuses_a_transaction().await;
     // These two now share a transaction.
-    ada.set_state(room, "m.room.server_acl", json!({ "deny": ["*"] })).await;
+    ada.set_state(room, "m.room.server_acl", json!({ "allow": ["127.0.0.1"] })).await;
     ada.say(room, "after").await;
 
     peer.come_back();

@@ -126,12 +126,11 @@ async fn a_server_reads_nothing_before_it_joins_and_nothing_that_follows_its_kic
 
 #[tokio::test]
 async fn the_acl_shuts_out_even_a_member() {
-    let scene = Scene::new().await;
+    let mut scene = Scene::new().await;
+    scene.peer = Puppet::on_another_host(&scene.world).await;
     let Scene { hub, ada, room, peer, .. } = &scene;
     peer.join(room, hub.name()).await;
-    // An ACL ignores ports, so on loopback it cannot spare the hub. That takes effect only
-    // between servers.
-    let acl = ada.set_state(room, "m.room.server_acl", json!({ "allow": ["hub.example"] })).await;
+    let acl = ada.set_state(room, "m.room.server_acl", json!({ "allow": ["127.0.0.1"] })).await;
 
     scene.refuses_every_read(&acl).await;
     peer.make_join(room, hub.name()).await.refused(403, "M_FORBIDDEN");

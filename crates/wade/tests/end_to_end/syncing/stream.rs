@@ -301,3 +301,18 @@ async fn an_invite_opens_only_history_that_is_for_the_invited() {
         bob.event(&room, &said).await.ok();
     }
 }
+
+#[tokio::test]
+async fn a_room_whose_name_is_redacted_has_heroes() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    let name = ada.set_state(&room, "m.room.name", json!({ "name": "Rude" })).await;
+    let before = ada.token_now().await;
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&name)), json!({})).await.ok();
+    for since in [None, Some(&*before)] {
+        let summary = &ada.sync(since).await["rooms"]["join"][&room]["summary"];
+        assert_eq!(summary["m.heroes"], json!([bob.id]), "{since:?}");
+    }
+}

@@ -66,6 +66,21 @@ impl Page {
         )
     }
 
+    /// The form is sent to the page's own URL, which names the session.
+    pub(super) fn ask_for_token(was_wrong: bool) -> Self {
+        Self::new(
+            "Create an account",
+            html! {
+                p { "Enter the registration token that this server's operator has given you." }
+                @if was_wrong { p { strong { "That token is not valid." } } }
+                form method="post" {
+                    input name="token" aria-label="Registration token" autocomplete="off" required;
+                    button { "Continue" }
+                }
+            },
+        )
+    }
+
     pub(super) fn done() -> Self {
         Self::new(
             "Confirmed",

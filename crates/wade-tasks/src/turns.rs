@@ -10,18 +10,18 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Lets a few tasks work on each key at once. The others wait in the order in which they came.
-pub(crate) struct Turns<K> {
+pub struct Turns<K> {
     at_once: usize,
     queues: Mutex<HashMap<K, Weak<Semaphore>>>,
 }
 
 impl<K: Eq + Hash> Turns<K> {
-    pub(crate) fn new(at_once: usize) -> Self {
+    pub fn new(at_once: usize) -> Self {
         Self { at_once, queues: Mutex::default() }
     }
 
     /// The turn ends when the permit is dropped.
-    pub(crate) async fn take(&self, key: K) -> OwnedSemaphorePermit {
+    pub async fn take(&self, key: K) -> OwnedSemaphorePermit {
         self.queue(key).acquire_owned().await.expect("it is never closed")
     }
 
