@@ -114,6 +114,10 @@ impl Ledger {
         self.book.lock().last_gaps.get(&server).cloned()
     }
 
+    pub(crate) fn synced_count(&self, server: HostId) -> u64 {
+        self.book.lock().synced.get(&server).map_or(0, RoaringBitmap::len)
+    }
+
     pub(crate) fn has_more_than_it_synced(&self, server: HostId) -> bool {
         let book = self.book.lock();
         book.had.get(&server) != book.synced.get(&server)

@@ -4,7 +4,10 @@
 use std::{
     collections::{BTreeMap, HashSet},
     future::pending,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -138,6 +141,15 @@ pub(super) async fn settle(
         settled = wait_for(machines, "deliveries outstanding", &lacking) => drop(settled?),
         _ = enquiries.then(|_| pending::<()>()) => {}
     }
+    // An event that is served may not have been authorized yet, nor thousands before it.
+    let is_at_rest = AtomicBool::new(false);
+    let rest = join_all(owed.iter().map(|(host, _)| come_to_rest(lab, *host)));
+    let unsettled = || (!is_at_rest.load(Ordering::Relaxed)).into();
+    tokio::select! {
+        biased;
+        _ = rest.map(|_| is_at_rest.store(true, Ordering::Relaxed)).then(|()| pending::<()>()) => {}
+        settled = wait_for(machines, "machines still taking events in", &unsettled) => drop(settled?),
+    }
     sleep(AFTERMATH).await;
     Ok(all_owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
 }
@@ -166,6 +178,18 @@ async fn look_into_gaps(lab: &Lab, host: HostId, owed: &RoaringBitmap) {
                 break;
             }
         }
+    }
+}
+
+/// Waits while a real server that holds more than it has shown goes on giving its clients news.
+async fn come_to_rest(lab: &Lab, host: HostId) {
+    let mut seen = None;
+    while lab.nodes.contains_key(&host) && lab.ledger.has_more_than_it_synced(host) {
+        let now = Some((lab.ledger.synced_count(host), lab.ledger.last_gap(host)));
+        if std::mem::replace(&mut seen, now) == seen {
+            return;
+        }
+        sleep(AT_REST).await;
     }
 }
 
