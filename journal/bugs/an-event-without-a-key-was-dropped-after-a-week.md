@@ -1,12 +1,14 @@
 # An event without a key was dropped after a week
 
-**How it showed.** We acknowledged a pushed event whose key could not be had. If the key came more than a week later, the event was gone.
+**How it showed.** An acknowledged event that had waited a week for its key was deleted if its sender's quota was nearly full. The search for the content of
+a redacted copy ended after a week in any case.
 
-**The cause.** Such events expired, or a full quota would have refused their sender for good.
+**The cause.** An event had to give up its place in the quota, or its sender would be refused for good, and to have no place was to be forgotten.
 
-**The fix.** An event of over a week gives up its place only if its sender has no room for another transaction of them.
+**The fix.** After a week it gives up its place and its task, and stays on disk. One task goes round all such events, at each start and then hourly. For content
+the rounds slow down to one a day.
 
-**The test.** `a_pushed_join_counts_though_its_key_takes_a_month_to_come`.
+**Test.** `a_pushed_join_counts_though_its_key_takes_a_month_to_come`, `a_message_without_its_content_gets_it_after_a_month`.
 
-**The cost.** A dead server's key is sought for as long as such an event waits. Under a full quota an old event is still dropped, and
-comes again only as a missing parent or by repair.
+**The cost.** A key that comes after a week is noticed within an hour, and not ten minutes. Each week a member can leave 500 more events on disk, and all
+members 10,000. A hostile member's searches for content never end.

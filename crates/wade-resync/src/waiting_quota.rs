@@ -1,12 +1,16 @@
 //! Keeps the events that wait on disk for something within their quotas.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::EventHash;
 use wade_limits::{Claim, Claims, Quota};
 use wade_rooms::Room;
 use wade_store::parked::Ticket;
+
+/// An older event gives up its place, or its sender would be refused for good. It stays on disk, and
+/// is tried again rarely.
+pub const HAS_A_PLACE_FOR: Duration = Duration::from_hours(7 * 24);
 
 /// Counts events by the server that gave them to us. Those that are not in the room count as one.
 pub struct WaitingQuota {
@@ -32,12 +36,8 @@ impl WaitingQuota {
     ) -> bool {
         let is_new = |&event: &_| !self.waiting.contains_key(&(origin.clone(), event));
         let new = events.into_iter().filter(is_new).count();
-        new == 0 || self.has_places(Some(room), origin, new)
-    }
-
-    pub fn has_places(&self, room: Option<&Room>, origin: &ServerName, count: usize) -> bool {
-        let (quota, holder) = self.account(room, origin);
-        quota.take(holder, count).is_ok()
+        let (quota, holder) = self.account(Some(room), origin);
+        new == 0 || quota.take(holder, new).is_ok()
     }
 
     /// Counts a ticket for `room` that is on disk. False if it is counted already.

@@ -9,18 +9,18 @@ use tokio::time;
 use wade_graph::Unverified;
 use wade_keys::{Refused, Route, WayIn, verify::usable};
 use wade_limits::{members, strangers};
-use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
+use wade_resync::{
+    peer_client::PeerClients,
+    waiting_quota::{HAS_A_PLACE_FOR, WaitingQuota},
+};
 use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
-use crate::transaction::MAX_PDUS;
-
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 
-/// An older event gives up its place if its sender has no room for another transaction, or would be
-/// refused for good. If a later event cites it after all, it is fetched like any missing parent.
-const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
+/// For those that have had to give up their places.
+const BETWEEN_ROUNDS: Duration = Duration::from_hours(1);
 
 #[derive(Clone)]
 pub(super) struct KeyQueue {
@@ -40,7 +40,9 @@ impl KeyQueue {
         let places =
             Arc::new(WaitingQuota::new(members::AWAITING_KEYS, strangers::AWAITING_KEYS).into());
         let key_queue = Self { store, rooms, peer_clients, places };
-        tickets.into_iter().for_each(|ticket| key_queue.attend(ticket));
+        let young = tickets.into_iter().filter(|ticket| ticket.age() < HAS_A_PLACE_FOR);
+        young.for_each(|ticket| key_queue.attend(ticket));
+        spawn_worker("wait long for keys", key_queue.clone().attend_the_old());
         Ok(key_queue)
     }
 
@@ -79,14 +81,10 @@ impl KeyQueue {
         let key_queue = self.clone();
         spawn_worker("wait for a key", async move {
             let mut pause = RETRIES.first;
-            loop {
+            while ticket.age() < HAS_A_PLACE_FOR {
                 time::sleep(pause).await;
-                match key_queue.retry(&ticket).await {
-                    Ok(Wait::Over) => break,
-                    Ok(Wait::GoesOn) => {}
-                    Err(error) => {
-                        tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}")
-                    }
+                if key_queue.retry(&ticket).await == Wait::Over {
+                    break;
                 }
                 pause = RETRIES.after(pause);
             }
@@ -94,20 +92,34 @@ impl KeyQueue {
         });
     }
 
-    async fn retry(&self, ticket: &Ticket) -> Result<Wait> {
-        if self.offer_to_room(ticket).await? == Wait::GoesOn && self.may_stay(ticket) {
-            return Ok(Wait::GoesOn);
+    /// Goes round the events that have no place, and so no task of their own, one at a time.
+    async fn attend_the_old(self) {
+        time::sleep(RETRIES.first).await;
+        loop {
+            let mut tickets = self.store.read(Store::parked).await.unwrap_or_default();
+            tickets.retain(|ticket| !self.places.lock().has(ticket));
+            for ticket in tickets {
+                self.retry(&ticket).await;
+            }
+            time::sleep(BETWEEN_ROUNDS).await;
         }
-        let mut batch = Batch::default();
-        batch.dequeue(ticket);
-        self.store.commit(batch).await?;
-        Ok(Wait::Over)
     }
 
-    fn may_stay(&self, ticket: &Ticket) -> bool {
-        let room = self.rooms.get(&ticket.room);
-        ticket.age() < KEPT_FOR
-            || self.places.lock().has_places(room.as_ref(), &ticket.origin, MAX_PDUS as usize)
+    async fn retry(&self, ticket: &Ticket) -> Wait {
+        self.dequeue_if_taken(ticket).await.unwrap_or_else(|error| {
+            tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}");
+            Wait::GoesOn
+        })
+    }
+
+    async fn dequeue_if_taken(&self, ticket: &Ticket) -> Result<Wait> {
+        let wait = self.offer_to_room(ticket).await?;
+        if wait == Wait::Over {
+            let mut batch = Batch::default();
+            batch.dequeue(ticket);
+            self.store.commit(batch).await?;
+        }
+        Ok(wait)
     }
 
     async fn offer_to_room(&self, ticket: &Ticket) -> Result<Wait> {

@@ -22,10 +22,12 @@ use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Copies, PeerClient, PeerClients, Question};
-use crate::{failure::Result, waiting_quota::WaitingQuota};
+use crate::{
+    failure::Result,
+    waiting_quota::{HAS_A_PLACE_FOR, WaitingQuota},
+};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
-const SOUGHT_FOR: Duration = Duration::from_hours(7 * 24);
 /// Beside the author. Perhaps only one server has the content, so none is asked twice before the rest.
 const ASKED_AT_ONCE: usize = 2;
 const MAX_IN_TURN: usize = 32;
@@ -157,15 +159,19 @@ impl PeerClient {
         drop(places);
         spawn_worker("recover content", async move {
             let (mut pause, mut unasked) = (RETRIES.first, Vec::new());
-            while ticket.age() < SOUGHT_FOR {
+            loop {
+                if ticket.age() >= HAS_A_PLACE_FOR {
+                    self.note_overflow();
+                    break;
+                }
                 time::sleep(pause).await;
                 is_saved = is_saved || self.save(&ticket).await;
                 if self.recover(&ticket, &mut unasked).await.is_ok_and(|is_done| is_done) {
+                    self.forget(&ticket).await;
                     break;
                 }
                 pause = RETRIES.after(pause);
             }
-            self.forget(&ticket).await;
             self.clients.recoveries.places.lock().give_up(&ticket);
         });
     }

@@ -1,4 +1,4 @@
-//! The searches for content that do not fit in their quota.
+//! The searches for content that do not fit in their quota, or that have had to give up their places.
 //!
 //! A search may hold its place for a week, so the others cannot wait for one. They stay on disk, and
 //! one task for each room goes round them all, a few at a time.
@@ -9,10 +9,12 @@ use futures_util::future::join_all;
 use tokio::time;
 use wade_graph::EventHash;
 use wade_store::parked::Ticket;
-use wade_tasks::spawn_worker;
+use wade_tasks::{Backoff, spawn_worker};
 
-use super::{PeerClient, RETRIES, SOUGHT_FOR};
+use super::{PeerClient, RETRIES};
 
+/// The searches never end, so the rounds become rare.
+const ROUNDS: Backoff = Backoff::new(RETRIES.first, Duration::from_hours(24));
 const AT_ONCE: u64 = 16;
 /// Each search asks up to three servers, and a member can cause any number of searches.
 const PAUSE_FOR_EACH: Duration = Duration::from_millis(100);
@@ -39,7 +41,7 @@ impl PeerClient {
             }
             let is_empty = self.go_round().await.is_ok_and(|left| left == 0);
             (pause, waited) =
-                (if has_grown { RETRIES.first } else { RETRIES.after(pause) }, Duration::ZERO);
+                (if has_grown { RETRIES.first } else { ROUNDS.after(pause) }, Duration::ZERO);
             let mut overflows = overflows.lock();
             if is_empty && overflows.get(room) == Some(&false) {
                 overflows.remove(room);
@@ -67,8 +69,7 @@ impl PeerClient {
 
     /// Says whether the search is over.
     async fn attempt(&self, ticket: &Ticket) -> bool {
-        let is_over = ticket.age() >= SOUGHT_FOR
-            || self.recover(ticket, &mut Vec::new()).await.is_ok_and(|is_done| is_done);
+        let is_over = self.recover(ticket, &mut Vec::new()).await.is_ok_and(|is_done| is_done);
         if is_over {
             self.forget(ticket).await;
         }

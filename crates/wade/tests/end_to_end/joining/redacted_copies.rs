@@ -7,6 +7,7 @@ use std::sync::{
 
 use serde_json::{Value, json};
 use tokio::sync::Notify;
+use wade_store::{Batch, Store};
 
 use super::{Pen, converge, pdu, public_room, push};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
@@ -25,7 +26,10 @@ struct Scene {
 impl Scene {
     /// The hub redacts other servers' events, as Synapse does while its state is partial.
     async fn new() -> Self {
-        let world = World::new();
+        Self::in_world(World::new()).await
+    }
+
+    async fn in_world(world: World) -> Self {
         let plain = || world.gated(Speaks::PlainMatrix);
         let ((hub, gate), (author, authors_gate), (home, homes_gate), (bystander, bystanders_gate)) =
             tokio::join!(plain(), plain(), plain(), plain());
@@ -98,6 +102,26 @@ async fn a_message_without_its_content_gets_it_after_a_crash() {
     let mut scene = Scene::new().await;
     scene.home.crash_and_restart().await;
     scene.authors_gate.release();
+    scene.the_content_comes().await;
+}
+
+#[tokio::test]
+async fn a_message_without_its_content_gets_it_after_a_month() {
+    let mut scene = Scene::in_world(World::on_sqlite()).await;
+    scene.home.stop().await;
+    let (store, mut batch) = (Store::open_in(&scene.home.data_dir()).unwrap(), Batch::default());
+    for mut ticket in store.redacted_copies().unwrap() {
+        batch.forget_redacted_copy(&ticket);
+        ticket.since.0 -= (30 * 86_400_000_u32).into();
+        batch.note_redacted_copy(&ticket);
+    }
+    store.commit(batch).await.unwrap();
+    drop(store);
+
+    scene.authors_gate.hold("/send/");
+    scene.authors_gate.shut_out_nobody();
+    scene.home.start().await;
+
     scene.the_content_comes().await;
 }
 

@@ -803,14 +803,27 @@ async fn a_pushed_join_counts_though_its_key_takes_a_month_to_come() {
     batch.dequeue(&ticket);
     ticket.since.0 -= (30 * 86_400_000_u32).into();
     batch.queue_for_key(&ticket, join.json());
+    // As old, and enough to fill the relay's quota.
+    for n in 0..wade_limits::members::AWAITING_KEYS.each {
+        let other = pen.message(&n.to_string(), &parent);
+        ticket.event = other.hash();
+        batch.queue_for_key(&ticket, other.json());
+    }
     store.commit(batch).await.unwrap();
     drop(store);
     let asked = far.gate.requests().len();
     hub.start().await;
     let is_sought = async || (far.gate.requests().len() > asked).then_some(());
     eventually("the key is sought again", is_sought).await;
+    let late = pen.message("Still no key", &parent);
+    let is_taken = async || (push(&relay, &hub, &[pdu(&late)]).await.status == 200).then_some(());
+    eventually("the old events have given up their places", is_taken).await;
+    hub.stop().await;
+    let kept = Store::open_in(&hub.data_dir()).unwrap().parked().unwrap().len();
+    assert_eq!(kept, wade_limits::members::AWAITING_KEYS.each + 2);
 
     far.gate.forbid(&[]);
+    hub.start().await;
 
     has_membership(&ada, room, &far.user, "join").await;
 }
