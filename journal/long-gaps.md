@@ -33,7 +33,7 @@ A restart forgets the shelf, and walks back from the pushed events through what 
 A gap may be endless, so one member may give us 1,000 MiB an hour for a room.
 
 **A full quota of pushed events does not wait for itself.** The last event of a refused transaction is kept as if fetched, and
-what it lacks is sought. When it comes again it needs nothing. A plain server repeats a refused transaction and sends nothing
+what it lacks is sought. When it comes again it needs nothing. Any of them may lead nowhere, so a server's last four are kept, and 16 in a minute. A plain server repeats a refused transaction and sends nothing
 else, so its EDUs are taken in any case, and after a minute the busy room's events are refused one by one in a transaction that succeeds.
 
 ## What gets no further
@@ -44,7 +44,7 @@ else, so its EDUs are taken in any case, and after a minute the busy room's even
 | That state is denied. | The messages that follow are shown early. After a minute we ask about its children. |
 | Theirs is denied too. | After a minute we also ask about the newest descendant. |
 | Every request for a state fails in some other way. | After five minutes that counts as a denial, except for the state at our join. |
-| An ancestor is served, but its own are endless or its auth event is withheld. | After eight reviews, a minute or two apart, we ask for the state before each server's first event that still waits. |
+| An ancestor is served, but its own are endless or its auth event is withheld. | After two reviews, a minute or two apart, we ask for the state before each server's first event that still waits. While over a hundred ancestors come between two reviews, we wait for eight. |
 
 ## What it costs
 

@@ -33,7 +33,7 @@ Anybody can sign an event that is rejected, so tips are bounded:
 - Other servers have one such share between them, and only for events that their auth events allow, or that cannot be judged yet in a public room. At first they
   had none, but a member whose join is lost or cut off looks like a stranger. That was 5 of 13 failures in 4,600 seeds with deaths.
 - A child takes its parent's entry only if both are from one server. Otherwise a flooder could cite a tip and then push out its own child.
-- Missing parents are sought for ever, ever more slowly, under the same quota. It used to be the latest 64.
+- Missing parents are sought for ever, ever more slowly, under the same quota, and the others in turn. It used to be the latest 64.
 
 We have no state for a pending event, so we cannot tell who may see it. It is served only to a member, and only if
 history has been shared, or the member has been joined, since before it.

@@ -10,6 +10,6 @@ was served and led nowhere.
 state. See [the decision](../long-gaps.md).
 
 **The test.** `members_whose_ancestors_never_end_and_cannot_be_shelved_keep_no_other_gap_open` and
-`an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_only_for_a_while`.
+`an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_for_two_reviews`.
 
 **The cost.** An endless gap is now bounded by a rate and no longer by memory, so it takes more of the disk.

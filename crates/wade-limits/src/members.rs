@@ -54,6 +54,9 @@ pub const PENDING_IN_ALL_ROOMS: Quota =
 pub const PENDING_OVERDRAFT: Quota =
     Quota { name: "pending_overdraft", each: 4096, light: 64, total: 16_384 };
 
+/// The events that we refuse from one member for want of quota, and whose ancestors we seek all the same.
+pub const REFUSED_AND_SOUGHT: Rate = Rate::each("refused_and_sought", 16, Duration::from_mins(1));
+
 /// Bytes of one room's rejected events from one server, which has this once for its own and once
 /// for those that it passes on. They are stored for good and shown to nobody.
 /// There is no total, since anybody who has many members can fill a room with valid events.

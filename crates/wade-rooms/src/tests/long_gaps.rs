@@ -199,6 +199,24 @@ fn a_server_whose_quota_stays_full_is_still_heard_after_a_gap() {
 }
 
 #[test]
+fn refused_events_that_lead_nowhere_make_way_for_one_that_leads_somewhere() {
+    let (mut server, mut model, _folder) = room();
+    fill_quota(&mut server, &mut model, BOB);
+    let before = server.engine.status().pending;
+    for n in 0..10 {
+        let orphan = junk(&mut model, BOB, "prev_events", &[invented(1_000_000 + n)]);
+        assert!(matches!(server.offer(orphan, Arrival::Pushed), Err(Error::Busy)));
+    }
+    assert!(server.engine.status().pending < before + 5);
+    let missed = [model.add(message(BOB, "missed")), model.add(message(BOB, &large()))];
+
+    server.offer(model[&missed[1]].event.clone(), Arrival::Pushed).unwrap_err();
+    fetch(&mut server, &model, 1);
+
+    assert!(server.shown(Display::Live).ends_with(&missed));
+}
+
+#[test]
 fn a_full_quota_takes_a_page_whose_parents_only_wait_for_their_turn() {
     let (mut server, mut model, _folder) = room();
     fill_quota(&mut server, &mut model, BOB);
@@ -268,7 +286,7 @@ fn when_the_states_of_a_backlog_have_expired_it_is_shown_and_its_newest_event_is
 }
 
 #[test]
-fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_only_for_a_while() {
+fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_for_two_reviews() {
     let (mut server, mut model, _folder) = room();
     let join = model.add(member("@zed:rogue", "@zed:rogue", "join"));
     let served = model.add(message("@zed:rogue", "its auth event is withheld"));
@@ -279,7 +297,71 @@ fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_only_for_a
 
     server.engine.review_waiting().unwrap();
     assert!(server.engine.status().boundary_events.is_empty());
-    (0..10).for_each(|_| server.engine.review_waiting().unwrap());
-
+    server.engine.review_waiting().unwrap();
     assert!(server.engine.status().boundary_events.keys().eq([&next]));
+
+    server.restart();
+    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    assert!(server.engine.status().boundary_events.keys().eq([&next]));
+}
+
+/// Gives forty holes that one server has left, oldest first.
+fn many_holes(server: &mut Server, model: &mut Model) -> Vec<OwnedEventId> {
+    let hole = |_| {
+        let [hole, bridge] = ["Missed", "Across"].map(|it| model.add(message(BOB, it)));
+        server.push(model, &bridge);
+        server.supply_state(model, &bridge);
+        hole
+    };
+    (0..40).map(hole).collect()
+}
+
+#[test]
+fn every_hole_that_a_server_has_left_is_sought() {
+    let (mut server, mut model, _folder) = room();
+    let holes = many_holes(&mut server, &mut model);
+
+    server.fetch_all(&model);
+
+    assert!(holes.iter().all(|id| server.view().find(id).unwrap().is_some()));
+}
+
+#[test]
+fn holes_that_nobody_fills_take_turns() {
+    let (mut server, mut model, _folder) = room();
+    let mut unsought = many_holes(&mut server, &mut model);
+
+    for _ in 0..200 {
+        let missing = server.engine.status().missing;
+        assert_eq!(missing.len(), 32);
+        unsought.retain(|id| !missing.contains_key(id));
+        server.engine.review_waiting().unwrap();
+    }
+
+    assert!(unsought.is_empty());
+}
+
+#[test]
+fn a_backlog_that_is_pushed_after_a_join_costs_few_states_and_counts_once_it_is_cited() {
+    let ((_, mut model, _), folder) = (room(), tempfile::tempdir().unwrap());
+    model.add(member("@ada:home", "@ada:home", "leave"));
+    let senders = [BOB, ROGUES[0]].into_iter().cycle().take(400);
+    let backlog = Vec::from_iter(senders.map(|user| model.add(message(user, "Meanwhile"))));
+    let beside = model.add_after(topic(FOUNDER, "Soldering"), &backlog[300..301], &[]);
+    let join = model.add_after(member("@ada:home", "@ada:home", "join"), &backlog[399..], &[]);
+    let mut server = Server::new(&Store::open_in(folder.path()).unwrap(), "home", &model);
+    server.join(&model, &join);
+
+    let by_server =
+        backlog.iter().step_by(2).chain([&beside]).chain(backlog.iter().skip(1).step_by(2));
+    by_server.for_each(|id| server.push(&model, id));
+    server.fetch_all(&model);
+
+    let asked_about = server.engine.status().boundary_events.len();
+    assert!(asked_about < 50, "{asked_about}");
+    assert!(backlog.iter().all(|id| server.view().find(id).unwrap().is_some()));
+    let merge = model.add_after(message(BOB, "Welcome back"), &[join, beside], &[]);
+    server.push(&model, &merge);
+    server.resync(&model);
+    server.assert_agrees(&model);
 }

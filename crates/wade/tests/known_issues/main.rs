@@ -102,8 +102,6 @@ known_issues! { interop:
 }
 
 known_issues! { load:
-    a_backlog_after_a_join_costs_a_state_for_each_event
-        => "the room was partial until",
 }
 
 known_issues! { reviews:
@@ -145,8 +143,6 @@ known_issues! { reviews:
         => "the message waited for the silent delegate",
     an_event_counts_that_cites_made_up_power_levels
         => "an event that cites made-up power levels counts in our state",
-    an_event_refused_in_a_success_never_comes
-        => "the change was refused in a transaction that succeeded",
     an_invite_waits_for_full_state
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, ServerName};
 use wade_graph::{Body, Event, Graph, Membership, Pdu, Verified};
-use wade_store::rooms::Verdict;
+use wade_store::rooms::{EventMeta, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
@@ -22,6 +22,10 @@ const MOST_OWED_STEPS: usize = 1000;
 /// An event that has to wait is looked at about three times before it is in the graph. With no more
 /// steps than that for each new one, a backlog could only grow.
 const STEPS_FOR_EACH_READY: usize = 5;
+/// While so many states are being asked for, [a backlog](Engine::is_backlog) adds no more.
+const STATES_FOR_A_BACKLOG: usize = 16;
+/// What was on its way when we joined lies no more generations than this below our join.
+const BESIDE_THE_JOIN: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
@@ -89,9 +93,7 @@ impl Engine {
     /// they need nothing more when they come again.
     fn seek_what_they_lack(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
         for event in events.into_iter().rev() {
-            if !self.pending.quotas.is_light_in_fetched(origin) {
-                break;
-            } else if !self.is_boundary_event(&event) && self.is_to_be_added(&event)? {
+            if !self.is_boundary_event(&event) && self.is_to_be_added(&event)? {
                 self.pending.add_refused(event, origin);
                 break;
             }
@@ -376,6 +378,12 @@ impl Engine {
             self.push_out_if_lost(event, auth_result)?;
         } else if !deserves_work {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
+        } else if self.is_backlog(event, &meta) {
+            self.pending.remove(event.id());
+            self.pending.release_waiters(event.id());
+            if self.may_be_a_members(event)? {
+                self.keep_as_history(event)?;
+            }
         } else if meta.supplied_state.is_some()
             // An earlier participation may have left us the state there, and no peer can add to that.
             || self.is_boundary_event(event)
@@ -408,6 +416,24 @@ impl Engine {
             }
         }
         self.announce()
+    }
+
+    /// Whether `event` is one of many from long before our join, and no news cites it. Peers may have
+    /// queued thousands while we were away, and each would cost a whole state. It counts for nothing
+    /// until it is cited, and is then added after all.
+    fn is_backlog(&self, event: &Event, meta: &EventMeta) -> bool {
+        let (asked_about, us) = (&self.pending.boundary_events, &self.identity.server_name);
+        asked_about.len() >= STATES_FOR_A_BACKLOG
+            && !asked_about.contains_key(event.id())
+            && self.log.join_boundary().is_after(event)
+            && event.depth() + BESIDE_THE_JOIN < self.log.join_boundary().depth
+            && !self.pending.is_needed(event.id())
+            && !self.is_bridged(event.hash())
+            && !self.is_join_parent(event)
+            && meta.supplied_state.is_none()
+            && meta.log_index.or(meta.shown_early).is_none()
+            // Nobody need tell us again that one of our users has been put out.
+            && event.target().is_none_or(|user| user.server_name() != us)
     }
 
     /// Whether `event` must wait until something cites it, or until the heads are fewer.

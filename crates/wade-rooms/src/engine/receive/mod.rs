@@ -9,6 +9,7 @@ mod early_order;
 pub(super) mod early_readers;
 pub(super) mod faults;
 pub(super) mod heads;
+mod holes;
 pub(super) mod intake;
 pub(super) mod merge_queue;
 pub(super) mod open_gaps;

@@ -7,10 +7,14 @@ use wade_graph::{Body, EventHash, Pdu, Verified};
 use wade_store::{Batch, rooms::PendingRecord};
 
 use super::{
+    holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
 };
-use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part, fair_list::FairList};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
+
+/// How many of a server's refused events are kept at once. Any of them may lead nowhere.
+const REFUSED_KEPT: usize = 4;
 
 pub(crate) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
@@ -23,14 +27,16 @@ pub(crate) struct Pending {
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
-    /// Missing events that are sought though nothing waits for them, and whom each is charged to.
-    holes: HashMap<OwnedEventId, MissingEvent>,
-    hole_quota: FairList,
+    /// Each server's last events that were [refused](Self::add_refused), oldest first.
+    refused: HashMap<OwnedServerName, VecDeque<OwnedEventId>>,
+    holes: Holes,
     /// The events that a peer has served, and that cannot be stored for want of their own key or of
     /// an auth event's.
     keyless: HashMap<OwnedEventId, KeySearch>,
     /// How many missing events have come since the [shelf](super::shelf) last looked.
     arrivals: usize,
+    /// How many fetched ancestors have been taken up since the last [review](super::stuck).
+    progress: usize,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -69,7 +75,7 @@ impl Pending {
     /// With the events that were pending at the last commit.
     pub(crate) fn load(mut records: Vec<PendingRecord>, quotas: Quotas) -> Self {
         let (events, waiters, ready, deferred, unsaved, obsolete) = Default::default();
-        let (holes, hole_quota, keyless, missing, boundary_events) = Default::default();
+        let (refused, holes, keyless, missing, boundary_events) = Default::default();
         let mut pending = Self {
             events,
             quotas,
@@ -78,10 +84,11 @@ impl Pending {
             deferred,
             unsaved,
             obsolete,
+            refused,
             holes,
-            hole_quota,
             keyless,
             arrivals: 0,
+            progress: 0,
             missing,
             boundary_events,
         };
@@ -167,14 +174,26 @@ impl Pending {
         }
     }
 
-    /// Adds an event that `origin` is told to send again. It is not saved, and may make way.
+    /// Adds an event that `origin` is told to send again. It is not saved, and makes way for later ones.
     pub(super) fn add_refused(&mut self, event: Verified, origin: &ServerName) {
         let id = event.id().to_owned();
-        if self.get(&id).is_none() {
-            let charge = self.quotas.open(origin, Arrival::Fetched);
-            self.add_at_cost_of(charge, event, origin, NeededAs::Parent, Arrival::Fetched);
-            self.events.entry(id).and_modify(|waiting| waiting.is_needed = false);
+        if self.get(&id).is_some() || !self.quotas.spend_on_refused(origin) {
+            return;
         }
+        // One that has been acknowledged since, or that another event needs, stays.
+        let may_go = |it: &Waiting| it.arrival == Arrival::Fetched && !it.is_kept && !it.is_needed;
+        let kept = self.refused.entry(origin.to_owned()).or_default();
+        kept.retain(|id| self.events.get(id).is_some_and(may_go));
+        kept.push_back(id.clone());
+        if let Some(oldest) = (kept.len() > REFUSED_KEPT).then(|| kept.pop_front()).flatten() {
+            self.remove(&oldest);
+            self.boundary_events.remove(&oldest);
+            self.release_waiters(&oldest);
+        }
+        let is_wanted = self.needed_as(&id) == Some(NeededAs::Parent);
+        let charge = self.quotas.open(origin, Arrival::Fetched);
+        self.add_at_cost_of(charge, event, origin, NeededAs::Parent, Arrival::Fetched);
+        self.events.entry(id).and_modify(|waiting| waiting.is_needed = is_wanted);
     }
 
     fn add_at_cost_of(
@@ -211,6 +230,7 @@ impl Pending {
         }
         waiting.needed_as = waiting.needed_as.max(needed_as);
         waiting.is_needed |= arrival == Arrival::Fetched && needed_as == NeededAs::Parent;
+        self.progress += usize::from(arrival == Arrival::Fetched);
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
             self.quotas.move_to_pushed(&mut waiting.charge);
@@ -233,7 +253,7 @@ impl Pending {
     /// Forgets what the events wait for, and has them all looked at again. Those that are now `old`
     /// need only be stored.
     pub(crate) fn start_over(&mut self, is_old: impl Fn(&Pdu) -> bool) {
-        (self.waiters, self.deferred, self.holes, self.hole_quota) = Default::default();
+        (self.waiters, self.deferred, self.holes) = Default::default();
         (self.missing, self.boundary_events) = Default::default();
         for waiting in self.events.values_mut() {
             waiting.is_needed = false;
@@ -267,18 +287,17 @@ impl Pending {
         }
     }
 
-    /// Has `hole` sought until it is found, unless its child's server has too many others.
+    /// Has `hole` sought until it is found, in turn with the other [holes](super::holes).
     pub(crate) fn seek(&mut self, hole: &EventId, request: MissingEvent) {
-        let Some(hash) = EventHash::of(hole) else { return };
-        if let Some(dropped) = self.hole_quota.insert(hash, &request.author).map(|it| it.event_id())
-        {
-            self.holes.remove(&dropped);
-            if !self.waiters.contains_key(&dropped) {
-                self.missing.remove(&dropped);
-            }
+        if EventHash::of(hole).is_none() {
+            return;
         }
         self.missing.entry(hole.to_owned()).or_insert_with(|| request.clone());
-        self.holes.insert(hole.to_owned(), request);
+        if let Some(displaced) = self.holes.insert(hole, request)
+            && !self.waiters.contains_key(&displaced)
+        {
+            self.missing.remove(&displaced);
+        }
     }
 
     /// Stops seeking `hole`, unless a pending event waits for it too.
@@ -296,14 +315,14 @@ impl Pending {
             self.quotas.refund_search(&mut citer.charge, &citer.event);
         }
         self.keyless.remove(id);
-        if let Some(hash) = self.holes.remove(id).and_then(|_| EventHash::of(id)) {
-            self.hole_quota.remove(hash);
+        if let Some((next, request)) = self.holes.remove(id) {
+            self.seek(&next, request);
         }
     }
 
     /// What a fetched event is kept as, if at all.
     pub(crate) fn needed_as(&self, id: &EventId) -> Option<NeededAs> {
-        let is_hole = self.holes.contains_key(id);
+        let is_hole = self.holes.sought(id).is_some();
         is_hole.then_some(NeededAs::Parent).or_else(|| Some(self.missing.get(id)?.needed_as))
     }
 
@@ -313,7 +332,7 @@ impl Pending {
             waiters.remove(waiter.id());
             let Some(other) = waiters.first() else {
                 self.waiters.remove(awaited);
-                match self.holes.get(awaited) {
+                match self.holes.sought(awaited) {
                     Some(hole) => self.missing.insert(awaited.clone(), hole.clone()),
                     None => self.missing.remove(awaited),
                 };
@@ -473,8 +492,16 @@ impl Pending {
         })
     }
 
+    /// How many fetched ancestors have been taken up since this was last asked.
+    pub(super) fn take_progress(&mut self) -> usize {
+        std::mem::take(&mut self.progress)
+    }
+
     /// Counts a review, and gives the pushed events that have now seen `at_least` that many.
     pub(super) fn count_review(&mut self, at_least: u8) -> Vec<std::sync::Arc<Verified>> {
+        if let Some((hole, request)) = self.holes.count_review() {
+            self.seek(&hole, request);
+        }
         let pushed = self.events.values_mut().filter(|it| it.arrival == Arrival::Pushed);
         let overdue = pushed.filter_map(|waiting| {
             waiting.reviews = waiting.reviews.saturating_add(1);

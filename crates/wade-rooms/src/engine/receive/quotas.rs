@@ -65,6 +65,7 @@ pub(crate) struct Quotas {
     /// The sum of the four above, as this room's part of the total for all rooms.
     of_room: Claim<RoomNumber>,
     rejected_bytes: RateLimiter<Bearer>,
+    refused_and_sought: RateLimiter<OwnedServerName>,
     fetched_from_members: RateLimiter<OwnedServerName>,
     fetched_from_strangers: RateLimiter<()>,
 }
@@ -79,6 +80,7 @@ impl Quotas {
             overdraft: Usage::new(members::PENDING_OVERDRAFT),
             of_room: cache.caches.pending.restore(cache.number, 0),
             rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
+            refused_and_sought: RateLimiter::new(members::REFUSED_AND_SOUGHT, RateLimits::Enforced),
             fetched_from_members: RateLimiter::new(members::FETCHED_BYTES, RateLimits::Enforced),
             fetched_from_strangers: RateLimiter::new(
                 strangers::FETCHED_BYTES,
@@ -153,8 +155,9 @@ impl Quotas {
         4 * used / if used < each / 2 || self.of_room.check(growth).is_ok() { total } else { each }
     }
 
-    pub(super) fn is_light_in_fetched(&self, payer: &ServerName) -> bool {
-        self.in_room.contains(payer) && self.fetched.of(payer) < members::FETCHED.light
+    /// Counts one more refused event whose ancestors we seek, if `origin` has a right to that.
+    pub(super) fn spend_on_refused(&self, origin: &ServerName) -> bool {
+        self.in_room.contains(origin) && self.refused_and_sought.spend(&origin.into(), 1).is_ok()
     }
 
     /// Only well below the point at which events make way, or they would come and go for ever.

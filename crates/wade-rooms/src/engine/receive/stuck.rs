@@ -14,6 +14,10 @@ use crate::{Result, engine::Engine};
 /// An honest gap closes within this many [reviews](Engine::review_waiting), unless it is huge. To
 /// fill it is better than to bridge it, since that takes nobody's word.
 const PATIENCE: u8 = 8;
+/// With fewer ancestors than this between two reviews, no long gap is being filled.
+const FLOWING: usize = 100;
+/// Then an event waits for about as long as it would for a parent that nobody serves.
+const PATIENCE_AT_A_STANDSTILL: u8 = 2;
 const ASKED_IN_A_REVIEW: usize = 16;
 
 impl Engine {
@@ -64,9 +68,11 @@ impl Engine {
     /// nowhere: its own ancestors are endless, or it cites an auth event that nobody has. So each
     /// server's first pushed event that has waited for too long is asked about, whatever it waits for.
     pub(crate) fn review_waiting(&mut self) -> Result<()> {
+        let is_flowing = self.pending.take_progress() >= FLOWING;
+        let patience = if is_flowing { PATIENCE } else { PATIENCE_AT_A_STANDSTILL };
         self.give_the_postponed_a_turn()?;
         let mut first = BTreeMap::new();
-        for event in self.pending.count_review(PATIENCE) {
+        for event in self.pending.count_review(patience) {
             if self.may_be_bridge(event.hash())? {
                 let (server, its) =
                     (self.author_or_us(&event), (event.depth(), event.id().to_owned()));

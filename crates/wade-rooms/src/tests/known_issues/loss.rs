@@ -32,25 +32,6 @@ fn every_branch_that_a_lost_event_has_cut_off_is_passed_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the oldest of many holes is no longer sought")]
-fn every_hole_that_a_server_has_left_is_sought() {
-    let (mut server, mut model, _) = under_full_state();
-    let mut holes = Vec::new();
-    for _ in 0..40 {
-        holes.push(model.add(message(MALLORY, "Missed")));
-        let bridge = model.add(message(MALLORY, "Across"));
-        server.push(&model, &bridge);
-        server.supply_state(&model, &bridge);
-    }
-
-    server.fetch_all(&model);
-
-    let is_held = |id: &_| server.view().find(id).unwrap().is_some();
-    assert!(is_held(&holes[39]));
-    assert!(is_held(&holes[0]), "known issue: the oldest of many holes is no longer sought");
-}
-
-#[test]
 #[should_panic(expected = "known issue: in a large room a rejected event misses a later joiner")]
 fn a_rejected_tip_reaches_a_server_that_joins_a_large_room_later() {
     let mut model = room();

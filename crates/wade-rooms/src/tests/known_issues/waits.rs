@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruma::{OwnedEventId, server_name};
+use ruma::server_name;
 use serde_json::json;
 use wade_graph::RoomVersion;
 use wade_limits::strangers;
@@ -13,7 +13,6 @@ use crate::{
         latecomers::MALLORY,
         model::{FOUNDER, member, message, reissued, topic},
         returns::under_full_state,
-        server::Server,
     },
 };
 
@@ -30,47 +29,6 @@ fn a_live_message_does_not_wait_for_the_backlog_of_a_partition() {
         server.shown(Display::Live).contains(&said[49]),
         "known issue: live messages wait for their server's backlog"
     );
-}
-
-/// The founder's change of state follows an event whose auth event nobody serves. Gives the change.
-fn behind_an_event_that_leads_nowhere() -> (Server, OwnedEventId) {
-    let (mut server, mut model, _) = under_full_state();
-    model.add(member("@zed:rogue", "@zed:rogue", "join"));
-    let served = model.add(message("@zed:rogue", "Its auth event is withheld"));
-    let change = model.add(topic(FOUNDER, "Soldering"));
-    server.push(&model, &change);
-    server.offer(model[&served].event.clone(), Arrival::Fetched).unwrap();
-    (server, change)
-}
-
-/// Lets `minutes` pass. Says whether a peer is asked for the state before `id` then.
-fn is_asked_about_after(minutes: u32, server: &mut Server, id: &OwnedEventId) -> bool {
-    (0..minutes).for_each(|_| server.engine.review_waiting().unwrap());
-    server.run();
-    server.engine.status().boundary_events.contains_key(id)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a member holds up changes of state for minutes")]
-fn an_event_that_leads_nowhere_holds_up_a_change_of_state_no_longer_than_a_missing_one() {
-    let (mut server, change) = behind_an_event_that_leads_nowhere();
-
-    let is_asked = is_asked_about_after(2, &mut server, &change);
-
-    assert!(is_asked_about_after(10, &mut server, &change));
-    assert!(is_asked, "known issue: a member holds up changes of state for minutes");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restart makes a change of state wait afresh")]
-fn a_restart_does_not_lengthen_that_wait() {
-    let (mut server, change) = behind_an_event_that_leads_nowhere();
-    is_asked_about_after(6, &mut server, &change);
-
-    server.restart();
-
-    let is_asked = is_asked_about_after(6, &mut server, &change);
-    assert!(is_asked, "known issue: a restart makes a change of state wait afresh");
 }
 
 #[test]
@@ -114,4 +72,25 @@ fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join()
     let outcome = server.offer(model[&hello].event.clone(), Arrival::Pushed);
 
     assert!(outcome.is_ok(), "known issue: an outsider keeps the strangers' pool full for good");
+}
+
+#[test]
+#[should_panic(expected = "known issue: endless ancestors hold up changes of state for minutes")]
+fn a_member_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_two_minutes_at_most() {
+    let (mut server, mut model, _) = under_full_state();
+    let mut endless = Vec::from_iter((0..301).map(|_| model.add(message(MALLORY, "And so on"))));
+    let change = model.add(topic(FOUNDER, "Soldering"));
+    server.push(&model, &change);
+
+    for _minute in 0..2 {
+        let page = endless.drain(endless.len() - 150..).map(|id| model[&id].event.clone());
+        server.engine.receive(page.collect(), server_name!("rogue"), Arrival::Fetched).unwrap();
+        server.engine.review_waiting().unwrap();
+        server.run();
+    }
+
+    assert!(
+        server.engine.status().boundary_events.contains_key(&change),
+        "known issue: endless ancestors hold up changes of state for minutes"
+    );
 }
