@@ -35,13 +35,13 @@ A counter of runs would not do: the restored server would count to the same numb
 - **Treat it as the last shared position.** Everything that we then fetch back from peers is shown
   a second time.
 - **Send each room as `limited`, with its whole state.** That is the tempting one, since every
-  client would carry on. But a lost event may come back from a peer at any later time, and we cannot
+  client would carry on. [Chosen in the end](bugs/a-restore-stopped-every-running-client.md), although a lost event may come back from a peer at any later time, and we cannot
   know whether this client has seen it. And a sync cannot take back what we no longer know of: a
   topic that never left the server, or a whole room, would stay in the client for good.
 - **Log the device out.** Every client starts afresh, and throws away its encryption keys.
-- **Refuse it,** with the `M_UNKNOWN_POS` that sliding sync has for this case. Chosen: it is the only
-  answer that is never wrong and destroys nothing. The price is that a client which retries its
-  token for ever needs its user to clear the cache.
+- **Refuse it,** with the `M_UNKNOWN_POS` that sliding sync has for this case. Chosen at first: it is the only
+  answer that is never wrong and destroys nothing. But matrix-js-sdk retries its
+  token for ever, so nearly every user had to clear their cache.
 
 A snapshot of a running machine's *memory* brings the same run back, and is not noticed.
 
@@ -70,11 +70,11 @@ Plain servers do not, so later we added the first way for them, with bounds: one
 
 ## The choice
 
-Every start is treated alike: we get some peers' heads before we sign. A token from a lost time is refused.
+Every start is treated alike: we get some peers' heads before we sign. A token from a lost time is recognized, and answered from the last shared position.
 
 It happens at the first request for a room and not at the start. A server with thousands of rooms does not call everyone
-at once, and a deadline cannot run out on a room that has not had its turn. A sync with a token does not wait: if we
-accept the token, its holder has seen nothing that we lack. Nor does a peer's request for our heads, or two servers that
+at once, and a deadline cannot run out on a room that has not had its turn. A sync with a token does not wait, unless that was lost: its
+holder has seen nothing that we lack. Nor does a peer's request for our heads, or two servers that
 start together would wait for each other.
 
 In two runs of the lab with 17 small servers, 20 messages a second, and kills, power cuts and old disks (a debug build
@@ -102,6 +102,8 @@ partition would silence our users.
 **A restored room with no other server signed at once,** though one may have joined after the backup. Asking every server that we know would tell
 them all of our private rooms, and waiting for the operator would silence a server that never federates. So such a room waits six minutes, which is longer
 than a Wade peer leaves between two comparisons of heads. A plain peer is heard from only if somebody speaks there.
+
+**We took the first three answers,** and [names are free](bugs/three-answers-decided-whether-we-had-caught-up.md).
 
 **Rejoining could be abused** (`fd69384`). An invite erased the record of a leave, so a room's only witness could replay
 the old join. A server that denied our join could stall until the list of members was stale, and could make itself the

@@ -68,6 +68,8 @@ impl Receipts {
         thread: &ReceiptThread,
     ) -> Result<()> {
         let room = self.sharing.joined_room(room_id, user).await?;
+        let named = event.to_owned();
+        let event = &*room.read(move |view| view.read_with(named)).await?;
         let receipt = Receipt {
             room_id: room_id.to_owned(),
             user_id: user.to_owned(),

@@ -30,6 +30,8 @@ pub use self::user_rooms::{Source, UserRoom, UserRooms};
 const PAUSE_FOR_NEW_ROOM: Duration = Duration::from_millis(2);
 /// Long enough to hear from a peer that is up. A room that takes longer is shown as we have it.
 const MAX_WAIT_FOR_CATCH_UP: Duration = Duration::from_millis(1500);
+/// Clients allow a sync that long.
+const MAX_WAIT_ON_AN_OLD_DISK: Duration = Duration::from_secs(30);
 /// Enough for 10,000 users in 20 rooms each. Others' rooms are read again at each sync.
 const USER_ROOMS_BYTES: u64 = 128 << 20;
 /// Syncs have readers of their own, so that they delay no login, send or merge.
@@ -95,9 +97,18 @@ impl Poller {
     /// For a first sync only. Just after a start, a room may still be asking its peers whether our
     /// disk is an old one, and a client without a token may have been shown what we now lack.
     pub async fn wait_for_catch_up(&self, user: &UserId) -> Result<()> {
+        self.wait_for_rooms(user, MAX_WAIT_FOR_CATCH_UP).await
+    }
+
+    /// The same for a client whose token shows that the disk is an old one.
+    pub async fn wait_for_old_disk(&self, user: &UserId) -> Result<()> {
+        self.wait_for_rooms(user, MAX_WAIT_ON_AN_OLD_DISK).await
+    }
+
+    async fn wait_for_rooms(&self, user: &UserId, at_most: Duration) -> Result<()> {
         let (rooms, _) = self.rooms_of(user).await?;
         let all = join_all(rooms.by_id.keys().map(|id| self.rooms.caught_up(id)));
-        timeout(MAX_WAIT_FOR_CATCH_UP, all).await.ok();
+        timeout(at_most, all).await.ok();
         Ok(())
     }
 

@@ -78,11 +78,14 @@ pub use self::{
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
-    status::{CatchingUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
+    status::{
+        CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked,
+    },
     tuning::SMALL_STATE,
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
-        LogEntry, MAX_MODERATORS, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds, View,
+        LogEntry, MAX_MODERATORS, MadeUp, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds,
+        View,
     },
 };

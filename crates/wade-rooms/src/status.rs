@@ -181,7 +181,33 @@ pub struct CatchingUp {
     pub latest_found: Option<(u64, EventHash)>,
 }
 
+/// Where the room stood when it last finished [catching up](CatchingUp).
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CaughtUp {
+    log_end: LogIndex,
+    withdrawals: u64,
+}
+
+impl CaughtUp {
+    pub(crate) const FIELD: &str = "caught up";
+    pub(crate) const NOT_YET: Self = Self { log_end: LogIndex::MAX, withdrawals: u64::MAX };
+
+    pub(crate) fn at(Mark { log_end, withdrawals, .. }: Mark) -> Self {
+        Self { log_end, withdrawals }
+    }
+
+    pub fn is_after_mark(self, mark: Mark) -> bool {
+        mark.withdrawals < self.withdrawals
+    }
+
+    pub fn is_after_row(self, row: LogIndex) -> bool {
+        row < self.log_end
+    }
+}
+
 impl CatchingUp {
+    pub(crate) const FIELD: &str = "catching up";
+
     /// From the layout without `latest_found`.
     pub(crate) fn upgrade(earlier: Option<u32>) -> Option<Self> {
         earlier.map(|own_events_found| Self { own_events_found, latest_found: None })

@@ -60,7 +60,7 @@ pub use self::{
     delivery::Cursors,
     error::{Error, Result},
     numbers::StreamPosition,
-    runs::Moment,
+    runs::{Loss, Moment},
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,
     tables::Limits,

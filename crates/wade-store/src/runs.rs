@@ -2,15 +2,46 @@
 //!
 //! A server that is put back to an old copy gives out the same positions a second time, for other
 //! commits. So each run of the process draws a number, and a position that leaves the server
-//! carries the number of the run that gave it.
+//! carries the number of the run that gave it. That number begins with the time, so it also says
+//! which of our runs was the first after a lost one.
 
-use crate::{Database, Error, Result, StreamPosition, Transaction, value::Row};
+use ruma::MilliSecondsSinceUnixEpoch;
+
+use crate::{Database, Error, Result, Store, StreamPosition, Transaction, value::Row};
+
+/// The rest of a run's number is the time at which it began, in milliseconds.
+const RANDOM_BITS: u32 = 21;
+/// Earlier builds drew numbers below this, which have no time in them.
+const UNTIMED: u64 = 1 << 48;
 
 /// A position that no other history of this server shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moment {
     pub position: StreamPosition,
     pub run: u64,
+}
+
+/// Where this database's history parted from one that was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// The last position that both have.
+    pub shared: StreamPosition,
+    /// When the server first ran without the other, in milliseconds since 1970.
+    pub time: u64,
+}
+
+impl Store {
+    /// For a moment that the database [has not seen](Self::has_seen).
+    pub fn loss_of(&self, lost: Moment) -> Loss {
+        let (present, runs) = (self.runs[self.runs.len() - 1], self.runs.iter());
+        // Either the copy was made during the lost moment's run, or that whole run is lost.
+        let next = runs.clone().skip_while(|run| run.number != lost.run).nth(1);
+        let next = next.or(runs.into_iter().find(|run| run.number > lost.run.max(UNTIMED)));
+        let next = next.copied().unwrap_or(present);
+        let timed = if next.number > UNTIMED { next } else { present };
+        let shared = StreamPosition(next.start.0 - 1).min(lost.position);
+        Loss { shared, time: timed.number >> RANDOM_BITS }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -21,7 +52,9 @@ pub(crate) struct Run {
 
 impl Run {
     pub(crate) fn after(position: StreamPosition) -> Self {
-        Self { start: StreamPosition(position.0 + 1), number: rand::random::<u64>() >> 16 }
+        let now = u64::from(MilliSecondsSinceUnixEpoch::now().get());
+        let number = now << RANDOM_BITS | rand::random::<u64>() >> (u64::BITS - RANDOM_BITS);
+        Self { start: StreamPosition(position.0 + 1), number: number & i64::MAX as u64 }
     }
 
     /// Oldest first.

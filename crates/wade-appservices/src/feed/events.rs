@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_graph::{Event, EventIndex, Graph, Membership, RoomState, State};
 use wade_limits::sizes;
-use wade_rooms::{Display, LogEntry, LogIndex, Mark, MembershipRecord, Result, View};
+use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
 use wade_store::StreamPosition;
 
 use super::{
@@ -143,15 +143,25 @@ impl<'a> Window<'a> {
     }
 
     /// Names the events that were withdrawn, and returns the state events that stand in their place.
-    /// A bridge that ignores the notice still takes those into its copy of the state.
+    /// A bridge that ignores the notice still takes those into its copy of the state, and is given
+    /// [made-up](MadeUp) events for the rest.
     fn add_withdrawals(&self, step: &mut Step) -> Result<Vec<EventIndex>> {
         let (view, mut standing) = (&self.view, Vec::new());
         if self.start.map_or(0, |mark| mark.withdrawals) == self.end.withdrawals {
             return Ok(standing);
         }
+        let now = view.store().moment(self.positions.end);
         for id in view.withdrawn(self.positions.start, self.positions.end)? {
-            if let Some(slot) = view.find(&id)?.and_then(|event| event.slot()) {
-                standing.extend(self.end.state.known().get(view, slot)?.map(|entry| entry.event));
+            if let Some(event) = view.to_be_redacted(&id, self.end.state)? {
+                step.push(Section::Events, raw(&MadeUp::redaction(&event, self.end.log_end, now)));
+            }
+            if let Some(event) = view.find(&id)?
+                && let Some(slot) = event.slot()
+            {
+                match self.end.state.known().get(view, slot)? {
+                    Some(entry) => standing.push(entry.event),
+                    None => step.push(Section::Events, raw(&MadeUp::emptied(&event, now))),
+                }
             }
             let notice = serde_json::json!({ "room_id": view.id(), "event_id": id });
             step.push(Section::Withdrawn, raw(&notice));

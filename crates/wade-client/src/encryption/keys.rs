@@ -12,7 +12,7 @@ use wade_encryption::{
 use wade_http::{Json, MatrixError, Result};
 use wade_store::{Store, change_index::Kinds};
 
-use crate::{reading::Token, session::Session};
+use crate::{reading::Since, session::Session};
 
 pub(crate) async fn upload(
     (identity_keys, one_time_keys): (IdentityKeys, OneTimeKeys),
@@ -50,7 +50,7 @@ pub(crate) async fn changes(
     request: changes::Request,
 ) -> Result<Json<DeviceListChanges>> {
     let position = |token: &str| -> Result<_> {
-        let token = Token::parse(Some(token), &store)?;
+        let token = Since::parse(Some(token), &store)?.map(|since| since.token);
         Ok(token.ok_or_else(|| MatrixError::missing_param("A token is empty"))?.cursor()?.position)
     };
     let (since, until) = (position(&request.from)?, position(&request.to)?);

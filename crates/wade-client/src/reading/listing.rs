@@ -11,7 +11,8 @@ use serde::{
 use serde_json::Value;
 use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_http::JsonStream;
-use wade_rooms::{Shown, View};
+use wade_rooms::{MadeUp, Shown, View};
+use wade_store::Moment;
 
 use super::{ClientEvent, Context, Format, Viewer, allows_event, event::replaced_by};
 
@@ -29,6 +30,8 @@ pub(crate) struct Listing {
     format: Format,
     /// One of the events, and the event that it replaced.
     replacement: Option<(EventIndex, Arc<Event>)>,
+    /// Events whose slots were empty at some moment. A [made-up](MadeUp) one is listed for each.
+    emptied: Option<(Vec<EventIndex>, Moment)>,
 }
 
 impl Listing {
@@ -42,11 +45,16 @@ impl Listing {
             filter: RoomEventFilter::default(),
             format: Format::default(),
             replacement: None,
+            emptied: None,
         }
     }
 
     pub(crate) fn filtered(self, filter: RoomEventFilter, format: Format) -> Self {
         Self { filter, format, ..self }
+    }
+
+    pub(crate) fn with_emptied(self, events: Vec<EventIndex>, now: Moment) -> Self {
+        Self { emptied: Some((events, now)), ..self }
     }
 
     /// Gives the viewer's own member event its `prev_content`, from which a client learns that it
@@ -62,10 +70,14 @@ impl Listing {
 
     /// Before the filter.
     pub(crate) fn len(&self) -> usize {
-        self.events.len()
+        self.events.len() + self.emptied.as_ref().map_or(0, |(events, _)| events.len())
     }
 
-    fn visit<E: ser::Error>(&self, mut visit: impl FnMut(Shown) -> Result<(), E>) -> Result<(), E> {
+    fn visit<E: ser::Error>(
+        &self,
+        events: &[EventIndex],
+        mut visit: impl FnMut(Shown) -> Result<(), E>,
+    ) -> Result<(), E> {
         struct Failure<E>(E);
         impl<E: ser::Error> From<wade_rooms::Error> for Failure<E> {
             fn from(error: wade_rooms::Error) -> Self {
@@ -76,14 +88,18 @@ impl Listing {
             true => visit(shown).map_err(Failure),
             false => Ok(()),
         };
-        self.view.visit_shown(self.events.iter().copied(), visit).map_err(|Failure(error)| error)
+        self.view.visit_shown(events.iter().copied(), visit).map_err(|Failure(error)| error)
     }
 }
 
 impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
-        self.visit(|shown| {
+        // These go first, so that a real event in the same slot has the last word.
+        if let Some((emptied, now)) = &self.emptied {
+            self.visit(emptied, |it| array.serialize_element(&MadeUp::emptied(&it.event, *now)))?;
+        }
+        self.visit(&self.events, |shown| {
             let replacement = self.replacement.as_ref().filter(|(it, _)| *it == shown.event.index);
             let mut event = ClientEvent::new(shown, version, self.context);
             event.replaced = replacement.map(|(_, replaced)| replaced.clone());
@@ -104,7 +120,7 @@ impl Serialize for JoinedMembers {
             avatar_url: Option<&'c str>,
         }
         let mut map = serializer.serialize_map(None)?;
-        self.0.visit(|Shown { event, .. }| {
+        self.0.visit(&self.0.events, |Shown { event, .. }| {
             // No rule checks these fields, so they may be of any type.
             let content: Value = event.content_as().unwrap_or_default();
             let profile = Profile {

@@ -9,6 +9,7 @@ mod format;
 mod listing;
 mod page;
 mod scrolling;
+mod since;
 mod token;
 mod viewer;
 
@@ -18,6 +19,7 @@ pub(crate) use self::{
     format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
+    since::Since,
     token::{Bookmark, Token},
     viewer::Viewer,
 };

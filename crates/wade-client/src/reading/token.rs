@@ -43,11 +43,11 @@ impl Bookmark {
 }
 
 impl Token {
-    /// A token from a future that an old disk has lost is refused, now and for ever. We cannot
-    /// know what its holder was shown, so only starting afresh can put them right.
+    /// A token from a future that an old disk has lost is refused, now and for ever, since it names
+    /// no place in our history. Where an earlier place will do, use [`super::Since`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        let token = Self::read(text)
+        let token = Self::read(Self::split_off_loss(text).0)
             .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
         if let Self::Stream(moment, _) | Self::Place(_, moment) | Self::Page(_, moment) = token
@@ -60,7 +60,12 @@ impl Token {
         Ok(Some(token))
     }
 
-    fn read(text: &str) -> Option<Self> {
+    /// The token itself, and what [`super::Since`] has added to it.
+    pub(super) fn split_off_loss(text: &str) -> (&str, Option<&str>) {
+        text.split_once('L').map_or((text, None), |(token, loss)| (token, Some(loss)))
+    }
+
+    pub(super) fn read(text: &str) -> Option<Self> {
         let (kind, numbers) = text.split_at_checked(1)?;
         let numbers: Vec<u64> =
             numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;

@@ -20,7 +20,7 @@ use wade_store::{Moment, Store, StreamPosition};
 
 use super::{StateWait, no_such_event, not_in_room};
 use crate::{
-    reading::{Bookmark, ClientEvent, Context, Listing, Token, Viewer, stream},
+    reading::{Bookmark, ClientEvent, Context, Listing, Since, Token, Viewer, stream},
     session::Session,
 };
 
@@ -77,9 +77,12 @@ pub(crate) async fn messages(
 ) -> Result<JsonStream> {
     // The specification requires `dir`. Synapse does not, and some clients rely on that.
     let request: messages::Request = incoming.with_default_param("dir", "f")?.parse()?;
-    let from = Token::parse(request.from.as_deref(), &store)?;
-    let (to, direction) = (Token::parse(request.to.as_deref(), &store)?, request.dir);
+    let (from, to, direction) = (request.from.as_deref(), request.to.as_deref(), request.dir);
+    let (start, end) = if direction == Direction::Forward { (from, to) } else { (to, from) };
+    let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
+    let (from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     let viewer = room.read(move |view| Viewer::new(view, session)).await?;
     if direction == Direction::Backward && !matches!(from, Some(Token::Page(..))) {
         remote.backfill_what_is_owed(&room).await;

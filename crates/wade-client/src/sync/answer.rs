@@ -7,7 +7,10 @@ use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
 use wade_poll::{Snapshot, UserRoom};
 use wade_rooms::Result;
-use wade_store::{Store, change_index::Kind};
+use wade_store::{
+    Store,
+    change_index::{Kind, Kinds},
+};
 
 use super::{
     Ask, Sources,
@@ -19,7 +22,7 @@ use super::{
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
 };
-use crate::reading::{Token, allows_room, allows_type};
+use crate::reading::{Since, Token, allows_room, allows_type};
 
 /// This blocks.
 pub(super) fn answer(
@@ -31,13 +34,15 @@ pub(super) fn answer(
 ) -> Result<Response> {
     let (user, since, changed) = (&ask.session.user_id, ask.position(), &snapshot.changed);
     let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
+    // A client may have account data from the lost time, which all that we have replaces.
+    let of_user = if ask.is_lost() { Kinds::ALL } else { changed.user };
     let answer = Answer {
         store,
         sources,
         snapshot,
         ask,
         ignored: sources.notifications.ignored_by(user)?,
-        account_data: AccountDataUpdate::read(store, user, since, changed.user)?,
+        account_data: AccountDataUpdate::read(store, user, ask.acknowledged(), of_user)?,
         receipts: ReceiptsUpdate::read(store, user, since, changed, is_joined)?,
     };
     let mut updates = answer.updates(sent)?;
@@ -49,11 +54,16 @@ pub(super) fn answer(
     let filter = &ask.filter.account_data;
     let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
     Ok(Response {
-        next_batch: Token::Stream(snapshot.now, snapshot.cursor.memory),
+        next_batch: Since {
+            token: Token::Stream(snapshot.now, snapshot.cursor.memory),
+            loss: ask.after_loss.and_then(|since| since.loss),
+            is_lost: false,
+        },
+        is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
         rooms,
-        to_device: sources.encryption.to_device(snapshot, &ask.session, since)?,
+        to_device: sources.encryption.to_device(snapshot, &ask.session, ask.acknowledged())?,
         keys: sources.encryption.keys(snapshot, &ask.session, since, partial_rooms)?,
     })
 }
@@ -89,8 +99,9 @@ impl<'a> Answer<'a> {
         let visit = |room: &'a UserRoom| -> Result<_> {
             let id = &*room.record.room_id;
             let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
-            let extras = |is_new| self.extras(id, is_new);
-            let update = RoomUpdate::of(room, self.ask, now, &self.ignored, &mut sent, extras)?;
+            let Some(ask) = self.ask.about(room, now)? else { return Ok(None) };
+            let extras = |is_new| self.extras(id, is_new || ask.is_lost());
+            let update = RoomUpdate::of(room, &ask, now, &self.ignored, &mut sent, extras)?;
             Ok(update.map(|update| (id, update, sent)))
         };
         let visited = self.store.map_in_parallel(self.rooms_to_visit(), visit)?;

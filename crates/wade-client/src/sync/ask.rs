@@ -17,15 +17,18 @@ use wade_store::{Store, StreamPosition, change_index::Cursor};
 use super::required_state::RequiredState;
 use crate::{
     filters::Filters,
-    reading::{Format, Token},
+    reading::{Format, Since},
     session::Session,
 };
 
 pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(600);
 
+#[derive(Clone)]
 pub(super) struct Ask {
     pub session: Session,
     pub since: Option<Cursor>,
+    /// The client's token, if it or an earlier one was [lost](super::lost).
+    pub after_loss: Option<Since>,
     pub filter: FilterDefinition,
     pub format: Format,
     /// Only sliding sync narrows the state in this way.
@@ -61,8 +64,9 @@ impl Ask {
         }
         let Query(unstable) = Query::<Unstable>::try_from_uri(incoming.http().uri())
             .map_err(MatrixError::invalid_param)?;
-        let since =
-            Token::parse(request.since.as_deref(), store)?.map(Token::cursor).transpose()?;
+        let token = Since::parse(request.since.as_deref(), store)?;
+        let since = token.map(|it| it.token.cursor()).transpose()?;
+        let full_state = request.full_state || token.is_some_and(|it| it.is_lost);
         let filter = match request.filter {
             Some(Filter::FilterDefinition(filter)) => filter,
             Some(Filter::FilterId(id)) if id.starts_with('{') => {
@@ -76,14 +80,15 @@ impl Ask {
             (false, true) => Style::UnstableStateAfter,
             (false, false) => Style::StateBefore,
         };
-        let may_wait = since.is_some() && !request.full_state;
+        let may_wait = since.is_some() && !full_state;
         let timeout = request.timeout.filter(|_| may_wait).unwrap_or_default().min(MAX_TIMEOUT);
         Ok(Self {
             session,
             since,
             format: Format::of(&filter),
             filter,
-            full_state: request.full_state,
+            full_state,
+            after_loss: token.filter(|it| it.loss.is_some()),
             required_state: None,
             style,
             timeout,
@@ -110,6 +115,7 @@ impl Ask {
             format: Format::default(),
             required_state: Some(required_state),
             full_state: false,
+            after_loss: None,
             style: Style::StateAfter,
             timeout: Duration::ZERO,
         }

@@ -12,9 +12,11 @@ mod account_data;
 mod answer;
 mod ask;
 mod encryption;
+mod lost;
 mod outside;
 mod presence;
 mod receipts;
+mod redactions;
 mod required_state;
 mod response;
 mod room;
@@ -55,6 +57,8 @@ pub(crate) async fn sync(
     let _syncing = sources.presence.syncing(user_id, device_id, presence).await?;
     if ask.since.is_none() {
         poller.wait_for_catch_up(user_id).await?;
+    } else if ask.is_lost() {
+        poller.wait_for_old_disk(user_id).await?;
     }
     let sent = match ask.omits_known_members() {
         true => cache.recall(&ask.session, ask.since),

@@ -7,20 +7,27 @@ use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use wade_http::{JsonStream, MatrixError, Result};
 use wade_push::Counts;
+use wade_rooms::MadeUp;
 
 use super::{
     Style,
     encryption::{KeysSection, ToDeviceSection},
     summary::Summary,
 };
-use crate::reading::{ClientEvent, Listing, Token, stream};
+use crate::reading::{ClientEvent, Listing, Since, Token, stream};
 
 /// An answer with more events than this is written while it is sent.
 const MAX_EVENTS_AT_ONCE: usize = 256;
 
 #[derive(Serialize)]
 pub(super) struct Response {
-    pub next_batch: Token,
+    pub next_batch: Since,
+    /// A client that reads this drops its rooms, and with them whatever no server knows any more.
+    #[serde(
+        rename = "org.riverbendcommons.lost_token",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_lost: bool,
     pub account_data: Events<BasicEvent>,
     #[serde(skip_serializing_if = "Events::is_empty")]
     pub presence: Events<PresenceEvent>,
@@ -167,7 +174,7 @@ impl TimelineSection {
     pub(super) fn joiners(&self) -> impl Iterator<Item = &UserId> {
         self.events.iter().filter_map(|event| match event {
             TimelineEvent::InLog(event) => event.joiner(),
-            TimelineEvent::Outside(_) => None,
+            TimelineEvent::Outside(_) | TimelineEvent::MadeUp(_) => None,
         })
     }
 }
@@ -178,6 +185,7 @@ pub(super) enum TimelineEvent {
     InLog(ClientEvent),
     /// The end of an invite or a knock, in a room whose graph we do not hold.
     Outside(RawFields),
+    MadeUp(MadeUp),
 }
 
 /// These must not be struct variants, which `flatten` would copy into memory whole.
@@ -233,7 +241,8 @@ impl StateEvents {
     }
 }
 
-/// What no standard field can say: that an event is taken back, or that a state key is gone.
+/// What standard fields can only [approximate](MadeUp): that an event is taken back, or that a state
+/// key is gone.
 #[derive(Default, Serialize)]
 pub(super) struct Withdrawn {
     pub events: Vec<OwnedEventId>,

@@ -8,6 +8,7 @@ use wade_store::{Moment, StreamPosition};
 
 use super::{
     Ask, Style,
+    redactions::Redactions,
     response::{
         Extras, RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn,
     },
@@ -136,15 +137,16 @@ impl<'a> Joined<'a> {
 
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
         let withdrawn_since = ask.position().filter(|_| has_withdrawals);
-        let mut entry = window.entry(timeline, state, withdrawn_since, now)?;
+        let mut withdrawn = window.withdrawn(withdrawn_since, now)?;
         if let (Some(since), Some(at_since), true) = (ask.position(), at_since, is_return) {
             // No notice reaches a client while the room is an invite, a knock or held back. That
             // may include notices from before the departure, so some are given a second time.
             let untold = at_since.withdrawals.min(MAX_UNTOLD);
             let view = &window.viewer.view;
             let untold = view.store().latest_withdrawals(view.number(), since, untold as u32)?;
-            entry.withdrawn.events.extend(untold);
+            withdrawn.extend(untold);
         }
+        let mut entry = window.entry(timeline, state, withdrawn, now)?;
         let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
         (entry.summary, entry.extras) = (summary, extras);
@@ -207,12 +209,14 @@ pub(super) fn left(
             || window.shown_outside.as_deref() == Some(last.id());
         let entry = entry.filter(|entry| entry.log_index >= seen && !is_shown);
         let entry = entry.filter(|entry| allows_event(&ask.filter.room.timeline, &entry.event));
+        let may_be_repeated = ask.may_be_repeated(view)?;
+        let entry = entry.filter(|entry| !may_be_repeated(entry));
         if entry.is_none() || ask.style != Style::StateBefore {
             state.events.push(last.index);
         }
         timeline.entries.extend(entry);
     }
-    window.entry(timeline, state, ask.position(), now)
+    window.entry(timeline, state, window.withdrawn(ask.position(), now)?, now)
 }
 
 impl Window<'_> {
@@ -231,15 +235,24 @@ impl Window<'_> {
         Ok(rows.any(|row| row < self.end.log_end))
     }
 
-    /// It names what was withdrawn after `since`.
+    fn withdrawn(&self, since: Option<StreamPosition>, now: Moment) -> Result<Vec<OwnedEventId>> {
+        since.map_or(Ok(Vec::new()), |since| self.viewer.view.withdrawn(since, now.position))
+    }
+
     fn entry(
         &self,
-        timeline: Timeline,
-        state: StateUpdate,
-        since: Option<StreamPosition>,
+        mut timeline: Timeline,
+        mut state: StateUpdate,
+        mut withdrawn: Vec<OwnedEventId>,
         now: Moment,
     ) -> Result<RoomEntry> {
         let Self { ask, viewer, .. } = self;
+        withdrawn.extend(self.rejected_on_return()?);
+        withdrawn.sort();
+        withdrawn.dedup();
+        let redactions = Redactions::of(self, &withdrawn, timeline.start, now)?;
+        timeline.limited |= redactions.needs_gap;
+        state.events.extend(redactions.restored);
         let events = timeline.entries.into_iter().map(|entry| entry.event);
         // A client that has missed nothing is shown every child, and aggregates them itself.
         let events = match timeline.limited || ask.since.is_none() {
@@ -248,14 +261,14 @@ impl Window<'_> {
         };
         let events =
             events.into_iter().map(|event| TimelineEvent::InLog(event.formatted(&ask.format)));
+        let events = redactions.events.into_iter().map(TimelineEvent::MadeUp).chain(events);
         if state.events.len() <= MAX_PRELOADED {
             viewer.view.preload(state.events.iter().copied())?;
         }
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom)
+            .with_emptied(state.emptied, now)
             .for_viewer(viewer, self.end.state.known())?;
         let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));
-        let withdrawn =
-            since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {
             timeline: TimelineSection {
                 events: events.collect(),
@@ -265,7 +278,7 @@ impl Window<'_> {
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
             summary: None,
             partial_state: self.end.state.is_partial().then_some(true),
-            withdrawn: Withdrawn { events: withdrawn.unwrap_or_default(), state: state.removed },
+            withdrawn: Withdrawn { events: withdrawn, state: state.removed },
             extras: Extras::default(),
         })
     }

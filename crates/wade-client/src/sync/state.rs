@@ -12,6 +12,8 @@ pub(super) struct StateUpdate {
     pub events: Vec<EventIndex>,
     /// The types and state keys that the client may have, and the room no longer does.
     pub removed: Vec<(String, String)>,
+    /// The last event in each of those that the client has asked for.
+    pub emptied: Vec<EventIndex>,
 }
 
 impl StateUpdate {
@@ -35,7 +37,7 @@ impl StateUpdate {
         let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
         plan.add_changes(plan.base, if is_comparable { Prefix::ALL } else { scope })?;
         if ask.full_state {
-            plan.add_all(scope)?;
+            plan.add_all(if window.renews_members()? { Prefix::ALL } else { scope })?;
         }
         if let Some(at_since) = window.at_since.filter(|_| !is_comparable) {
             plan.correct(at_since)?;
@@ -218,12 +220,17 @@ impl<'w> Plan<'w> {
             Ok((event.type_name().to_owned(), event.state_key().unwrap_or_default().to_owned()))
         };
         let removed = self.removed.values().map(key).collect::<Result<_>>()?;
-        let (mut events, required) = (Vec::new(), self.window.ask.required_state.as_ref());
-        for (slot, event) in self.events {
-            if required.map_or(Ok(true), |required| required.wants(self.view, slot, event))? {
-                events.push(event);
+        let required = self.window.ask.required_state.as_ref();
+        let wanted = |all: Vec<(Slot, EventIndex)>| -> Result<_> {
+            let mut events = Vec::new();
+            for (slot, event) in all {
+                if required.map_or(Ok(true), |required| required.wants(self.view, slot, event))? {
+                    events.push(event);
+                }
             }
-        }
-        Ok(StateUpdate { events, removed })
+            Ok(events)
+        };
+        let emptied = wanted(Vec::from_iter(self.removed))?;
+        Ok(StateUpdate { events: wanted(self.events)?, removed, emptied })
     }
 }

@@ -73,6 +73,9 @@ impl Timeline {
             timeline.begin_at(place.max(start));
         }
         timeline.cut_after(timeline.last_farewell(window)?);
+        let may_be_repeated = ask.may_be_repeated(&viewer.view)?;
+        timeline.cut_after(timeline.entries.iter().rposition(may_be_repeated));
+        timeline.limited |= ask.is_lost();
         timeline.entries.retain(|entry| shown_outside.as_deref() != Some(entry.event.id()));
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;

@@ -1,24 +1,26 @@
 //! Catching up with a room when our disk may be older than what we once had.
 //!
-//! After a start only peers can tell whether it is. So the first request for a room waits until a
-//! few of them have named their heads and we hold those, but only for a while: most starts lose
+//! After a start only peers can tell whether it is. So the first request for a room waits until those
+//! that we ask have named their heads and we hold those, but only for a while: most starts lose
 //! nothing, and a partition must not silence our users. Nor must a backlog that is slow to come or
 //! to be authorized: it is enough to have seen all of it, or to be told that none of it is ours.
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
 //! takes. If it knows of nobody to ask, it gives any server that joined in the lost time a while to call.
+//!
+//! No number of answers is enough, since names are free and our last event may have reached one peer alone.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, future, stream::FuturesUnordered};
-use ruma::OwnedEventId;
+use futures_util::{StreamExt, future, stream};
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
     task::JoinSet,
     time::{self, Instant},
 };
-use wade_protocol::heads;
+use wade_keys::Witnesses;
 use wade_resync::failure::Failure;
 use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms, Status};
 use wade_store::Store;
@@ -26,12 +28,14 @@ use wade_tasks::spawn;
 
 use super::{Shared, driver::peers_of, machine::Peers, round::Round};
 
-/// Our last events may have reached some peers and not others, and some peers are dead.
-const ASKED: usize = 6;
-const ENOUGH: usize = 3;
+/// How many peers are asked after any start, and how many by a room that knows that it is behind.
+const ASKED: usize = 16;
+const ASKED_WHEN_BEHIND: usize = 512;
 
 /// A first sync wants all of a user's rooms at once.
-const ROOMS_AT_ONCE: usize = 64;
+const QUESTIONS_AT_ONCE: usize = 1024;
+/// Most peers have the same to give.
+const FETCHES_AT_ONCE: usize = 16;
 
 /// Any member could name heads that it never serves, so each attempt must end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,6 +45,8 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 /// The pause before the next attempt is as long.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Even at the first attempt a slow peer has this long to name its heads, however soon others do.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 
 /// Whose heads an attempt has brought us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +69,7 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub(super) fn new(shared: Arc<Shared>, store: Store, wait_for_callers: Duration) -> Self {
-        Self { shared, store, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)), wait_for_callers }
+        Self { shared, store, turns: Arc::new(Semaphore::new(QUESTIONS_AT_ONCE)), wait_for_callers }
     }
 
     /// Holds back the first request for `room`. Peers have `timeout` to name their heads.
@@ -79,7 +85,7 @@ impl CatchUp {
             // The other peers still have their time, since they may have more.
             let has_seen_enough = future::join(seen_all.notified(), time::sleep(timeout));
             let level = tokio::select! {
-                level = this.attempt(&room, timeout, &seen_all) => level,
+                level = this.attempt(&room, (ASKED, timeout), timeout, &seen_all) => level,
                 _ = has_seen_enough => Ok(LevelWith::Some),
             };
             let (room, took) = (room.id(), began.elapsed());
@@ -129,8 +135,9 @@ impl CatchUp {
             // The peers that our old state lists may not be those that have the event, and its
             // ancestors may bring others. But those may be lost too, so this wait has an end.
             let is_following = began.elapsed() >= FETCH_TIMEOUT || is_in_graph(&room, as_of).await;
-            let level =
-                self.attempt(&room, timeout, &Notify::new()).await.unwrap_or(LevelWith::Nobody);
+            let asking = (ASKED_WHEN_BEHIND, timeout.max(TIME_TO_ANSWER));
+            let level = self.attempt(&room, asking, timeout, &Notify::new()).await;
+            let level = level.unwrap_or(LevelWith::Nobody);
             // A peer whose heads we cannot get may be slow, and gets another chance. But it may
             // be lying, and must not silence our users for good.
             let is_enough =
@@ -144,40 +151,65 @@ impl CatchUp {
         room
     }
 
-    /// Asks some peers for their heads and fetches those. Each peer has `timeout` to answer, and
-    /// then the room may stand still for as long.
+    /// Asks up to `most` peers for their heads, and fetches those. Each peer has `time_to_answer`,
+    /// and then the room may stand still for `timeout`.
     async fn attempt(
         &self,
         room: &Room,
+        (most, time_to_answer): (usize, Duration),
         timeout: Duration,
         seen_all: &Notify,
     ) -> Result<LevelWith> {
-        let turn = self.turns.acquire().await;
-        let Peers { wade, plain, we_are_out, .. } = peers_of(room, &self.shared).await?;
-        // Those that we joined through are known to have been alive. Some places are kept for
-        // plain peers, or dead Wade servers could take them all at every attempt.
-        let via = room.status().via;
-        let (first_wade, other_wade) = wade.split_at(wade.len().min(ASKED / 2));
-        let mut peers = [first_wade, &plain, other_wade].concat();
-        peers.sort_by_key(|peer| !via.iter().take(ASKED / 3).any(|named| named == peer));
-        if peers.is_empty() || we_are_out {
+        let mut peers = self.peers_in_order(room, most).await?;
+        if peers.is_empty() {
             return Ok(LevelWith::All);
         }
-        let round = |peer| Round { room: room.clone(), peer, shared: self.shared.clone() };
-        let answers = ask_for_heads(peers.into_iter().take(ASKED).map(round), timeout).await;
+        let known = HashSet::<_>::from_iter(peers.iter().cloned());
+        peers.truncate(most);
+        let turn = self.turns.acquire_many(peers.len() as u32).await;
+        let ask = |peer| async move {
+            let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
+            let answer = time::timeout(time_to_answer, round.heads_after_restart()).await;
+            Some((round, answer.ok()?.ok()?))
+        };
+        let answers = future::join_all(peers.into_iter().map(ask)).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten());
         drop(turn);
         // One peer that has an event of ours outweighs those that have none.
         if answers.iter().filter_map(|(_, answer)| answer.lacks_own_events).max() == Some(false) {
             seen_all.notify_one();
         }
 
-        let fetch =
-            answers.iter().map(|(round, it)| fetch_heads(round, &it.heads, timeout, seen_all));
-        Ok(match &future::join_all(fetch).await[..] {
-            fetched if !fetched.contains(&true) => LevelWith::Nobody,
-            fetched if fetched.contains(&false) => LevelWith::Some,
+        let (mut fetches, answered) = (Vec::new(), answers.len());
+        for (round, answer) in &answers {
+            fetches.push(fetch_heads(round, &answer.heads, timeout, seen_all));
+        }
+        let fetched = stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE);
+        let fetched: Vec<bool> =
+            fetched.take_until(time::sleep(FETCH_TIMEOUT.max(timeout))).collect().await;
+        // A server that joined in the lost time has not been asked yet.
+        let has_newcomers =
+            self.peers_in_order(room, 0).await?.iter().any(|it| !known.contains(it));
+        Ok(match fetched.into_iter().filter(|&is_level| is_level).count() {
+            0 => LevelWith::Nobody,
+            level if level < answered || has_newcomers => LevelWith::Some,
             _ => LevelWith::All,
         })
+    }
+
+    /// Witnesses have up to half of the first `most` places, so that no crowd of names keeps them out.
+    /// Wade and plain servers take turns for the rest, or the dead of one kind could take them all.
+    async fn peers_in_order(&self, room: &Room, most: usize) -> Result<Vec<OwnedServerName>> {
+        let Peers { wade, plain, we_are_out, .. } = peers_of(room, &self.shared).await?;
+        if we_are_out {
+            return Ok(Vec::new());
+        }
+        let witnesses = Witnesses::of(room).await?;
+        let is_peer = |server: &&OwnedServerName| wade.contains(server) || plain.contains(server);
+        let first = Vec::from_iter(witnesses.all().filter(is_peer).take(most / 2));
+        let mut peers = Vec::from_iter(wade.iter().enumerate().chain(plain.iter().enumerate()));
+        peers.sort_by_key(|&(turn, server)| (!first.contains(&server), turn));
+        Ok(peers.into_iter().map(|(_, server)| server.clone()).collect())
     }
 }
 
@@ -188,18 +220,6 @@ async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
     status.is_ok_and(|status| !matches!(status, HeadStatus::Lacking))
 }
 
-async fn ask_for_heads(
-    rounds: impl Iterator<Item = Round>,
-    timeout: Duration,
-) -> Vec<(Round, heads::Response)> {
-    let ask = |round: Round| async {
-        let heads = round.heads_after_restart().await.ok()?;
-        Some((round, heads))
-    };
-    let answers = FuturesUnordered::from_iter(rounds.map(ask)).filter_map(std::future::ready);
-    answers.take(ENOUGH).take_until(time::sleep(timeout)).collect().await
-}
-
 /// Says whether we have all of `heads` in the end.
 async fn fetch_heads(
     round: &Round,
@@ -207,18 +227,15 @@ async fn fetch_heads(
     timeout: Duration,
     seen_all: &Notify,
 ) -> bool {
-    let fetch = async {
-        loop {
-            match round.catch_up_with(heads, timeout, seen_all).await {
-                Ok(is_level) => break is_level,
-                // A disk that is full may be old too, and we would sign as soon as it had room.
-                Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
-                Err(failure) => {
-                    tracing::debug!(room = %round.room.id(), "catching up: {failure}");
-                    break false;
-                }
+    loop {
+        match round.catch_up_with(heads, timeout, seen_all).await {
+            Ok(is_level) => break is_level,
+            // A disk that is full may be old too, and we would sign as soon as it had room.
+            Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
+            Err(failure) => {
+                tracing::debug!(room = %round.room.id(), "catching up: {failure}");
+                break false;
             }
         }
-    };
-    time::timeout(FETCH_TIMEOUT.max(timeout), fetch).await == Ok(true)
+    }
 }

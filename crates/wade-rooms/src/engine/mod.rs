@@ -177,7 +177,7 @@ impl Engine {
             departures: Departures::load(&cache)?,
             removals: Removals::load(&cache)?,
             confirmation: Saved::load(&cache, "join confirmation")?,
-            catching_up: Saved::load_or_upgrade(&cache, "catching up", CatchingUp::upgrade)?,
+            catching_up: Saved::load_or_upgrade(&cache, CatchingUp::FIELD, CatchingUp::upgrade)?,
             horizon: Saved::load(&cache, "horizon")?,
             history_order: HistoryOrder::load(&cache)?,
             gap_notices: GapNotices::load(&cache)?,

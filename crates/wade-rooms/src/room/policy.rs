@@ -74,9 +74,9 @@ impl Room {
             return Ok(made);
         }
         let now = self.clock();
-        let build = self.writer.call(move |engine| engine.build(&draft, now()));
+        let build = self.writer.call(move |engine| engine.build_for_policy_server(&draft, now()));
         let event = self.with_policy_signature(build.await?).await?;
-        self.writer.call(|engine| engine.send_built(event, transaction)).await
+        self.writer.call(|engine| engine.send_screened(event, transaction)).await
     }
 
     /// [`Self::replace`] in a room that may have a policy server.
@@ -88,11 +88,14 @@ impl Room {
         let _turn = self.senders.take(&draft.sender).await;
         let build = self.writer.call(move |engine| {
             let now = MilliSecondsSinceUnixEpoch::now();
-            engine.would_replace(old, &draft)?.then(|| engine.build(&draft, now)).transpose()
+            engine
+                .would_replace(old, &draft)?
+                .then(|| engine.build_for_policy_server(&draft, now))
+                .transpose()
         });
         let Some(event) = build.await? else { return Ok(None) };
         let event = self.with_policy_signature(event).await?;
-        self.writer.call(|engine| engine.send_built(event, None)).await.map(Some)
+        self.writer.call(|engine| engine.send_screened(event, None)).await.map(Some)
     }
 
     /// An event that we are about to send, with the signature of the room's policy server if it has

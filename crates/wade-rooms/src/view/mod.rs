@@ -6,6 +6,7 @@ mod disclosure;
 mod heads;
 mod history;
 mod join_state;
+mod made_up;
 mod moderators;
 mod overlooked;
 mod peer_state;
@@ -38,12 +39,15 @@ pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     history::{HistoryPage, Scroll},
+    made_up::MadeUp,
     peer_state::{Lacking, StateIds},
     redaction::Shown,
     standing::MAX_MODERATORS,
     supplied::CommonDescendant,
 };
-use crate::{Error, Gap, Result, Status, cache::ReadCache, engine::gap_field};
+use crate::{
+    CatchingUp, CaughtUp, Error, Gap, Result, Status, cache::ReadCache, engine::gap_field,
+};
 
 /// More events than this would push each other out of the cache before they were used.
 const MAX_PRELOADED: usize = 128;
@@ -137,6 +141,16 @@ impl View {
             return Ok(Some(self.status.mark));
         }
         Ok(self.cache.store.mark(self.cache.number, position)?.map(|(_, mark)| mark))
+    }
+
+    /// It is read from the disk, so it is no older than any mark, as the status may be.
+    pub fn caught_up(&self) -> Result<CaughtUp> {
+        let (store, room) = (self.store(), self.number());
+        let now = store.room_field_or_earlier(room, CatchingUp::FIELD, CatchingUp::upgrade)?;
+        Ok(match now.flatten() {
+            Some(_) => CaughtUp::NOT_YET,
+            None => store.room_field(room, CaughtUp::FIELD)?.unwrap_or_default(),
+        })
     }
 
     /// The events that a correction took back after `since` and up to `until`.

@@ -22,7 +22,6 @@ macro_rules! known_issues {
 }
 
 /// Stories of bugs that are fixed.
-#[expect(unused_macros, reason = "there is no such story yet")]
 macro_rules! fixed {
     ($folder:ident: $($name:ident,)*) => {
         mod $folder {$(
@@ -60,14 +59,8 @@ fn play(name: &str) {
 }
 
 known_issues! { extensions:
-    a_policy_server_makes_us_believe_that_we_lost_our_disk
-        => "the server still signs nothing",
     a_resident_that_refused_a_join_puts_the_user_in_later
         => "the server signed a new join for a deactivated user",
-    three_names_keep_a_restored_server_from_signing
-        => "Alice's messages were still refused after two minutes",
-    three_names_make_a_restored_server_sign_while_it_is_behind
-        => "Alice's second message was signed without her first",
 }
 
 known_issues! { faults:
@@ -79,8 +72,6 @@ known_issues! { faults:
         => "Dee left, and is joined again for over",
     a_refusal_waits_for_a_silent_resident
         => "M_UNABLE_TO_AUTHORISE_JOIN after",
-    a_restored_server_signs_before_it_has_its_own_events
-        => "Alice's new message does not follow her last one",
     a_returning_users_first_message_is_rejected
         => "Alice is never shown the message, and Dee is out",
 }
@@ -94,11 +85,13 @@ known_issues! { federation:
         => "the room still has him invited",
 }
 
-known_issues! { interop:
-    a_real_client_goes_on_showing_what_was_withdrawn
-        => "matrix-js-sdk still shows the banned user's message and topic",
-    a_restore_stops_every_running_client
-        => "its sync is in ERROR, and its log has M_UNKNOWN_POS",
+fixed! { disks:
+    a_policy_server_makes_us_believe_that_we_lost_our_disk,
+    a_real_client_goes_on_showing_what_was_withdrawn,
+    a_restore_stops_every_running_client,
+    a_restored_server_signs_before_it_has_its_own_events,
+    three_names_keep_a_restored_server_from_signing,
+    three_names_make_a_restored_server_sign_while_it_is_behind,
 }
 
 known_issues! { load:

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use http::Method;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::json;
 use wade_lab_check::history::{Failure, Id, Members, Recorder, RoomUpdate};
 
@@ -44,8 +44,26 @@ pub(crate) struct RoomEntry {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Events {
+    #[serde(deserialize_with = "without_made_up")]
     events: Vec<Event>,
     limited: bool,
+}
+
+/// The lab's clients read the notice of withdrawn events, which those only repeat (ruling 6).
+fn without_made_up<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Event>, D::Error> {
+    #[derive(Deserialize)]
+    struct Listed {
+        event_id: String,
+        #[serde(default)]
+        unsigned: Unsigned,
+    }
+    #[derive(Default, Deserialize)]
+    struct Unsigned {
+        #[serde(default, rename = "org.riverbendcommons.made_up")]
+        is_made_up: bool,
+    }
+    let real = Vec::<Listed>::deserialize(list)?.into_iter().filter(|it| !it.unsigned.is_made_up);
+    Ok(real.map(|Listed { event_id, .. }| Event { event_id }).collect())
 }
 
 #[derive(Default, Deserialize)]

@@ -20,6 +20,8 @@ use crate::{
 
 const PARTIAL: &str = "org.riverbendcommons.partial_state";
 const WITHDRAWN: &str = "org.riverbendcommons.withdrawn";
+const LOST_TOKEN: &str = "org.riverbendcommons.lost_token";
+const MADE_UP: &str = "org.riverbendcommons.made_up";
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
 
 pub(super) fn state_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> NamedState {
@@ -44,6 +46,8 @@ pub(super) struct Picture {
     /// The token of the last sync that was `limited`, or that showed the room anew.
     pub last_gap: String,
     since: String,
+    /// Also what it was shown before it lost a token.
+    ever_shown: BTreeSet<Id>,
     /// The number of each sender's latest message.
     latest: BTreeMap<String, u64>,
 }
@@ -69,12 +73,18 @@ pub(super) async fn follow(world: &World, me: &Person, mut rng: StdRng) -> Resul
             // Lost on the way, so the same token is used again.
             Ok(_) if rng.random_ratio(1, 20) => {}
             Ok(sync) => {
+                if sync[LOST_TOKEN] == true {
+                    let is_excused = server.has_lost(last_answered, now());
+                    ensure!(is_excused, "order: {}'s token is taken for lost", me.client.id);
+                    let Picture { ever_shown, .. } = me.picture.take();
+                    me.picture.replace(Picture { is_lazy, ever_shown, ..Picture::default() });
+                }
                 last_answered = asked;
                 me.picture.borrow_mut().add(world, me, &sync, field)?;
             }
             Err(failure) if failure.is("M_UNKNOWN_POS") || failure.is("M_UNKNOWN_TOKEN") => {
-                let is_excused = server.has_lost(Duration::ZERO, now())
-                    && (failure.is("M_UNKNOWN_TOKEN") || server.has_lost(last_answered, now()));
+                let is_excused =
+                    failure.is("M_UNKNOWN_TOKEN") && server.has_lost(Duration::ZERO, now());
                 ensure!(is_excused, "order: {} cannot go on: {failure}", me.client.id);
                 me.picture.replace(Picture { is_lazy, ..Picture::default() });
                 let is_over = now() > world.founded + super::STORM;
@@ -118,13 +128,16 @@ impl Picture {
         }
         self.withdrawn
             .extend(items(&entry[WITHDRAWN]["events"]).iter().map(|id| Id::of(&text(id))));
-        for key in items(&entry[WITHDRAWN]["state"]) {
-            self.state.remove(&(text(&key[0]), text(&key[1])));
+        // Like a real client, it learns of an empty slot from a made-up event alone (ruling 6).
+        let (emptied, state): (Vec<_>, Vec<_>) =
+            items(&entry[field]["events"]).iter().partition(|it| it["unsigned"][MADE_UP] == true);
+        for key in state_of(emptied).keys() {
+            self.state.remove(key);
         }
 
         let timeline = items(&entry["timeline"]["events"]);
         timeline.iter().try_for_each(|event| self.show(world, me, event))?;
-        self.state.extend(state_of(items(&entry[field]["events"])));
+        self.state.extend(state_of(state));
         if field == "state" {
             self.state.extend(state_of(timeline));
         }
@@ -150,7 +163,8 @@ impl Picture {
 
     fn show(&mut self, world: &World, me: &Person, event: &Value) -> Result<()> {
         let (me, id, sender) = (&me.client.id, text(&event["event_id"]), text(&event["sender"]));
-        ensure!(self.shown.insert(Id::of(&id)), "order: {me} was shown {id} twice");
+        ensure!(self.ever_shown.insert(Id::of(&id)), "order: {me} was shown {id} twice");
+        self.shown.insert(Id::of(&id));
         ensure!(event["type"] != "org.matrix.dummy_event", "order: {me} was shown a dummy event");
         world.count("events shown in syncs");
 

@@ -4,9 +4,9 @@
 
 use std::collections::HashSet;
 
-use ruma::{EventId, OwnedEventId, events::StateEventType};
-use wade_graph::Slot;
-use wade_store::Batch;
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, events::StateEventType};
+use wade_graph::{Draft, Slot, Verified};
+use wade_store::{Batch, rooms::ClientTransaction};
 
 use crate::{
     Result,
@@ -23,6 +23,10 @@ pub(crate) struct Policy {
 
 fn refused_field(event: &EventId) -> String {
     format!("refused by policy {event}")
+}
+
+fn unsent_field(event: &EventId) -> String {
+    format!("unsent {event}")
 }
 
 impl Policy {
@@ -61,6 +65,35 @@ impl Engine {
             }
         }
         outcome
+    }
+
+    /// Builds an event of ours for the policy server to sign. That may refuse it, keep it, and push it
+    /// back at any time, so a note stays until it is sent.
+    pub(crate) fn build_for_policy_server(
+        &mut self,
+        draft: &Draft,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<Verified> {
+        let (event, room) = (self.build(draft, now)?, self.cache().number);
+        self.buffer.batch.set_room_field(room, &unsent_field(event.id()), &true);
+        Ok(event)
+    }
+
+    /// For an event that came of [`Self::build_for_policy_server`].
+    pub(crate) fn send_screened(
+        &mut self,
+        event: Verified,
+        transaction: Option<ClientTransaction>,
+    ) -> Result<OwnedEventId> {
+        let id = self.send_built(event, transaction)?;
+        self.buffer.batch.remove_room_field(self.buffer.cache.number, &unsent_field(&id));
+        Ok(id)
+    }
+
+    /// Whether we signed `event` and showed it only to a policy server.
+    pub(crate) fn is_unsent(&self, event: &EventId) -> Result<bool> {
+        let ReadCache { store, number, .. } = self.cache();
+        Ok(store.room_field(*number, &unsent_field(event))? == Some(true))
     }
 
     /// `event` has expired.

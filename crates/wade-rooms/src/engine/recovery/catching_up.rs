@@ -7,7 +7,7 @@
 use ruma::events::StateEventType;
 use wade_graph::{Draft, PartialState, Pdu, RoomState, State};
 
-use crate::{CatchingUp, Error, Result, engine::Engine};
+use crate::{CatchingUp, CaughtUp, Error, Result, engine::Engine};
 
 impl Engine {
     /// Notices if `event`, which a peer has given us, is one of ours that we have lost.
@@ -18,6 +18,7 @@ impl Engine {
             && !self.log.join_boundary().is_after(event)
             && self.pending.get(event.id()).is_none()
             && self.buffer.find(event.id())?.is_none()
+            && !self.is_unsent(event.id())?
         {
             if self.catching_up.is_none() {
                 let room = event.room_id();
@@ -64,6 +65,11 @@ impl Engine {
 
     /// Does nothing if more of our events have come back since the status was `as_of`.
     pub(crate) fn end_catching_up(&mut self, as_of: CatchingUp) {
-        self.catching_up.take_if(|now| *now == as_of);
+        if self.catching_up.take_if(|now| *now == as_of).is_some() {
+            // This wakes the syncs from which the room was held back.
+            self.log.count_correction();
+            let (room, caught_up) = (self.cache().number, CaughtUp::at(self.mark()));
+            self.buffer.batch.set_room_field(room, CaughtUp::FIELD, &caught_up);
+        }
     }
 }

@@ -131,13 +131,24 @@ async fn under_partial_state_it_is_sent_events_at_once_and_is_later_told_what_is
     bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
     let parent = bot.put(&format!("/rooms/{room}/send/m.room.message/1"), json!({})).await;
     let spam = json!({ "name": "Spam" });
-    let forged = pen.at_depth(2000).event("m.room.name", Some(""), spam, &parent.text("event_id"));
+    let pen = pen.at_depth(2000);
+    let forged = pen.event("m.room.name", Some(""), spam, &parent.text("event_id"));
     push(&rogue, server, &[pdu(&forged)]).await.ok();
     assert_eq!(bridge.receives_event(forged.id().as_str()).await["unsigned"][PARTIAL], true);
 
+    let topic = json!({ "topic": "Spam" });
+    let topic = pen.event("org.example.topic", Some(""), topic, forged.id().as_str());
+    push(&rogue, server, &[pdu(&topic)]).await.ok();
+    bridge.receives_event(topic.id().as_str()).await;
+
     gate.release();
-    let notice = bridge.receives("org.riverbendcommons.withdrawn", |_| true).await;
-    assert_eq!(notice, json!({ "room_id": room, "event_id": forged.id() }));
+    for id in [forged.id(), topic.id()] {
+        let notice = json!({ "room_id": room, "event_id": id });
+        bridge.receives("org.riverbendcommons.withdrawn", |it| *it == notice).await;
+        bridge.receives("events", |it| it["redacts"] == id.as_str()).await;
+    }
+    let is_emptied = |it: &Value| it["type"] == "org.example.topic" && it["content"] == json!({});
+    bridge.receives("events", is_emptied).await;
     bridge.receives_event(&true_name).await;
     assert_eq!(texts(&bridge.all("events").into(), "/content/name"), ["Spam", "Workshop"]);
     let later = bridge.receives_event(&olive.say(&room, "Welcome").await).await;

@@ -8,6 +8,7 @@ mod full;
 mod keys;
 mod old;
 mod power;
+mod tokens;
 mod uploads;
 
 use std::{

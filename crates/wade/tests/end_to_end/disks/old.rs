@@ -19,11 +19,14 @@ async fn a_token_from_the_lost_future_is_never_let_into_the_new_stream() {
     go_back_to(&copy, &mut server).await;
 
     let said = ["One", "Two", "Three"];
-    for text in said {
+    for (count, text) in said.into_iter().enumerate() {
+        // However long the new stream grows, the token is not taken for a place in it.
+        let timeline = &ada.sync(Some(&sync)).await["rooms"]["join"][&room]["timeline"];
+        assert_eq!(timeline["limited"], true);
+        assert_eq!(texts(&timeline["events"], "/content/body"), said[..count]);
         for request in [
-            format!("/sync?since={sync}"),
             format!("/rooms/{room}/messages?dir=f&from={page}"),
-            format!("/rooms/{room}/messages?dir=b&to={sync}"),
+            format!("/rooms/{room}/messages?dir=b&from={sync}"),
             format!("/rooms/{room}/members?at={sync}"),
         ] {
             ada.get(&request).await.refused(400, "M_UNKNOWN_POS");

@@ -57,7 +57,7 @@ async fn after_an_old_disk_peers_drop_a_lost_device_at_the_first_sign_of_the_los
 
         go_back_to(&copy, &mut scene.home).await;
         if !is_an_event_lost {
-            scene.bob.get(&format!("/sync?since={token}")).await.refused(400, "M_UNKNOWN_POS");
+            scene.bob.sync(Some(&token)).await;
         }
 
         syncs.until_listed("changed", &scene.cleo.id).await;

@@ -244,11 +244,17 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     assert_all_catch_up(&mut followers).await;
     for follower in &followers {
         assert_eq!(follower.withdrawn, [name.clone(), topic.clone()].into());
+        assert_eq!(follower.withdrawn, follower.redacted.values().cloned().collect());
         assert_eq!(follower.shown.contains(&topic), follower.is_lazy());
     }
+    bob.reads(&room, "m.read", followers[0].redacted.keys().next().unwrap(), json!({})).await.ok();
     bob.event(&room, &topic).await.refused(404, "M_NOT_FOUND");
     assert_eq!(unread(&bob, &room).await, [0, 0]);
-    let notice = &slider.now().await["rooms"][&room]["org.riverbendcommons.withdrawn"];
+    let slid = &slider.now().await["rooms"][&room];
+    assert!(texts(&slid["timeline"], "/content/redacts").contains(&topic), "{slid}");
+    let is_emptied = |it: &Value| it["type"] == "m.room.topic" && it["content"] == json!({});
+    assert!(slid["required_state"].as_array().unwrap().iter().any(is_emptied), "{slid}");
+    let notice = &slid["org.riverbendcommons.withdrawn"];
     assert!(texts(&notice["events"], "").contains(&topic), "{notice}");
     assert!(notice["state"].as_array().unwrap().contains(&json!(["m.room.topic", ""])), "{notice}");
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();

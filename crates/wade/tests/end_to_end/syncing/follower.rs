@@ -6,8 +6,10 @@ use crate::harness::{User, escape, in_time};
 
 pub(super) const PARTIAL: &str = "org.riverbendcommons.partial_state";
 pub(super) const WITHDRAWN: &str = "org.riverbendcommons.withdrawn";
+const MADE_UP: &str = "org.riverbendcommons.made_up";
 
 /// A client that follows one room, and fails the test if it is ever shown an event twice.
+/// Like a real one, it takes its state from standard fields alone.
 pub(super) struct Follower {
     user: User,
     room: String,
@@ -18,6 +20,8 @@ pub(super) struct Follower {
     pub state: BTreeMap<(String, String), String>,
     pub shown: HashSet<String>,
     pub withdrawn: HashSet<String>,
+    /// The targets of made-up redactions, by the redactions' IDs.
+    pub redacted: BTreeMap<String, String>,
 }
 
 impl Follower {
@@ -31,6 +35,7 @@ impl Follower {
             state: BTreeMap::new(),
             shown: HashSet::new(),
             withdrawn: HashSet::new(),
+            redacted: BTreeMap::new(),
         }
     }
 
@@ -96,19 +101,24 @@ impl Follower {
         let items = |list: &Value| list.as_array().cloned().unwrap_or_default();
         let text = |value: &Value| value.as_str().unwrap().to_owned();
         self.withdrawn.extend(items(&entry[WITHDRAWN]["events"]).iter().map(text));
-        for key in items(&entry[WITHDRAWN]["state"]) {
-            self.state.remove(&(text(&key[0]), text(&key[1])));
-        }
         let mut state = items(&entry[self.field]["events"]);
         for event in items(&entry["timeline"]["events"]) {
             assert!(self.shown.insert(text(&event["event_id"])), "shown twice: {event}");
-            if self.field == "state" && event.get("state_key").is_some() {
+            if event["unsigned"][MADE_UP] == true {
+                self.redacted.insert(text(&event["event_id"]), text(&event["redacts"]));
+            } else if self.field == "state" && event.get("state_key").is_some() {
                 state.push(event);
             }
         }
         for event in state {
             let key = (text(&event["type"]), text(&event["state_key"]));
-            self.state.insert(key, text(&event["event_id"]));
+            if event["unsigned"][MADE_UP] == true {
+                assert!([json!({}), json!({ "membership": "leave" })].contains(&event["content"]));
+                assert!(items(&entry[WITHDRAWN]["state"]).contains(&json!(key)));
+                self.state.remove(&key);
+            } else {
+                self.state.insert(key, text(&event["event_id"]));
+            }
         }
     }
 

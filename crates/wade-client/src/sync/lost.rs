@@ -1,0 +1,99 @@
+//! Carrying on with a client whose token was lost with a disk (ruling 15).
+//!
+//! It is given each room once that has caught up, with its whole state and a gap. Whatever it may
+//! have been shown in the lost time is in that gap, or in a later one, and never in a timeline.
+
+use std::borrow::Cow;
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction::Backward};
+use wade_graph::{Graph, Prefix};
+use wade_poll::{Source, UserRoom};
+use wade_rooms::{Display, LogEntry, Result, View};
+use wade_store::{Moment, StreamPosition, change_index::Cursor};
+
+use super::{Ask, room::Window};
+use crate::reading::Since;
+
+/// A lazy client may have any member from the lost time, so it is sent them all unless there are more.
+const MAX_MEMBERS: u32 = 2000;
+/// How many of a window's rows are searched for rejected events.
+const MAX_SEARCHED: usize = 10_000;
+
+impl Window<'_> {
+    /// Whether even a lazy client is sent every member.
+    pub(super) fn renews_members(&self) -> Result<bool> {
+        let members = || self.end.state.known().tally(&self.viewer.view, Prefix::MEMBERS);
+        Ok(self.ask.is_lost() && members()?.entries <= MAX_MEMBERS)
+    }
+
+    /// Events that have come back and been rejected. In the lost time they may have been shown.
+    pub(super) fn rejected_on_return(&self) -> Result<Vec<OwnedEventId>> {
+        let (view, mut rejected) = (&self.viewer.view, Vec::new());
+        let Some(since) = self.at_since.filter(|_| self.ask.after_loss.is_some()) else {
+            return Ok(rejected);
+        };
+        let (rows, may_be_repeated) =
+            (since.log_end..self.end.log_end, self.ask.may_be_repeated(view)?);
+        let rows =
+            view.store().log(view.number(), rows, Backward, Display::Hidden, MAX_SEARCHED)?;
+        for row in rows.into_iter().filter(|row| row.display == Display::Hidden) {
+            let entry = LogEntry {
+                log_index: row.log_index,
+                event: view.event(row.event)?,
+                state: row.state,
+            };
+            if may_be_repeated(&entry) && view.meta(row.event)?.is_rejected() {
+                rejected.push(entry.event.id().to_owned());
+            }
+        }
+        Ok(rejected)
+    }
+}
+
+impl Ask {
+    /// Whether `since` stands in for a token that was lost.
+    pub(super) fn is_lost(&self) -> bool {
+        self.after_loss.is_some_and(|since| since.is_lost)
+    }
+
+    /// A lost token acknowledges nothing.
+    pub(super) fn acknowledged(&self) -> Option<StreamPosition> {
+        self.position().filter(|_| !self.is_lost())
+    }
+
+    /// What is asked about one room. `None` while it catches up, or the client would go backwards.
+    pub(super) fn about(&self, room: &UserRoom, now: Moment) -> Result<Option<Cow<'_, Self>>> {
+        let (Some(since), Source::Graph(graph), true) =
+            (self.after_loss, &room.source, room.is_joined())
+        else {
+            return Ok(Some(Cow::Borrowed(self)));
+        };
+        let view = graph.view();
+        let caught_up = view.caught_up()?;
+        if view.mark(now.position)?.is_some_and(|end| caught_up.is_after_mark(end)) {
+            return Ok(None);
+        }
+        Ok(Some(since.untold_loss(&view)?.map_or(Cow::Borrowed(self), |loss| {
+            Cow::Owned(Self {
+                since: Some(Cursor { position: loss.shared, ..Cursor::default() }),
+                after_loss: Some(Since { is_lost: true, ..since }),
+                full_state: true,
+                ..self.clone()
+            })
+        })))
+    }
+
+    /// Tells the entries that the client may have been shown in the lost time. What came while the
+    /// room caught up is among them whatever its date, since other servers' clocks may be wrong.
+    pub(super) fn may_be_repeated(&self, view: &View) -> Result<impl Fn(&LogEntry) -> bool> {
+        let loss = self.after_loss.and_then(|since| since.loss);
+        let caught_up = loss.map(|_| view.caught_up()).transpose()?.unwrap_or_default();
+        let latest = self.is_lost().then(MilliSecondsSinceUnixEpoch::now);
+        Ok(move |entry: &LogEntry| {
+            let sent = entry.event.origin_server_ts();
+            caught_up.is_after_row(entry.log_index)
+                || loss.is_some_and(|loss| u64::from(sent.get()) < loss.time)
+                || latest.is_some_and(|now| sent > now)
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! A client whose token was lost with a disk carries on (ruling 15).
+
+use serde_json::{Value, json};
+
+use super::{copy_disk, go_back_to};
+use crate::harness::{Gate, Server, User, World, eventually, texts};
+
+/// Bob's server has gone back to before "One", "Two" and a topic, which he was shown, and "Unseen".
+/// The hub has them all, and is out of reach.
+struct Scene {
+    _servers: [Server; 2],
+    gates: [Gate; 2],
+    room: String,
+    ada: User,
+    bob: User,
+    token: String,
+}
+
+impl Scene {
+    async fn new(is_told: bool) -> Self {
+        let world = World::new();
+        let ((hub, hub_gate), (mut home, home_gate)) =
+            tokio::join!(world.gated_wade(), world.gated_wade());
+        let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+        let room = ada.create_public_room().await;
+        bob.join(&room, hub.name()).await;
+        bob.state(&room).await;
+        let key = json!({ "messages": { &bob.id: { "*": { "body": "key" } } } });
+        bob.put("/sendToDevice/org.example.key/1", key).await.ok();
+        let copy = copy_disk(&world, &mut home).await;
+        // The token is from a run of which the copy knows nothing.
+        bob.sees(&room, &ada.say(&room, "One").await).await;
+        ada.say(&room, "Two").await;
+        bob.sees(&room, &ada.set_topic(&room, "Later").await).await;
+        let token = bob.token_now().await;
+        bob.sees(&room, &ada.say(&room, "Unseen").await).await;
+
+        let gates = [hub_gate, home_gate];
+        gates.iter().for_each(|gate| gate.hold("/"));
+        go_back_to(&copy, &mut home).await;
+        if is_told {
+            home.kill();
+            assert!(home.command("restored").output().unwrap().status.success());
+            home.start().await;
+        }
+        Self { _servers: [hub, home], gates, room, ada, bob, token }
+    }
+
+    async fn sync(&mut self) -> Value {
+        let sync = self.bob.sync(Some(&self.token)).await;
+        self.token = sync["next_batch"].as_str().unwrap().to_owned();
+        sync
+    }
+
+    /// The room's next entry, and the messages in the gap before its timeline.
+    async fn entry_and_gap(&mut self) -> (Value, Vec<String>) {
+        let (Self { bob, room, .. }, since) = (&*self, self.token.clone());
+        let has_room = async || {
+            let sync = bob.sync(Some(&since)).await;
+            sync["rooms"]["join"].get(room).is_some().then_some(())
+        };
+        eventually("Bob is given the room", has_room).await;
+        let entry = self.sync().await["rooms"]["join"][&self.room].take();
+        let from = entry["timeline"]["prev_batch"].as_str().unwrap();
+        let path = format!("/rooms/{}/messages?dir=b&from={from}&to={since}", self.room);
+        (entry, texts(&self.bob.get(&path).await.ok()["chunk"], "/content/body"))
+    }
+
+    async fn goes_on_as_usual(&mut self) {
+        self.bob.sees(&self.room, &self.ada.say(&self.room, "New").await).await;
+        let timeline = &self.sync().await["rooms"]["join"][&self.room]["timeline"];
+        assert_eq!(texts(&timeline["events"], "/content/body"), ["New"]);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_token_gets_a_restored_room_once_that_has_caught_up_and_nothing_twice() {
+    let mut scene = Scene::new(true).await;
+
+    let sync = scene.sync().await;
+    assert_eq!(sync["rooms"]["join"], json!({}), "the old topic would be a step back");
+    assert_eq!(sync["org.riverbendcommons.lost_token"], true);
+    assert_eq!(texts(&sync["to_device"]["events"], "/content/body"), ["key"]);
+    scene.gates.iter().for_each(Gate::release);
+    let (entry, gap) = scene.entry_and_gap().await;
+
+    assert_eq!(entry["timeline"]["events"], json!([]));
+    assert_eq!(entry["timeline"]["limited"], true);
+    assert_eq!(texts(&entry["state"]["events"], "/content/topic"), ["Later"]);
+    assert!(texts(&entry["state"]["events"], "/type").contains(&"m.room.create".to_owned()));
+    assert_eq!(gap, ["Unseen", "Two", "One"]);
+    scene.goes_on_as_usual().await;
+}
+
+#[tokio::test]
+async fn what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeline_again() {
+    let mut scene = Scene::new(false).await;
+    assert_eq!(scene.entry_and_gap().await.0["timeline"]["limited"], true);
+
+    scene.gates.iter().for_each(Gate::release);
+    let is_back = async || (scene.bob.history(&scene.room).await.len() == 3).then_some(());
+    eventually("the lost messages are back", is_back).await;
+    let (entry, gap) = scene.entry_and_gap().await;
+
+    assert_eq!(entry["timeline"]["events"], json!([]));
+    assert_eq!(entry["timeline"]["limited"], true);
+    assert_eq!(texts(&entry["state"]["events"], "/content/topic"), ["Later"]);
+    assert_eq!(gap, ["Unseen", "Two", "One"]);
+    scene.goes_on_as_usual().await;
+}
