@@ -66,7 +66,7 @@ This happened to 704 users in 600 seeds that often lost disks.
 | Ask about each of our accounts | That tells any stranger our users' names. |
 | **The others push it its own users' joins** | They contact it anyway, to compare heads. |
 
-Plain servers do not, so later we added the first way for them, with bounds: one state at a time, of 8 MiB at most, and once an hour for each room.
+Plain servers do not, so later we added the first way for them, with bounds: one state at a time, [sieved as it comes](bugs/a-large-room-was-not-joined-again.md), and once an hour for each room.
 
 ## The choice
 

@@ -174,7 +174,7 @@ The capability bit is the trap: SQLite reads the overflow pages of long values s
 the file system says that it cannot. The test flips a bit in a long message too.
 
 The write-ahead log is not sealed, because SQLite has summed a frame before we see it, and a changed frame would end the
-log at recovery. Its own sums are checked only at a start, so damage there during a run is missed.
+log at recovery. SQLite checks its own sums only at a start, so [we check them at each read](bugs/damage-to-the-log-was-served.md).
 
 There is no switch for files without checksums: it would be one bit in the header, and could flip too.
 

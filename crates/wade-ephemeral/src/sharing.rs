@@ -39,6 +39,10 @@ impl Sharing {
         require_own_user(origin, user)?;
         let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());
         let is_member = room.read(move |view| is_remote_member(view, &user)).await?;
+        if !is_member {
+            // It may have lost the ban with a disk, and this is all that a reader shows.
+            room.record_request_from(origin).await?;
+        }
         is_member.then_some(room).ok_or_else(not_in_room)
     }
 

@@ -10,6 +10,7 @@ mod leave;
 mod lost;
 mod membership_at_peer;
 mod omitted;
+mod state_sieve;
 mod stuck_gaps;
 mod unasked_backfill;
 

@@ -2,8 +2,7 @@
 //! [escaped](wade_graph::escaping) on the way.
 
 use std::{
-    fs::File,
-    io::{self, Seek, Write},
+    io::{self, Write},
     time::Duration,
 };
 
@@ -76,21 +75,20 @@ pub(crate) async fn read_start(
     Ok(Response::from_parts(head, start))
 }
 
-/// Writes a JSON body to `file`, and returns that rewound.
-pub(crate) async fn spool(
+/// Writes a JSON body to `sink`, on threads that may block.
+pub(crate) async fn pour<W: Write + Send + 'static>(
     response: Response<Incoming>,
-    file: File,
+    sink: W,
     max_bytes: u64,
     stall: Duration,
-) -> Result<File, Error> {
+) -> Result<W, Error> {
     let (head, mut body) = response.into_parts();
     let mut decoder =
-        Decoder::new(&head.headers, Rewriter::escaping().writing_to(file), max_bytes)?;
+        Decoder::new(&head.headers, Rewriter::escaping().writing_to(sink), max_bytes)?;
     loop {
         let step = time::timeout(stall, next_step(&mut body)).await.or(Err(Error::TimedOut))??;
         if step.is_empty() {
-            let mut file = blocking(|| decoder.finish()).await?.into_inner();
-            return file.rewind().map(|()| file).map_err(Error::Local);
+            return Ok(blocking(|| decoder.finish()).await?.into_inner());
         }
         decoder = blocking(move || decoder.write(&step).map(|()| decoder)).await?;
     }

@@ -4,6 +4,7 @@ mod download;
 
 use std::{
     fs::File,
+    io::{Seek, Write},
     mem,
     net::SocketAddr,
     sync::{Arc, OnceLock},
@@ -141,10 +142,16 @@ pub struct Begun {
 impl Begun {
     /// Writes the body into the empty `file`, and returns that rewound.
     pub async fn spool(self, file: File) -> Result<File, Error> {
+        let mut file = self.pour(file).await?;
+        file.rewind().map(|()| file).map_err(Error::Local)
+    }
+
+    /// Writes the body into `sink` as it comes.
+    pub async fn pour<W: Write + Send + 'static>(self, sink: W) -> Result<W, Error> {
         let Self { transport, exchange: Exchange { response, connection, turn }, limits } = self;
-        let file = body::spool(response, file, limits.max_bytes, limits.stall).await?;
+        let sink = body::pour(response, sink, limits.max_bytes, limits.stall).await?;
         transport.keep(turn, connection);
-        Ok(file)
+        Ok(sink)
     }
 }
 

@@ -6,7 +6,7 @@ use wade_graph::EventIndex;
 use wade_store::StreamPosition;
 
 use crate::{
-    Display, Horizon, LogIndex, OutboxIndex, Result, Room, View, unused_nodes::UnusedNodes,
+    Display, Error, Horizon, LogIndex, OutboxIndex, Result, Room, View, unused_nodes::UnusedNodes,
 };
 
 /// How far [`Room::sweep`] has come. With a new one it looks at everything before the horizon again.
@@ -48,6 +48,8 @@ impl Room {
         let horizon = self.status().horizon;
         let Some(start) = sweep.start(horizon, undelivered) else { return Ok(false) };
         let (owed_from, events_end) = self.read(move |view| view.bounds(undelivered)).await?;
+        // The first time this is slow, and the room's writer would otherwise have to do it.
+        self.read(|view| Ok::<_, Error>(view.store().far_parents(view.number())?)).await?;
 
         let (mut next, mut owed) = (Some(start), sweep.owed.filter(|&(row, _)| row < start));
         while let Some(from) = next {

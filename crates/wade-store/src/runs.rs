@@ -7,7 +7,7 @@
 
 use ruma::MilliSecondsSinceUnixEpoch;
 
-use crate::{Database, Error, Result, Store, StreamPosition, Transaction, value::Row};
+use crate::{Database, Error, Result, StreamPosition, Transaction, value::Row};
 
 /// The rest of a run's number is the time at which it began, in milliseconds.
 const RANDOM_BITS: u32 = 21;
@@ -30,17 +30,17 @@ pub struct Loss {
     pub time: u64,
 }
 
-impl Store {
-    /// For a moment that the database [has not seen](Self::has_seen).
-    pub fn loss_of(&self, lost: Moment) -> Loss {
-        let (present, runs) = (self.runs[self.runs.len() - 1], self.runs.iter());
+impl Loss {
+    /// `runs` are ours, the present one last.
+    pub(crate) fn of(lost: Moment, runs: &[Run]) -> Self {
+        let (present, runs) = (runs[runs.len() - 1], runs.iter());
         // Either the copy was made during the lost moment's run, or that whole run is lost.
         let next = runs.clone().skip_while(|run| run.number != lost.run).nth(1);
         let next = next.or(runs.into_iter().find(|run| run.number > lost.run.max(UNTIMED)));
         let next = next.copied().unwrap_or(present);
         let timed = if next.number > UNTIMED { next } else { present };
         let shared = StreamPosition(next.start.0 - 1).min(lost.position);
-        Loss { shared, time: timed.number >> RANDOM_BITS }
+        Self { shared, time: timed.number >> RANDOM_BITS }
     }
 }
 

@@ -1,6 +1,7 @@
 //! SQLite in WAL mode: one connection that writes, and a few that read beside it.
 
 mod file;
+mod frames;
 mod seal;
 mod space;
 

@@ -13,7 +13,7 @@ use crate::{
     damage::Guarded,
     numbers::RoomNumber,
     parallel,
-    runs::{Moment, Run, last_position},
+    runs::{Loss, Moment, Run, last_position},
     schema,
     tables::Memory,
     value::{Column, Row},
@@ -106,6 +106,11 @@ impl Store {
     /// False if the moment came after the copy from which this database was restored.
     pub fn has_seen(&self, moment: Moment) -> bool {
         self.moment(moment.position) == moment
+    }
+
+    /// For a moment that the database [has not seen](Self::has_seen).
+    pub fn loss_of(&self, lost: Moment) -> Loss {
+        Loss::of(lost, &self.runs)
     }
 
     /// Records, until the process ends, a sign that this database lacks something which the server once had.

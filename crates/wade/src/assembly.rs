@@ -15,6 +15,7 @@ use wade_tasks::spawn;
 use crate::{
     data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, PEPPER_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
+    last_commit::LastCommit,
     secrets::{new_token, parse_pepper},
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
@@ -44,6 +45,9 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = home.open_rooms().await?;
+    if let Some(last_commit) = LastCommit::of(storage) {
+        spawn(last_commit.follow(store.clone()));
+    }
     spawn(erase_purged_rooms(store.clone()));
     let features = Features::start(
         &identity.server_name,

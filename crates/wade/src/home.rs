@@ -10,6 +10,7 @@ use wade_store::{Batch, Store};
 
 use crate::{
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE},
+    last_commit::LastCommit,
     secrets::new_signing_key,
     storage::Storage,
 };
@@ -72,7 +73,12 @@ impl Home {
         let rooms = rooms.with_context(|| storage.cannot_use())?;
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
-        if is_restored || storage.has_lost_commits()? {
+        let last_commit = LastCommit::of(storage);
+        let has_gone_back = last_commit.as_ref().is_some_and(|it| it.is_lost_from(store));
+        if has_gone_back && !is_restored {
+            tracing::error!("the database has lost commits, and is treated as a restored backup");
+        }
+        if is_restored || has_gone_back || storage.has_lost_commits()? {
             let mut batch = Batch::default();
             batch.distrust_restored_keys();
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
@@ -81,6 +87,7 @@ impl Home {
             }
             // Last, so that a crash has it all done again.
             storage.forget_lost_commits()?;
+            last_commit.inspect(|it| it.note(store));
             if is_restored {
                 fs::remove_file(restored)?;
             }

@@ -16,6 +16,7 @@ mod https;
 mod import;
 mod import_synapse;
 mod init;
+mod last_commit;
 mod listener;
 mod log;
 mod metrics;

@@ -34,6 +34,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Occasion {
     Change,
+    /// We may have lost a change, and the record of who holds a copy.
+    Loss,
     /// It changed while we did not know all the servers in one of the user's rooms.
     FullState,
     /// A server that holds an old copy may be in one of the user's rooms.
@@ -93,6 +95,10 @@ impl Announcer {
             self.announce(user, Occasion::UnknownReaders).await?;
         }
         changed.notify_one();
+        // `wade restore` ran in another process.
+        if self.rooms.all().iter().any(|room| room.status().catching_up.is_some()) {
+            self.store.suspect_loss();
+        }
         let mut has_renewed = false;
         loop {
             tokio::select! {
@@ -171,7 +177,7 @@ impl Announcer {
             self.store.commit(batch).await?;
         }
         for user in untold {
-            self.announce(user, Occasion::Change).await?;
+            self.announce(user, Occasion::Loss).await?;
         }
         Ok(())
     }
@@ -208,7 +214,7 @@ impl Announcer {
     fn prepare(&self, user: &UserId, occasion: Occasion) -> Result<(Batch, Vec<Durable>)> {
         let (latest, mut batch) = (self.store.device_list_version(user)?, Batch::default());
         let rooms = joined_rooms(&self.store, &self.rooms, user)?;
-        if occasion == Occasion::Change {
+        if matches!(occasion, Occasion::Change | Occasion::Loss) {
             batch.set_device_list_announced(user, latest.version);
             for view in rooms.iter().map(Room::view) {
                 if is_tracked(&view, view.status().state)? {
@@ -216,8 +222,11 @@ impl Announcer {
                 }
             }
         }
-        let reach =
-            if occasion == Occasion::StaleReader { Reach::Readers } else { Reach::Everyone };
+        let reach = match occasion {
+            Occasion::StaleReader => Reach::Readers,
+            Occasion::Loss => Reach::AllThatMayHaveAsked,
+            _ => Reach::Everyone,
+        };
         let readers = self.store.device_list_readers(user)?;
         let (device_update, signing_update) =
             (device_update(&self.store, user, &latest)?, signing_update(&self.store, user)?);
@@ -239,13 +248,10 @@ impl Announcer {
     }
 }
 
-/// Our members of a tracked room, if it has a server that has not heard of their lists as they are.
+/// Our members of a room, if it has a server that has not heard of their lists as they are.
 /// The batch gives a list to those who have none.
 fn untold_members(store: &Store, view: &View) -> Result<(Vec<OwnedUserId>, Batch)> {
     let (status, mut untold, mut batch) = (view.status(), Vec::new(), Batch::default());
-    if !is_tracked(view, status.state)? {
-        return Ok((untold, batch));
-    }
     for user in our_members(view)? {
         let (version, readers) =
             (store.device_list_version(&user)?.version, store.device_list_readers(&user)?);

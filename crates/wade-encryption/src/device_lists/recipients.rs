@@ -17,6 +17,8 @@ pub(super) enum Reach {
     Readers,
     /// Those, and every server in a [tracked](is_tracked) room, as the specification has it.
     Everyone,
+    /// Every server in any room, since we have lost the record of who has asked.
+    AllThatMayHaveAsked,
 }
 
 /// The servers in `rooms` that are within `reach` and have not been told of `version`. This blocks.
@@ -35,7 +37,9 @@ pub(super) fn recipients(
             .iter()
             .filter(|(server, it)| it.has_asked && status.destinations.contains(server));
         found.extend(askers.map(|(server, _)| server).filter(is_allowed).cloned());
-        if reach == Reach::Everyone && is_tracked(&view, status.state)? {
+        if reach == Reach::AllThatMayHaveAsked
+            || reach == Reach::Everyone && is_tracked(&view, status.state)?
+        {
             for server in status.destinations.servers().filter(is_allowed) {
                 if !seems_removed(&view, server)? {
                     found.insert(server.clone());

@@ -8,20 +8,22 @@
 //! A plain server sends no reminders. If one pushes us events of such a room, we look for our joins in
 //! its state, and treat those as reminders.
 
-use std::{iter, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{TryFutureExt, future::join_all};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, ServerName,
     api::federation::event::{get_event::v1 as get_event, get_room_state::v1 as get_state},
 };
 use serde::Deserialize;
-use tokio::{sync::mpsc, time};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time,
+};
 use wade_delivery::inbound::{Reminder, Reminders, Sighting};
 use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_keys::verify::{parse, usable};
-use wade_limits::sizes;
-use wade_net::Limits;
+use wade_net::SpoolLimits;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
@@ -30,12 +32,15 @@ use wade_resync::{
 use wade_rooms::MembershipRecord;
 use wade_tasks::spawn_worker;
 
-use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
+use super::{Remote, content_of, membership_at_peer::MembershipAtPeer, state_sieve::StateSieve};
 
-/// Anybody can push an event, so we take one state at a time, with a pause, and only that of a room
-/// with up to a few thousand members.
-const STATE_LIMITS: Limits =
-    Limits { timeout: Duration::from_secs(20), max_bytes: sizes::PAGE_ANSWER as u64 };
+/// Anybody can push an event, so we take one state at a time, with a pause. A few that outlast their
+/// turn may go on beside the others.
+const TURN: Duration = Duration::from_secs(20);
+const SLOW_STATES: usize = 2;
+const SLOWEST_STATE: Duration = Duration::from_mins(10);
+const STATE_LIMITS: SpoolLimits =
+    SpoolLimits { first_byte: SLOWEST_STATE, stall: Duration::from_secs(30), max_bytes: 1 << 30 };
 const BETWEEN_STATES: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,23 +71,40 @@ impl Remote {
         mut sightings: mpsc::Receiver<Sighting>,
         reminders: Reminders,
     ) {
-        while let Some(Sighting { origin, room, ids, at }) = sightings.recv().await {
+        let slow = Arc::new(Semaphore::new(SLOW_STATES));
+        while let Some(sighting) = sightings.recv().await {
+            let Sighting { room, at, .. } = &sighting;
             // A plain peer expects no such request sooner (ruling 10).
-            time::sleep_until(at + self.first_pause()).await;
-            if self.rooms.get(&room).is_some() || self.joins.turns.is_taken(&room) {
+            time::sleep_until(*at + self.first_pause()).await;
+            if self.rooms.get(room).is_some() || self.joins.turns.is_taken(room) {
                 continue;
             }
-            for id in ids {
-                let request = get_state::Request::new(id, room.clone());
-                match self.peer_clients.transport.send_within(&origin, request, STATE_LIMITS).await
-                {
-                    Ok(state) => reminders.find_in(&state.pdus, &room, &origin),
-                    Err(error) => {
-                        tracing::debug!(%room, %origin, "no state for an unknown room: {error}")
-                    }
-                }
+            let mut search = Box::pin(self.clone().search_state(sighting, reminders.clone()));
+            if time::timeout(TURN, &mut search).await.is_err()
+                && let Ok(place) = slow.clone().try_acquire_owned()
+            {
+                spawn_worker("slow state", async move {
+                    time::timeout(SLOWEST_STATE, search).await.ok();
+                    drop(place);
+                });
             }
             time::sleep(BETWEEN_STATES).await;
+        }
+    }
+
+    async fn search_state(
+        self,
+        Sighting { origin, room, ids, .. }: Sighting,
+        reminders: Reminders,
+    ) {
+        for id in ids {
+            let request = get_state::Request::new(id, room.clone());
+            let (found, at, from) = (reminders.clone(), room.clone(), origin.clone());
+            let sieve = StateSieve::new(move |event| found.find_in(&[event], &at, &from));
+            let answer = self.peer_clients.transport.begin(&origin, request, STATE_LIMITS);
+            if let Err(error) = answer.and_then(|answer| answer.pour(sieve)).await {
+                tracing::debug!(%room, %origin, "no state for an unknown room: {error}");
+            }
         }
     }
 

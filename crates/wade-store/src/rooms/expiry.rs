@@ -16,6 +16,7 @@ use crate::{
 };
 
 const RECORDS_AT_ONCE: usize = 1024;
+const FAR_PARENTS: &str = "far parents";
 
 impl Store {
     /// False once it has been removed.
@@ -65,7 +66,10 @@ impl Store {
             }
             changes.removals.ids.insert((fingerprint(&hash.0), room, index));
         }
-        for mut unread in where_children_may_be(events) {
+        let far = self.far_parents(room)?.into_iter();
+        let far = far.filter(|(parent, child)| events.contains(parent) && !events.contains(child));
+        let far = far.map(|(_, child)| child.0.into()..u64::from(child.0) + 1);
+        for mut unread in where_children_may_be(events).into_iter().chain(far) {
             while !unread.is_empty() {
                 let some = self.stretch(Table::Events, room, &mut unread, Forward, RECORDS_AT_ONCE);
                 for (number, bytes) in some? {
@@ -80,6 +84,25 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// Each parent that a child names by its number from further than [`NEAR`], with that child. No new
+    /// record does, so only the first call reads all of the room's events. It blocks.
+    pub fn far_parents(&self, room: RoomNumber) -> Result<Vec<(EventIndex, EventIndex)>> {
+        if let Some(found) = self.room_field(room, FAR_PARENTS)? {
+            return Ok(found);
+        }
+        let (mut unread, mut found) = (u64::from(NEAR)..u64::from(u32::MAX), Vec::new());
+        while !unread.is_empty() {
+            let some = self.stretch(Table::Events, room, &mut unread, Forward, RECORDS_AT_ONCE)?;
+            for (number, bytes) in some {
+                let (record, child) = (unpack::<Record<'_>>(&bytes)?, index_of(number));
+                found.extend(record.far_parents(child).map(|parent| (parent, child)));
+            }
+        }
+        let mut batch = Batch::default();
+        batch.set_room_field(room, FAR_PARENTS, &found);
+        self.commit_blocking(batch).map(|_| found)
     }
 
     /// Removes some of the outbox's first entries before `end`, up to the first whose event is not

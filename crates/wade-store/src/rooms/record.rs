@@ -90,6 +90,16 @@ impl Record<'_> {
         self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
     }
 
+    /// The parents that it names by their numbers though they are not [`NEAR`], as builds before expiry did.
+    pub(super) fn far_parents(&self, index: EventIndex) -> impl Iterator<Item = EventIndex> {
+        self.parents.iter().filter_map(move |parent| match *parent {
+            Parent::Back(distance) if distance > NEAR => {
+                index.0.checked_sub(distance).map(EventIndex)
+            }
+            _ => None,
+        })
+    }
+
     /// The record with hashes in place of the numbers of `removed` parents, if it has any of them.
     pub(super) fn apart_from(mut self, index: EventIndex, removed: &Hashes) -> Option<Vec<u8>> {
         let mut has_changed = false;
@@ -152,4 +162,29 @@ pub(super) fn gone() -> Error {
 
 pub(super) fn garbled() -> Error {
     Error::damaged("an event cannot be unpacked")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Batch, rooms::RoomNumber, tables::Table, tests::TestDatabase, value::unpack};
+
+    #[test]
+    fn an_event_of_an_earlier_build_stays_readable_when_its_far_parent_expires() {
+        let (database, room) = (TestDatabase::sqlite(), RoomNumber(1));
+        let (store, parent, child) = (database.open(), EventIndex(1), EventIndex(NEAR + 2));
+        let (auth, parents) = (Vec::new(), vec![Parent::Back(NEAR + 1)]);
+        let record = Record { intact: true, membership: None, auth, cited: 0, parents, rest: &[] };
+        let mut batch = Batch::default();
+        batch.changes.put(Table::Hashes, room, parent.0.into(), vec![7; 32]);
+        batch.changes.put(Table::Events, room, child.0.into(), pack(&record));
+        store.commit_blocking(batch).unwrap();
+
+        let mut batch = Batch::default();
+        store.remove_events(room, &[parent].into(), &mut batch).unwrap();
+        store.commit_blocking(batch).unwrap();
+
+        let bytes = store.record(Table::Events, room, child.0.into()).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(unpack::<Record<'_>>(&bytes).unwrap().mentions(child)), [child]);
+    }
 }

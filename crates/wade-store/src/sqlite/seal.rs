@@ -1,8 +1,8 @@
 //! A checksum in the last bytes of every page, kept by a thin layer between SQLite and the file.
 //!
-//! The layer is SQLite's own file system with three methods replaced. It seals a page on its way
-//! into the database file and checks it on the way back. The write-ahead log is left alone, since
-//! SQLite has summed a frame before we see it (journal/the-store.md).
+//! The layer is SQLite's own file system with a few methods replaced. It seals a page on its way
+//! into the database file and checks it on the way back. A page that comes from the write-ahead
+//! log is checked against [the sum of its frame](super::frames) instead (journal/the-store.md).
 
 #![expect(
     unsafe_code,
@@ -10,6 +10,7 @@
 )]
 
 use std::{
+    cell::Cell,
     ffi::{CStr, c_int, c_void},
     path::Path,
     ptr, slice,
@@ -20,6 +21,8 @@ use rusqlite::{
     Connection, DEFAULT_NAME, FileControl, OpenFlags,
     ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs},
 };
+
+use super::frames;
 
 const NAME: &CStr = c"sealed";
 const SEAL_BYTES: usize = size_of::<u32>();
@@ -72,11 +75,14 @@ static PLAIN: LazyLock<Plain> = LazyLock::new(|| {
     Plain { open: plain.xOpen.expect("a file system opens files"), file_size }
 });
 
-/// A database file points at `sealed`, and so at the whole of this.
+/// A database file or its log points at `sealed`, and so at the whole of this.
 #[repr(C)]
 struct Methods {
     sealed: sqlite3_io_methods,
     plain: sqlite3_io_methods,
+    /// The lowest place in a log that this connection has written since it last synced. Until it
+    /// commits, the sums from there on may be out of date.
+    unsynced_from: Cell<i64>,
 }
 
 unsafe extern "C" fn open_file(
@@ -90,18 +96,27 @@ unsafe extern "C" fn open_file(
     // until it is closed. An open that succeeds has set its methods.
     unsafe {
         let code = (PLAIN.open)(vfs, name, file, flags, out_flags);
-        if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+        let is_log = flags & ffi::SQLITE_OPEN_WAL != 0;
+        if code == ffi::SQLITE_OK && (is_log || flags & ffi::SQLITE_OPEN_MAIN_DB != 0) {
             let plain = *(*file).pMethods;
-            let sealed = sqlite3_io_methods {
-                // Later versions can map pages into memory, past `read`.
-                iVersion: plain.iVersion.min(2),
-                xRead: Some(read),
-                xWrite: Some(write),
-                xDeviceCharacteristics: Some(characteristics),
-                ..plain
+            let sealed = match is_log {
+                true => sqlite3_io_methods {
+                    xRead: Some(read_log),
+                    xWrite: Some(write_log),
+                    xSync: Some(sync_log),
+                    ..plain
+                },
+                false => sqlite3_io_methods {
+                    // Later versions can map pages into memory, past `read`.
+                    iVersion: plain.iVersion.min(2),
+                    xRead: Some(read),
+                    xWrite: Some(write),
+                    xDeviceCharacteristics: Some(characteristics),
+                    ..plain
+                },
             };
             let methods = file.byte_add(PLAIN.file_size).cast::<Methods>();
-            methods.write(Methods { sealed, plain });
+            methods.write(Methods { sealed, plain, unsynced_from: Cell::new(i64::MAX) });
             (*file).pMethods = methods.cast();
         }
         code
@@ -110,10 +125,18 @@ unsafe extern "C" fn open_file(
 
 /// # Safety
 ///
-/// `file` is a database that [`open_file`] opened.
-unsafe fn plain<'a>(file: *mut sqlite3_file) -> &'a sqlite3_io_methods {
+/// `file` is a database or a log that [`open_file`] opened, and no other thread uses it.
+unsafe fn methods<'a>(file: *mut sqlite3_file) -> &'a Methods {
     // SAFETY: its methods are then the first field of a `Methods`.
-    unsafe { &(*(*file).pMethods.cast::<Methods>()).plain }
+    unsafe { &*(*file).pMethods.cast::<Methods>() }
+}
+
+/// # Safety
+///
+/// As for [`methods`].
+unsafe fn plain<'a>(file: *mut sqlite3_file) -> &'a sqlite3_io_methods {
+    // SAFETY: the caller sees to it.
+    unsafe { &methods(file).plain }
 }
 
 unsafe extern "C" fn read(file: *mut sqlite3_file, to: *mut c_void, size: c_int, at: i64) -> c_int {
@@ -155,4 +178,51 @@ unsafe extern "C" fn characteristics(file: *mut sqlite3_file) -> c_int {
     // SAFETY: SQLite calls this for a file of ours.
     let plain = unsafe { plain(file).xDeviceCharacteristics.map_or(0, |f| f(file)) };
     plain & !ffi::SQLITE_IOCAP_SUBPAGE_READ
+}
+
+unsafe extern "C" fn read_log(
+    file: *mut sqlite3_file,
+    to: *mut c_void,
+    size: c_int,
+    at: i64,
+) -> c_int {
+    // SAFETY: SQLite calls this for a file of ours.
+    let Methods { plain, unsynced_from, .. } = unsafe { methods(file) };
+    let Some(read) = plain.xRead else { return ffi::SQLITE_MISUSE };
+    // SAFETY: SQLite has room for `size` bytes.
+    let code = unsafe { read(file, to, size, at) };
+    let places = frames::places_for(size.into(), at).filter(|_| at < unsynced_from.get());
+    let (ffi::SQLITE_OK, Some((header_at, sum_before_at))) = (code, places) else { return code };
+    let (mut header, mut sum_before) = ([0; frames::HEADER], [0; frames::SUM]);
+    for (bytes, at) in [(&mut header[..], header_at), (&mut sum_before[..], sum_before_at)] {
+        // SAFETY: the length is that of the buffer.
+        match unsafe { read(file, bytes.as_mut_ptr().cast(), bytes.len() as c_int, at) } {
+            ffi::SQLITE_OK => {}
+            failure => return failure,
+        }
+    }
+    // SAFETY: the first read has set them all.
+    let page = unsafe { slice::from_raw_parts(to.cast::<u8>(), size as usize) };
+    if frames::is_sound(sum_before, header, page) { code } else { BROKEN }
+}
+
+unsafe extern "C" fn write_log(
+    file: *mut sqlite3_file,
+    from: *const c_void,
+    size: c_int,
+    at: i64,
+) -> c_int {
+    // SAFETY: SQLite calls this for a file of ours, and passes `size` bytes.
+    unsafe {
+        methods(file).unsynced_from.update(|lowest| lowest.min(at));
+        plain(file).xWrite.map_or(ffi::SQLITE_MISUSE, |f| f(file, from, size, at))
+    }
+}
+
+unsafe extern "C" fn sync_log(file: *mut sqlite3_file, flags: c_int) -> c_int {
+    // SAFETY: SQLite calls this for a file of ours.
+    unsafe {
+        methods(file).unsynced_from.set(i64::MAX);
+        plain(file).xSync.map_or(ffi::SQLITE_MISUSE, |f| f(file, flags))
+    }
 }

@@ -86,6 +86,8 @@ known_issues! { federation:
 }
 
 fixed! { disks:
+    a_plain_server_that_lost_a_ban_is_not_told_again,
+    a_large_room_is_not_joined_again_after_an_empty_disk,
     a_policy_server_makes_us_believe_that_we_lost_our_disk,
     a_real_client_goes_on_showing_what_was_withdrawn,
     a_restore_stops_every_running_client,
@@ -116,8 +118,6 @@ known_issues! { reviews:
         => "the user stays joined at home to a room that never heard of it",
     a_knock_during_partial_state_is_missing_at_home
         => "our full state lacks our own user's knock",
-    a_large_room_is_not_joined_again_after_an_empty_disk
-        => "the room with the large state was not joined again",
     a_late_message_stays_unread_behind_a_receipt
         => "Alice's receipt is on the last message, and the room has",
     a_lazy_client_keeps_outdated_members_after_a_long_absence
@@ -128,8 +128,6 @@ known_issues! { reviews:
         => "our state differs from the resident's",
     a_members_deep_invite_hides_a_ban
         => "Bob is shown the member's invite, and not his ban",
-    a_plain_server_that_lost_a_ban_is_not_told_again
-        => "a server that still acts as a member is not told of the ban again",
     a_second_users_join_waits_for_its_ancestors
         => "a join that the resident had taken waited for its ancestors",
     a_silent_delegate_delays_a_message
@@ -140,8 +138,6 @@ known_issues! { reviews:
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
         => "the state of the old disk is shown as current",
-    damage_to_the_write_ahead_log_is_served
-        => "a damaged value was served as if it were sound",
 }
 
 known_issues! { rooms:

@@ -1,5 +1,6 @@
 //! Peers do not keep devices that were lost with a disk.
 
+use futures_util::future::join_all;
 use serde_json::json;
 
 use super::{Syncs, encrypted_room, key_of, query, upload_device_keys};
@@ -84,4 +85,33 @@ async fn after_an_empty_disk_peers_learn_of_new_devices_and_of_users_who_have_no
     scene.ada_learns(&scene.cleo, None).await;
     scene.ada_learns(&dora, None).await;
     assert_eq!(query(&scene.ada, &dora).await["failures"], json!({}));
+}
+
+#[tokio::test]
+async fn a_server_that_asked_in_the_lost_time_is_told_though_it_shares_only_a_large_unencrypted_room()
+ {
+    let world = World::new();
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = ada.create_public_room().await;
+    join_all((0..100).map(async |number| {
+        let body =
+            json!({ "username": format!("member{number}"), "auth": { "type": "m.login.dummy" } });
+        let member = User::from_login(&hub.client(), hub.client().post("/register", body).await);
+        member.join(&room, hub.name()).await
+    }))
+    .await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let copy = copy_disk(&world, &mut home).await;
+    let phone = bob.on_another_device().await;
+    upload_device_keys(&phone, "lost").await;
+    assert_eq!(key_of(&ada, &phone).await.as_deref(), Some("lost"));
+    let token = bob.token_now().await;
+
+    go_back_to(&copy, &mut home).await;
+    bob.sync(Some(&token)).await;
+
+    let is_gone = async || key_of(&ada, &phone).await.is_none().then_some(());
+    eventually("Ada's server has dropped the device", is_gone).await;
 }

@@ -104,17 +104,20 @@ async fn and_a_successor_that_hears_of_the_loss_only_after_it_has_taken_over() {
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: commits that no running process has seen are lost unnoticed"
-)]
 async fn no_key_is_given_twice_though_every_process_ended_before_the_loss() {
     let mut scene = Scene::new().await;
     scene.active.stop().await;
     scene.lose_commits();
     scene.active.start().await;
-    let again = scene.claim(&scene.active).await;
-    assert!(
-        again.is_null(),
-        "known issue: commits that no running process has seen are lost unnoticed"
-    );
+    scene.is_as_after_a_restore(&scene.active).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: commits of which nothing else knows are lost unnoticed")]
+async fn nor_though_their_folders_are_gone_too() {
+    let mut scene = Scene::new().await;
+    scene.active.stop().await;
+    scene.lose_commits();
+    let again = scene.claim(&scene.active.second_process().started().await).await;
+    assert!(again.is_null(), "known issue: commits of which nothing else knows are lost unnoticed");
 }

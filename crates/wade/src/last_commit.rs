@@ -1,0 +1,58 @@
+//! A note outside PostgreSQL of how far the database had come, by which the next start can tell that it
+//! has gone back. SQLite's database is in the same folder, and would go back with the note.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::PathBuf,
+};
+
+use wade_store::{Moment, Store, StreamPosition};
+
+use crate::storage::Storage;
+
+const FILE: &str = "last-commit";
+
+pub(crate) struct LastCommit(PathBuf);
+
+impl LastCommit {
+    pub(crate) fn of(storage: &Storage) -> Option<Self> {
+        storage.lease().map(|_| Self(storage.folder.path().join(FILE)))
+    }
+
+    pub(crate) fn is_lost_from(&self, store: &Store) -> bool {
+        let read = || {
+            let text = fs::read_to_string(&self.0).ok()?;
+            let (position, run) = text.trim().split_once(' ')?;
+            Some(Moment {
+                position: StreamPosition(position.parse().ok()?),
+                run: run.parse().ok()?,
+            })
+        };
+        read().is_some_and(|moment| !store.has_seen(moment))
+    }
+
+    /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.
+    pub(crate) fn note(&self, store: &Store) {
+        let Moment { position, run } = store.moment(store.position());
+        let file =
+            File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.0);
+        let text = format!("{:020} {run:020}\n", position.0);
+        if let Err(error) = file.and_then(|file| file.write_all_at(text.as_bytes(), 0)) {
+            tracing::debug!("cannot write {FILE}: {error}");
+        }
+    }
+
+    pub(crate) async fn follow(mut self, store: Store) {
+        loop {
+            let (head, noted) = (store.changes().head(), store.clone());
+            let note = move || {
+                self.note(&noted);
+                self
+            };
+            let Ok(this) = wade_tasks::blocking(note).await else { return };
+            self = this;
+            store.changes().head_after(head).await;
+        }
+    }
+}
