@@ -40,6 +40,7 @@ is the machine's load average.
 - [A costly resolution runs in the background](resolving-in-the-background.md)
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
+- [A message that crosses its sender's mute stays hidden](messages-that-cross-a-mute.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
 - [`/messages` has no event before its ancestors](the-order-of-history.md)
 - [Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join](authorizing-history.md)

@@ -46,9 +46,9 @@ a small room that covers all history with no request for a state. For an event t
 
 - If history has been shared since the room was created, or for 2,000 generations before the event, the estimate
   above decides. That is every event of a large public room, so scrolling there costs what it did.
-  "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. The simulator has seen that once.
+  "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. A short history is therefore [fetched ahead](bugs/a-stricter-setting-that-lost-was-not-noticed.md).
 - Otherwise a peer is asked for the state where the branch breaks off. If it joined too late to know, we read up to ten
-  pages further back, and then try another peer. The event is not shown until its state is known.
+  pages further back, [seek where its states begin](bugs/one-unknown-state-hid-all-history.md), and then try another peer. The event is not shown until its state is known.
 
 A peer may also lack the content of history that our users may read, because its own may not. So the authors are asked for
 whatever a page leaves redacted, and then the other peers.

@@ -109,7 +109,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, seed 10,161,616 | A banned user's message that was shown early under partial state stayed shown if the state before it never came. | `what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost` | |
 | simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `nor_on_newer_levels_than_the_resident_put_into_our_join` | |
 | running new tests against an older build | The tests of ruling 13 had never been compiled, since no `mod` named their file. | `every_source_file_is_a_module` | |
-| Complement, `TestUnbanViaInvite`, in one run of seven | A user who was banned before their client's first sync was never told. The room was just missing. | `a_first_sync_tells_of_a_ban_until_the_room_is_forgotten` | |
+| Complement, `TestUnbanViaInvite`, in one run of seven | A user who was banned before their client's first sync was never told. The room was just missing. | `a_first_sync_tells_of_a_kick_or_a_ban_until_the_room_is_forgotten` | |
 | simulator | An event that was accepted under partial state and then rejected was neither a head nor a tip, and reached no other server. | `an_event_that_only_full_state_rejects_is_a_tip` | |
 | simulator | An event that lacked an auth event stopped being a tip once its child was stored, though history could not lead a later member to it. | `an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored` | |
 | simulator | After an empty disk, a second user's restricted join did not count at home if its authoriser was dead, though we had signed it. | `so_is_a_second_user_though_nobody_has_the_authorisers_key` | |

@@ -51,5 +51,5 @@ On PostgreSQL, with 48 MiB allowed and 500-byte messages, the files reached 65 M
 ## Whether it still stands
 
 Yes, with these limits. State events stay, about 50 MB a day at the peak. Our own users' messages stay for as long as any server that is owed them is dead, which in a large room
-is for ever; giving up on such a server would be a change to the promise `saved`. A message that is dated over a day ahead can be shown twice if it is replayed after that date.
+is for ever; giving up on such a server would be a change to the promise `saved`. A message that is dated ahead keeps its place, without its content, until that date.
 The simulator does not run with retention, so expiry under crashes and partitions is tested only in the engine and end to end.

@@ -11,4 +11,4 @@ frontier, and are asked for again when nothing else is, or after half an hour. A
 
 **The tests.** `a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serves` and `a_server_is_given_up_after_minutes_of_one_outage_and_until_it_answers`.
 
-**The cost.** Such a page is fetched two or three times. A scroll still waits two minutes once, if a dead server is among those asked.
+**The cost.** Such a page is fetched two or three times. The wait that remained is [gone too](a-scroll-waited-for-a-dead-server.md).

@@ -157,7 +157,9 @@ impl Recipient<'_> {
     /// For a room that the user is in, at `mark` or later.
     pub fn counts(&mut self, view: &View, mark: Mark) -> Result<UnreadCounts> {
         self.advance(&[(view, mark)])?;
-        Ok(self.user.rooms[view.id()].unread.counts())
+        let (room, read) = (&self.user.rooms[view.id()], self.user.receipts.get(view.id()));
+        let read = read.map(|read| read.with_late_messages(view, room.last_late)).transpose()?;
+        Ok(room.unread.counts(&read.unwrap_or_default()))
     }
 
     /// What is unread from `start` up to `mark`, oldest first: the newest `limit` notifications,

@@ -28,6 +28,8 @@ pub(crate) struct TimelineEvent {
     pub thread: Option<OwnedEventId>,
     /// Whether it was redacted already when it was parsed.
     pub is_redacted: bool,
+    /// Whether it came too late for the sync timeline.
+    pub is_late: bool,
     /// Where the event is that it redacts, if it is a redaction that applies.
     pub redacts: Option<LogIndex>,
     /// The entry, if only those who were in the room when it was sent may see it.
@@ -109,6 +111,10 @@ fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
         time: event.origin_server_ts(),
         thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
         is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
+        is_late: view
+            .store()
+            .log_row(view.number(), *log_index)?
+            .is_some_and(|it| it.display == Display::Late),
         redacts: redacted_by(view, event)?,
         weight: size_of::<TimelineEvent>() + parsed.weight() + entry_bytes,
         restricted,

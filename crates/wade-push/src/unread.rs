@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roaring::RoaringTreemap;
 use ruma::OwnedEventId;
 use serde::Serialize;
-use wade_rooms::LogIndex;
+use wade_rooms::{LogIndex, Result, View};
 use wade_store::receipts::Receipt;
 
 /// Notifications in further threads are counted with the main timeline's.
@@ -54,6 +54,19 @@ impl ReadUpTo {
             Some(name) => self.threads.entry(name.try_into().ok()).or_default(),
         };
         *known = receipt.log_index.unwrap_or_default().next().max(*known);
+    }
+
+    /// Late messages can come after a receipt and belong before its event. Those that no timeline event
+    /// separates from it count as read, since a client has nothing later to send a receipt for. The
+    /// newest late message is at `last_late`.
+    pub(crate) fn with_late_messages(&self, view: &View, last_late: LogIndex) -> Result<Self> {
+        let extend =
+            |unread: LogIndex| match LogIndex::default().next() < unread && unread <= last_late {
+                true => view.last_row_read_with(unread.previous()).map(LogIndex::next),
+                false => Ok(unread),
+            };
+        let threads = self.threads.iter().map(|(thread, &it)| Ok((thread.clone(), extend(it)?)));
+        Ok(Self { everywhere: extend(self.everywhere)?, threads: threads.collect::<Result<_>>()? })
     }
 
     pub(crate) fn in_thread(&self, thread: &Thread) -> LogIndex {
@@ -122,14 +135,16 @@ impl Unread {
         found.iter().map(LogIndex).collect()
     }
 
-    pub(crate) fn counts(&self) -> UnreadCounts {
+    pub(crate) fn counts(&self, read: &ReadUpTo) -> UnreadCounts {
         let mut all = UnreadCounts::default();
         for (thread, Sets { notifications, highlights }) in &self.0 {
+            let unread = read.in_thread(thread).0..;
             let counts = Counts {
-                notification_count: notifications.len(),
-                highlight_count: highlights.len(),
+                notification_count: notifications.range_cardinality(unread.clone()),
+                highlight_count: highlights.range_cardinality(unread),
             };
             match thread {
+                _ if counts.notification_count == 0 => {}
                 Some(root) => drop(all.threads.insert(root.clone(), counts)),
                 None => all.main = counts,
             }
@@ -164,7 +179,7 @@ mod tests {
             unread.add(&None, LogIndex(index), false);
             unread.trim(&ReadUpTo::default(), LogIndex(index + 1));
         }
-        assert_eq!(unread.counts().main.notification_count, 19_866);
+        assert_eq!(unread.counts(&ReadUpTo::default()).main.notification_count, 19_866);
         assert!(unread.weight() < 2048, "{} bytes", unread.weight());
     }
 }

@@ -646,12 +646,6 @@ impl Room {
         self.writer.call(move |engine| engine.backfill_from_store(participation)).await
     }
 
-    /// For a frontier that cannot be stored. Adds those of its ancestors `events` to it that backfill has
-    /// not reached, and says whether there were any.
-    pub async fn go_on_from(&self, participation: u32, events: Vec<OwnedEventId>) -> Result<bool> {
-        self.writer.call(move |engine| engine.go_on_from(participation, events)).await
-    }
-
     /// For a frontier that no server knows. Adds older state events to it, and says whether there were any.
     pub async fn pass_lost_history(&self, participation: u32) -> Result<bool> {
         self.writer.call(move |engine| engine.pass_lost_history(participation)).await

@@ -2,12 +2,9 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use ruma::{
-    OwnedEventId,
-    api::{
-        Direction,
-        client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
-    },
+use ruma::api::{
+    Direction,
+    client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
 };
 use serde::Serialize;
 use tokio::time::{self, Instant};
@@ -15,7 +12,7 @@ use wade_federation::{Backfill, Remote};
 use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
-use wade_rooms::{HistoryIndex, HistoryPage, LogEntry, LogIndex, Room, Rooms, Scroll};
+use wade_rooms::{Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Room, Rooms, Scroll, View};
 use wade_store::{Moment, Store, StreamPosition};
 
 use super::{StateWait, no_such_event, not_in_room};
@@ -25,6 +22,8 @@ use crate::{
 };
 
 const MAX_LIMIT: usize = 1000;
+/// What came before it is no absence, and may be millions of events.
+const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
 /// How long a page waits for the events that the timeline has passed, and how often it looks.
@@ -94,10 +93,7 @@ pub(crate) async fn messages(
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
     let (page, as_of) = match direction {
-        Direction::Forward => {
-            let as_of = pager.order().await?;
-            (pager.page(range, as_of, pager.limit()).await?, as_of)
-        }
+        Direction::Forward => pager.page_forward(&remote, range).await?,
         Direction::Backward => pager.page_back_to_open_gap(&remote, range).await?,
     };
     indexer.catch_up(&room).await;
@@ -202,6 +198,38 @@ impl Pager {
         Ok(read.await?)
     }
 
+    /// A page does not pass an absence from the room. Backfill fills that from its far end, so the user
+    /// gets empty pages until it is whole or lost.
+    async fn page_forward(
+        self: &Arc<Self>,
+        remote: &Remote,
+        range: Range<HistoryIndex>,
+    ) -> Result<(HistoryPage, StreamPosition)> {
+        let (began, mut passed) = (Instant::now(), FIRST_PARTICIPATION);
+        loop {
+            let ahead = range.clone();
+            let absence = self.room.read(move |view| next_absence(view, passed, &ahead)).await?;
+            let (as_of, end) = (self.order().await?, absence.map_or(range.end, edge_of));
+            let HistoryPage { entries, rest } =
+                self.page(range.start..end, as_of, self.limit()).await?;
+            let Some(participation) = absence else {
+                return Ok((HistoryPage { entries, rest }, as_of));
+            };
+            if entries.is_empty() && rest.is_none() {
+                match remote.backfill(&self.room, participation).await? {
+                    Backfill::Grown if began.elapsed() < PAUSE_AT_GAP => continue,
+                    Backfill::Lost => {
+                        passed = participation;
+                        continue;
+                    }
+                    _ => time::sleep_until(began + PAUSE_AT_GAP).await,
+                }
+            }
+            let rest = Some(rest.map_or(end, |rest| rest.start)..range.end);
+            return Ok((HistoryPage { entries, rest }, as_of));
+        }
+    }
+
     /// A page does not pass events that are being fetched. It waits for them, and then ends there.
     async fn page_back_to_open_gap(
         self: &Arc<Self>,
@@ -248,13 +276,19 @@ impl Pager {
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
             let is_full = page.rest.is_some() || entries.len() == self.limit();
-            let needs_more = gap.is_some_and(|gap| match is_full {
-                true => passes_frontier(&entries, &gap.frontier, participation),
-                false => !rest.is_empty(),
-            });
+            let passed = gap.as_ref().and_then(|it| passes_frontier(&entries, it, participation));
+            let needs_more =
+                gap.is_some() && if is_full { passed.is_some() } else { !rest.is_empty() };
             if !needs_more && !is_full {
                 continue;
-            } else if !needs_more || backfills == MAX_BACKFILLS {
+            } else if !needs_more {
+                break;
+            } else if backfills == MAX_BACKFILLS {
+                // What is still coming may descend from the rest of the page.
+                if let Some(last) = passed {
+                    rest.end = entries[last].0;
+                    entries.truncate(last + 1);
+                }
                 break;
             }
             backfills += 1;
@@ -315,17 +349,38 @@ impl Pager {
     }
 }
 
-/// Whether the `entries`, newest first, go on into history beyond one whose parent is in `frontier`.
-/// What backfill has yet to bring may then descend from some of them.
+/// The first of the `entries`, newest first, whose parent is in the frontier, if they go on into history
+/// beyond it. What backfill has yet to bring may then descend from some of them.
 fn passes_frontier(
     entries: &[(HistoryIndex, LogEntry)],
-    frontier: &[OwnedEventId],
+    gap: &Gap,
     participation: u32,
-) -> bool {
-    let Some(((last, _), others)) = entries.split_last() else { return false };
-    let mut parents = others.iter().flat_map(|(_, entry)| entry.event.prev_events());
-    *last < HistoryIndex::of(LogIndex::start_of(participation))
-        && parents.any(|parent| frontier.contains(parent))
+) -> Option<usize> {
+    let ((last, _), others) = entries.split_last()?;
+    let is_cut_off = |(_, entry): &(_, LogEntry)| {
+        entry.event.prev_events().iter().any(|parent| gap.frontier.contains(parent))
+    };
+    let first = others.iter().position(is_cut_off);
+    first.filter(|_| *last < HistoryIndex::of(LogIndex::start_of(participation)))
+}
+
+/// Where the history before `participation` begins.
+fn edge_of(participation: u32) -> HistoryIndex {
+    HistoryIndex::before(LogIndex::floor_of(participation))
+}
+
+/// The first participation after the one that is `passed` whose history begins in `range`, and is not whole.
+fn next_absence(
+    view: &View,
+    passed: u32,
+    range: &Range<HistoryIndex>,
+) -> wade_rooms::Result<Option<u32>> {
+    for participation in passed + 1..=view.status().log_end.participation() {
+        if range.contains(&edge_of(participation)) && view.gap(participation)?.is_some() {
+            return Ok(Some(participation));
+        }
+    }
+    Ok(None)
 }
 
 /// The participation of what comes just before `end`.

@@ -39,8 +39,7 @@ impl RoomUpdate {
         sent: &mut SentInRoom,
         extras: impl FnOnce(bool) -> Result<Extras>,
     ) -> Result<Option<Self>> {
-        if !is_due(record, ask) && !owes_notice(room, ask, now)?
-            || is_ignored_invite(room, ignored)?
+        if !is_due(room, ask)? && !owes_notice(room, ask, now)? || is_ignored_invite(room, ignored)?
         {
             return Ok(None);
         }
@@ -80,18 +79,24 @@ pub(super) fn has_moved(record: &MembershipRecord, ask: &Ask) -> bool {
 }
 
 /// Whether the answer may have to speak of the room.
-fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
+fn is_due(room @ UserRoom { record, .. }: &UserRoom, ask: &Ask) -> Result<bool> {
     let wants_all = ask.since.is_none() || ask.full_state;
-    match record.membership {
+    Ok(match record.membership {
         Membership::Join => true,
-        Membership::Invite | Membership::Knock => has_moved(record, ask) || wants_all,
+        _ if has_moved(record, ask) => true,
+        Membership::Invite | Membership::Knock => wants_all,
         Membership::Leave | Membership::Ban => {
-            // As in Synapse, a member who was banned is told unasked, since they may not know yet.
-            let is_banned = record.membership == Membership::Ban && record.departure.is_some();
-            has_moved(record, ask)
-                || wants_all && (ask.filter.room.include_leave || is_banned) && !record.is_forgotten
+            wants_all
+                && !record.is_forgotten
+                && (ask.filter.room.include_leave || was_removed(room, ask)?)
         }
-    }
+    })
+}
+
+/// As in Synapse, a member who was kicked or banned is told unasked, since they may not know yet.
+fn was_removed(room: &UserRoom, ask: &Ask) -> Result<bool> {
+    Ok(room.record.departure.is_some()
+        && outside::sender(room)?.is_some_and(|sender| sender != ask.session.user_id))
 }
 
 /// Whether a correction has taken back events from a room that the user has left.

@@ -1,6 +1,6 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{collections::BTreeMap, hash::Hash, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, hash::Hash, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
@@ -88,10 +88,10 @@ enum Frontier {
     Moved,
     Stuck {
         has_any_answered: bool,
-        /// But for those that have been given up.
+        /// But for those that have been given up, or that could only repeat what we were given.
         have_all_answered: bool,
-        /// As in [`History`].
-        unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
+        /// Some of it cannot be stored, and from now on its parents are asked for instead.
+        has_passed: bool,
     },
 }
 
@@ -132,40 +132,24 @@ impl Remote {
     /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
     async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
-        let Frontier::Stuck { has_any_answered, have_all_answered, unusable } =
-            self.fill(room, participation, gap.frontier, &place).await?
-        else {
-            return Ok(());
-        };
-        let is_lost = have_all_answered || self.stuck.has_had_its_time(&place);
-        if is_lost
-            && has_any_answered
-            && (self.pass_unusable(room, participation, unusable).await?
-                || room.pass_lost_history(participation).await?)
-            && let Some(gap) = room.read(move |view| view.gap(participation)).await?
-        {
-            self.fill(room, participation, gap.frontier, &place).await?;
+        let mut frontier = Some(gap.frontier);
+        while let Some(from) = frontier.take() {
+            let Frontier::Stuck { has_any_answered, have_all_answered, has_passed } =
+                self.fill(room, participation, from, &place).await?
+            else {
+                return Ok(());
+            };
+            let is_lost = have_all_answered || self.stuck.has_had_its_time(&place);
+            let goes_on = has_passed
+                || is_lost && has_any_answered && room.pass_lost_history(participation).await?;
+            if !goes_on {
+                self.stuck.record(place.clone(), (!have_all_answered).then_some(began), is_lost);
+            } else if began.elapsed() < DEADLINE {
+                frontier =
+                    room.read(move |view| view.gap(participation)).await?.map(|it| it.frontier);
+            }
         }
-        self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
-    }
-
-    /// An event whose key nobody serves is missing alone (ruling 4). It stays in the frontier, in case
-    /// the key turns up. Says whether there is anything to go on from.
-    async fn pass_unusable(
-        &self,
-        room: &Room,
-        participation: u32,
-        unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
-    ) -> Result<bool> {
-        let beyond = unusable.values().flatten().filter(|id| !unusable.contains_key(*id));
-        let beyond = Vec::from_iter(beyond.cloned());
-        let mut is_news = !beyond.is_empty() && room.go_on_from(participation, beyond).await?;
-        for id in unusable.into_keys() {
-            is_news |= !self.stuck.is_passed(&id);
-            self.stuck.record_passed(id);
-        }
-        Ok(is_news)
     }
 
     /// Asks one server after another. A slow one may still answer while the next is asked.
@@ -191,20 +175,27 @@ impl Remote {
             async move { (self.fetch_history(&source, from, SLOW_PAGE).await, source) }
         };
         let (mut unasked, mut asking) = (servers.iter(), FuturesUnordered::new());
-        let (mut unheard, mut unusable) = (servers.clone(), BTreeMap::new());
+        let (mut unheard, mut unusable) = (servers.clone(), BTreeSet::new());
         let (began, mut has_tried_store) = (Instant::now(), false);
         let is_given_up = |server: &OwnedServerName| self.stuck.is_given_up(room.id(), server);
+        // Another server may have a better copy, but one that is out of reach is not waited for.
+        let lacks_only_keys =
+            |unusable: &BTreeSet<_>| frontier.iter().all(|id| unusable.contains(id));
         loop {
             let latest = unasked.next().inspect(|server| asking.push(ask(server)));
             // Once the gap has had its time, what others have told us need not wait for the silent.
             let is_impatient = unheard.len() < servers.len()
-                && (self.stuck.has_had_its_time(place) || unheard.iter().all(is_given_up));
+                && (self.stuck.has_had_its_time(place) || unheard.iter().all(is_given_up))
+                || lacks_only_keys(&unusable);
+            if lacks_only_keys(&unusable) && unheard.iter().all(|it| self.silent.includes(it)) {
+                break;
+            }
             match time::timeout(PROMPT_PAGE, asking.next()).await {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
                 Ok(Some((page, source))) => {
-                    unusable.extend(page.iter().flat_map(|page| page.unusable.clone()));
+                    unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let outcome =
                         async { self.fill_from(&source, participation, page?).await }.await;
                     if outcome.as_ref().err().is_none_or(is_denial) {
@@ -236,9 +227,11 @@ impl Remote {
         }
         unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
         let has_any_answered = unheard.len() < servers.len();
-        let have_all_answered =
-            unheard.is_empty() || has_any_answered && unheard.iter().all(is_given_up);
-        Ok(Frontier::Stuck { has_any_answered, have_all_answered, unusable })
+        let have_all_answered = unheard.is_empty()
+            || has_any_answered && (unheard.iter().all(is_given_up) || lacks_only_keys(&unusable));
+        let has_passed = unusable.iter().any(|id| !self.stuck.is_passed(id));
+        unusable.into_iter().for_each(|id| self.stuck.record_passed(id));
+        Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed })
     }
 
     /// Gives the events of the server's answer, if any of them has been added.
@@ -250,6 +243,8 @@ impl Remote {
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
+        let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
+        history.may_read_ahead = is_short;
         loop {
             let outcome = room.backfill(participation, history.clone()).await?;
             added += outcome.added;
@@ -258,13 +253,20 @@ impl Remote {
                 return Ok((added > 0).then_some(history.events));
             };
             // A short history is better than one server's word, which nobody would check (ruling 9).
-            if stop == Stop::Visibility
-                && room.status().join_boundary.depth <= SHORT_HISTORY
+            if stop != Stop::UnconfirmedAuth
+                && is_short
                 && pages_ahead < MAX_PAGES_AHEAD
                 && read_from.replace(event.clone()).as_ref() != Some(&event)
             {
                 pages_ahead += 1;
-                self.fetch_history(source, vec![event], SLOW_PAGE).await?;
+                if stop == Stop::Visibility {
+                    self.fetch_history(source, vec![event], SLOW_PAGE).await?;
+                } else if source.fetch_history(vec![event], PROMPT_PAGE).await.is_err() {
+                    history.may_read_ahead = false;
+                }
+                continue;
+            } else if stop == Stop::Ancestors {
+                history.may_read_ahead = false;
                 continue;
             }
             asked = Some((event.clone(), stop));
@@ -288,7 +290,7 @@ impl Remote {
                     }
                 }
                 (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
-                (Stop::Visibility, state) => {
+                (Stop::Visibility | Stop::Ancestors, state) => {
                     if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
                         pages_ahead += 1;
                         self.fetch_history(source, vec![event.clone()], SLOW_PAGE).await?;

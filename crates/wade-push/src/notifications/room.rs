@@ -22,6 +22,8 @@ pub(super) struct RoomProgress {
     pub evaluated_until: LogIndex,
     /// Nothing from before the user's join notifies them.
     pub joined_at: LogIndex,
+    /// The newest late message that has notified them.
+    pub last_late: LogIndex,
     withdrawals: u64,
     /// The state in which `member` was last looked up.
     state: RoomState,
@@ -58,14 +60,16 @@ impl RoomProgress {
         let first_live = LogIndex::start_of(mark.log_end.participation());
         let joined_at = join.and_then(|meta| meta.log_index).unwrap_or_default().max(first_live);
 
-        let (unread, evaluated_until) = match known.filter(|known| known.joined_at == joined_at) {
-            Some(known) => (known.unread, known.evaluated_until),
-            None => (Unread::default(), joined_at),
-        };
+        let (unread, evaluated_until, last_late) =
+            match known.filter(|it| it.joined_at == joined_at) {
+                Some(known) => (known.unread, known.evaluated_until, known.last_late),
+                None => (Unread::default(), joined_at, LogIndex::MIN),
+            };
         Ok(Self {
             unread,
             evaluated_until,
             joined_at,
+            last_late,
             withdrawals: mark.withdrawals,
             state: mark.state,
             member,
@@ -91,6 +95,9 @@ impl RoomProgress {
                     self.unread.read_thread(&event.thread, event.log_index);
                 } else if let Some(rule) = evaluator.notifying(event)? {
                     self.unread.add(&event.thread, event.log_index, rule.highlights);
+                    if event.is_late {
+                        self.last_late = event.log_index;
+                    }
                 }
                 Ok(())
             })?;

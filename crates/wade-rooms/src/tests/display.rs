@@ -75,12 +75,13 @@ fn the_state_that_backfill_finds_decides_who_may_read_it() {
 #[test]
 fn what_an_estimate_has_hidden_is_shown_once_backfill_reaches_the_creation() {
     let mut model = room();
-    let invite = model.add(member(FOUNDER, BO, "invite"));
     chatter(&mut model);
-    model.add(member(BO, BO, "join"));
-    let hello = model.add(message(BO, "Hello"));
-    // A change of profile that cites the invite makes it look as if he had only then joined.
-    model.add_after(member(BO, BO, "join"), &model.heads(), &[invite]);
+    let fork = [model.add(member(BO, BO, "join"))];
+    // It is shallower than his message, which has only crossed it.
+    model.add(member(FOUNDER, BO, "ban"));
+    let aside = model.add_after(message(FOUNDER, "Over here"), &fork, &[]);
+    let hello = model.add_after(message(BO, "Hello"), &[aside], &[]);
+    model.add(message(FOUNDER, "Goodbye"));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
     let events = model.order[model.number(&hello)..].to_vec();

@@ -272,3 +272,26 @@ fn a_state_event_stays_redacted_when_its_redaction_has_expired() {
         assert!(!shown.event.content().get().contains("Rude"));
     }
 }
+
+#[test]
+fn a_message_that_was_dated_days_ahead_does_not_come_back_after_that_date() {
+    let (mut model, mut server) = room("watcher");
+    let date = u64::from(u32::MAX) + 2 * 24 * 3_600_000;
+    let postdated = model.sign_after(message(FOUNDER, "From the future"), &model.heads(), &[]);
+    let postdated =
+        super::model::reissued(RoomVersion::V12, &postdated, "origin_server_ts", json!(date));
+    let postdated = model.adopt(postdated);
+    server.push(&model, &postdated);
+    server.hears_chat(&mut model, 60);
+    server.expire(5, EventIndex(u32::MAX));
+    assert!(!server.has(&postdated) || server.content(&postdated) == "{}");
+    server.hears_chat(&mut model, 20);
+    let (end, date) = (server.engine.status().log_end, UInt::new(date).unwrap());
+    server.engine.expire_before(end, MilliSecondsSinceUnixEpoch(date)).unwrap();
+    server.run();
+
+    server.push(&model, &postdated);
+    server.resync(&model);
+
+    assert!(!server.shown(Display::Live).contains(&postdated));
+}

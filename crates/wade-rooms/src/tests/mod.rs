@@ -15,6 +15,7 @@ mod false_states;
 mod forks;
 mod gaps;
 mod history_order;
+mod history_states;
 mod hostile;
 mod import;
 mod known_issues;

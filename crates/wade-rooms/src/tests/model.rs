@@ -191,6 +191,12 @@ impl Model {
         self.adopt(event)
     }
 
+    /// Adds an event on top of everything that claims to be at `depth`.
+    pub(super) fn add_at_depth(&mut self, draft: Draft, depth: u64) -> OwnedEventId {
+        let event = self.sign_after(draft, &self.heads(), &[]);
+        self.adopt(reissued(self.oracle.version, &event, "depth", json!(depth)))
+    }
+
     /// The event that [`Self::add_after`] would add.
     pub(super) fn sign_after(
         &mut self,

@@ -268,3 +268,39 @@ fn what_the_resident_has_heard_is_not_cited_again() {
         assert_eq!(model[&last_event].event.prev_events(), join);
     }
 }
+
+#[test]
+fn a_user_who_returns_follows_their_own_last_message_however_much_we_have_sent_since() {
+    const DEE: &str = "@dee:newcomer";
+    let (mut server, mut model, heard) = under_full_state();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let first = says(&mut server, &mut model, DEE);
+    leaves(&mut server, &mut model, DEE);
+    (0..1000).for_each(|_| drop(says(&mut server, &mut model, ADA)));
+    leaves(&mut server, &mut model, ADA);
+
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let second = says(&mut server, &mut model, DEE);
+
+    assert!(descends(&model, &second, &first));
+}
+
+#[test]
+fn a_false_depth_during_our_absence_keeps_nobodys_messages_out_of_sync() {
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    chatter(&mut model);
+    follow(&mut server, &model, start);
+    leaves(&mut server, &mut model, ADA);
+    chatter(&mut model);
+    let lie = model.add_at_depth(message(MALLORY, "Psst"), 1);
+    returns(&mut server, &mut model, &[lie]);
+    server.resync(&model);
+
+    let news = model.add(message(FOUNDER, "News"));
+    server.push(&model, &news);
+
+    assert!(server.shown(Display::Live).contains(&news));
+}

@@ -5,6 +5,7 @@ use serde_json::json;
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
+    returns::under_full_state,
 };
 use crate::Display;
 
@@ -160,4 +161,23 @@ fn a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps() {
     server.push(&model, &hello);
 
     assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+/// Bob has left again by the time that his join counts.
+#[test]
+fn a_message_is_shown_once_its_senders_join_no_longer_loses_to_a_join_rule() {
+    let rule = |to| draft(MALLORY, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let (mut server, mut model, fork) = under_full_state();
+    let start = model.order.len();
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = [model.add_after(message(BOB, "Hello"), &[join], &[])];
+    model.add_after(member(BOB, BOB, "leave"), &hello, &[]);
+    model.add_after(rule("public"), &[closing], &[]);
+    model.add(message(FOUNDER, "Open again"));
+
+    follow(&mut server, &model, start);
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Quiet).contains(&hello[0]));
 }

@@ -6,7 +6,7 @@ use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 
 use super::{
-    latecomers::{ADA, MALLORY, ada_joins, chatter, room, scroll_back},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
@@ -290,4 +290,33 @@ fn nor_to_a_user_whose_ban_is_missing() {
 
     let may_read = may_read(&server, ADA, &secret);
     assert!(!may_read, "known issue: a ban that has not reached us lets its user read on");
+}
+
+#[test]
+fn what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_saw_them_go() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let early = server.send(&mut model, message(ADA, "Before they came")).unwrap();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let start = model.order.len();
+    let fork = [model.add(member("@bo:far", "@bo:far", "join"))];
+    let said = model.add(message(FOUNDER, "While they were in"));
+    let kick = model.add_after(member(MALLORY, DEE, "leave"), &fork, &[]);
+    let ban = model.add_after(member(MALLORY, "@bo:far", "ban"), &[kick], &[]);
+    let secret = [model.add_after(message(MALLORY, "Good riddance"), &[ban], &[])];
+    // The removals lose to her demotion, which comes first. The founder then repeats them.
+    let demotion =
+        model.add_after(model.levels(FOUNDER, json!({})), std::slice::from_ref(&said), &[]);
+    model.add(member(FOUNDER, DEE, "leave"));
+    model.add(member(FOUNDER, "@bo:far", "ban"));
+    [&fork[0], &said, &demotion].into_iter().for_each(|id| server.push(&model, id));
+    follow(&mut server, &model, start);
+
+    let (view, dee) = (server.view(), DEE.try_into().unwrap());
+    for (id, is_for_them) in [(&early, true), (&said, true), (&secret[0], false)] {
+        let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
+        let may_see = view.user_may_see(dee, view.joined_until(dee).unwrap(), &entry).unwrap();
+        assert_eq!((may_see, server.serves("far", id)), (is_for_them, is_for_them));
+    }
 }

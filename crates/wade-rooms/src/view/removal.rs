@@ -1,7 +1,7 @@
 //! What a server that is no longer in the room may still have of it.
 
 use ruma::ServerName;
-use wade_graph::{Event, EventIndex};
+use wade_graph::{Event, EventIndex, Prefix, RoomState};
 
 use crate::{Removal, Result, View, engine::has_left_by_itself};
 
@@ -19,7 +19,7 @@ impl View {
     }
 
     /// Whether a removed server may read `event`, history visibility aside. It may read what came
-    /// before we saw it go, and whatever counts it in.
+    /// before we saw it go unless that follows its removal, and whatever counts it in.
     pub(super) fn is_from_before(
         &self,
         removal: &Removal,
@@ -28,11 +28,26 @@ impl View {
     ) -> Result<bool> {
         let meta = self.meta(event.index)?;
         Ok(match (meta.log_index, meta.state_before()) {
-            (Some(row), _) if row < removal.readable_until => true,
-            (_, Some(state)) => state.known_on(self, server)?.joined > 0,
+            (row, Some(state)) => {
+                state.known_on(self, server)?.joined > 0
+                    || row.is_some_and(|row| row < removal.readable_until)
+                        && !self.has_gone_for_good(server, state)?
+            }
+            (Some(row), None) => row < removal.readable_until,
             // An outlier is needed as an auth event.
-            (row, None) => row.is_none() && event.state_key().is_some(),
+            (None, None) => event.state_key().is_some(),
         })
+    }
+
+    /// Whether the users of `server` are out in `state`, which has none of them joined, and none has
+    /// joined since. We see a server go only once we have taken in all that came with its removal.
+    fn has_gone_for_good(&self, server: &ServerName, state: RoomState) -> Result<bool> {
+        for change in state.known().diff(self, self.status.state.known(), Prefix::server(server))? {
+            if self.may_have_joined_between(change.old, change.new)? {
+                return Ok(false);
+            }
+        }
+        Ok(state.known_on(self, server)?.entries > 0)
     }
 }
 

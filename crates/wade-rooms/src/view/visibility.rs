@@ -62,13 +62,15 @@ impl View {
         })
     }
 
-    /// Where the participations ended that this one has followed closely. Corrections against one name
-    /// its members, so those under a seal are only for the users whom the room had then.
+    /// Where the participations ended in which `user` may have followed the room. Corrections against
+    /// one name its members, so it is only for the users whom the room had then.
     pub fn recent_ends_for(&self, user: &UserId) -> Result<Vec<Mark>> {
         let mut ends = Vec::new();
         for &end in &self.status.recent_ends {
             let seal = self.status.seals.at(end.log_end);
-            ends.extend(self.joined_until_under(seal, user, LogIndex::MAX)?.map(|_| end));
+            if end.state.known().get(self, Slot::member(user))?.is_some() {
+                ends.extend(self.joined_until_under(seal, user, LogIndex::MAX)?.map(|_| end));
+            }
         }
         Ok(ends)
     }
@@ -132,7 +134,10 @@ impl View {
             WhenSent::Unknown(readers) => return self.is_among(&readers, user, entry),
         };
         let visibility = self.visibility_of(entry, state)?;
-        if visibility >= HistoryVisibility::Shared && entry.log_index < joined_until {
+        if visibility >= HistoryVisibility::Shared
+            && entry.log_index < joined_until
+            && (joined_until == LogIndex::MAX || !self.follows_departure(user, entry, state)?)
+        {
             return Ok(true);
         }
         let before = state.known_membership(self, user)?;
@@ -149,6 +154,36 @@ impl View {
         let is_sealed =
             self.status.seals.on(&entry.event).is_some_and(|it| it.confirmed_in.is_none());
         Ok(!is_sealed && self.visibility_of(entry, state)? >= HistoryVisibility::Shared)
+    }
+
+    /// Whether `user` had gone for good in the state `before` an event. The log does not say: we may
+    /// have taken in later events before our current state had the departure.
+    fn follows_departure(
+        &self,
+        user: &UserId,
+        entry: &LogEntry,
+        before: RoomState,
+    ) -> Result<bool> {
+        let (slot, is_estimate) =
+            (Slot::member(user), entry.is_backfilled() && before.is_partial());
+        let (then, now) =
+            (before.known().get(self, slot)?, self.status.state.known().get(self, slot)?);
+        Ok(!is_estimate
+            && then.is_some_and(|it| it.membership != Some(Membership::Join))
+            && !self.may_have_joined_between(then, now)?)
+    }
+
+    /// Whether a user has joined after the member event `then`, going by the one that they have `now`.
+    pub(super) fn may_have_joined_between(
+        &self,
+        then: Option<Entry>,
+        now: Option<Entry>,
+    ) -> Result<bool> {
+        let Some(now) = now else { return Ok(true) };
+        let line = self.member_line(self.event(now.event)?, MAX_PROFILE_CHANGES)?;
+        // An event is numbered after its auth events.
+        let mut since = line.iter().take_while(|it| then.is_none_or(|then| it.index > then.event));
+        Ok(since.any(|member| member.membership() == Some(Membership::Join)))
     }
 
     fn is_removed(&self, readers: &Readers, user: &UserId) -> Result<bool> {

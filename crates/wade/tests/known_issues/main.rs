@@ -110,18 +110,12 @@ known_issues! { reviews:
         => "Bob goes on encrypting for a device that no longer exists",
     a_false_joins_acl_keeps_out_the_true_room
         => "Bob's invite gives",
-    a_first_sync_lacks_a_room_that_the_user_was_kicked_from
-        => "a first sync says nothing of the kick",
     a_forgery_in_a_dead_servers_name_outlasts_a_true_join
         => "the forged past stands, and Mallory stays in the room",
     a_join_that_is_lost_with_its_only_witness_splits_the_room
         => "the user stays joined at home to a room that never heard of it",
     a_knock_during_partial_state_is_missing_at_home
         => "our full state lacks our own user's knock",
-    a_late_message_stays_unread_behind_a_receipt
-        => "Alice's receipt is on the last message, and the room has",
-    a_lazy_client_keeps_outdated_members_after_a_long_absence
-        => "the client goes on showing a member who has left",
     a_lone_resident_makes_our_user_leave
         => "a server without power made the room's only admin leave",
     a_lost_event_leaves_an_old_head_that_resets_the_state
@@ -141,14 +135,10 @@ known_issues! { reviews:
 }
 
 known_issues! { rooms:
-    a_false_depth_hides_others_history
-        => "Bob is shown 0 of Carol's 10 messages",
     a_redaction_that_crosses_a_demotion_splits_servers
         => "the message reads ['hello', None] on the two servers",
     a_withdrawn_invite_stays_after_the_server_has_left
         => "Carol is still shown the invite",
     redacted_power_levels_split_the_state
         => "Carol is `None` at home and `join` away",
-    scrolling_forward_skips_an_absence
-        => "the scroll reached the present and skipped",
 }

@@ -14,7 +14,7 @@ use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, Slot, State};
 use wade_store::rooms::{Display, LogIndex, LogRow, Verdict};
 
 use super::{
-    lineage::Lineage,
+    lineage::{Lineage, NOT_FAR},
     states::{Derived, MOST_DERIVED},
 };
 use crate::{
@@ -42,6 +42,8 @@ pub(crate) struct BackfillAuth<'a> {
     /// See [`Engine::derive_states`].
     pub(super) states: HashMap<EventIndex, Derived>,
     lineage: Lineage,
+    /// The rows that backfill adds come after this one.
+    floor: LogIndex,
     /// Whether the lineage is that of a full state, so that a user whom it lacks was no member.
     has_all_members: bool,
     /// Those that a peer rejects, or will not answer for.
@@ -85,7 +87,8 @@ impl Engine {
         let has_all_members = best.is_some_and(|state| !state.is_partial());
         let [at_join, best] = [own, best].map(|it| it.map_or(State::EMPTY, RoomState::known));
         let (lineage, (states, is_allowed)) = (Lineage::of(best, REACH), Default::default());
-        Ok(BackfillAuth { at_join, states, lineage, has_all_members, disowned, is_allowed })
+        let floor = LogIndex::floor_of(participation);
+        Ok(BackfillAuth { at_join, states, lineage, floor, has_all_members, disowned, is_allowed })
     }
 
     fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
@@ -166,7 +169,12 @@ impl Engine {
         let Ok(slots) = event.auth_slots(self.version) else { return Ok(false) };
         let (cited, mut then) = (AuthEvents::load(&self.buffer, &event.auth)?, Vec::new());
         for &slot in &slots {
-            match (auth.lineage.below(&self.buffer, slot, event.depth())?, cited.in_slot(slot)) {
+            match (self.in_force_at(auth, slot, event)?, cited.in_slot(slot)) {
+                (Some(in_force), Some(cited))
+                    if Lineage::leads_to(&self.buffer, cited, in_force)? =>
+                {
+                    then.push(cited.index);
+                }
                 (None, Some(cited)) if !self.has_lost_membership(auth, event, cited)? => {
                     then.push(cited.index);
                 }
@@ -175,6 +183,31 @@ impl Engine {
         }
         let then = AuthEvents::load(&self.buffer, &then)?;
         Ok(then.same_as(&cited) || then.check(self.version, event).is_ok())
+    }
+
+    /// What the lineage had in `slot` at the depth of `event`. Any member can pull the depths of later
+    /// events down. So one that is dated later is passed over if the same user sent both, or if backfill
+    /// came by it first.
+    fn in_force_at(
+        &mut self,
+        auth: &mut BackfillAuth,
+        slot: Slot,
+        event: &Event,
+    ) -> Result<Option<EventIndex>> {
+        let row = self.buffer.meta(event.index)?.log_index.unwrap_or(auth.floor);
+        let mut later = Vec::new();
+        loop {
+            let found = auth.lineage.below(&self.buffer, slot, event.depth(), &later)?;
+            let Some(index) = found.filter(|_| later.len() < NOT_FAR) else { return Ok(found) };
+            let holder = self.buffer.event(index)?;
+            let is_passed = self.buffer.meta(index)?.log_index > Some(row);
+            if holder.origin_server_ts() <= event.origin_server_ts()
+                || !is_passed && holder.sender() != event.sender()
+            {
+                return Ok(found);
+            }
+            later.push(index);
+        }
     }
 
     /// Whether `cited` is a membership of the sender of the message `event`, whom the room has

@@ -18,6 +18,7 @@ use super::{
     ancestry::Ancestry,
     authorize::BackfillVerdict,
     redaction::{Levels, LevelsInForce},
+    states::next_to_ask,
 };
 use crate::{
     JoinBoundary, Result,
@@ -61,6 +62,8 @@ pub struct History {
     /// The ancestors that it gave and that could not be stored, each with its parents. An event's ID
     /// proves which those are, even if no key proves who sent it.
     pub unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
+    /// The room's history is so short that it is worth fetching, to spare this page an estimate.
+    pub may_read_ahead: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -76,6 +79,9 @@ pub enum Stop {
     /// Who may see it or its descendants depends on that state, which belongs in
     /// [`History::states`]. Storing its ancestors will do instead.
     Visibility,
+    /// No setting that we know of restricts who may see it, but one that lost in resolution may.
+    /// Store its ancestors, or else clear [`History::may_read_ahead`].
+    Ancestors,
     /// Later events cite it, and it may be forged. [Supply](crate::Room::supply_state) the state,
     /// or disown it.
     UnconfirmedAuth,
@@ -225,14 +231,18 @@ impl Engine {
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
-        self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
+        let derived = self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
         let varies_below = self.visibility_varies_below(&mut backfill_auth, &page)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
             given.max_by_key(|event| (event.depth(), event.origin_server_ts())).cloned()
         };
-        while let Some(event) = newest(&gap, &events) {
+        let mut unusable = history.unusable.clone();
+        while let Some(event) = {
+            self.pass_unusable(&mut gap, &mut levels, &mut unusable)?;
+            newest(&gap, &events)
+        } {
             let is_done = self.is_shown_as_history(event.id(), participation)?;
             if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
                 let in_force = levels.at(&self.buffer, &event)?;
@@ -240,17 +250,27 @@ impl Engine {
             } else if !is_done && !self.came_as_news(&event, participation)? {
                 let state = match backfill_auth.states[&event.index].clone() {
                     Ok(before) => RoomState::Full(full(before)),
+                    Err((cause, Stop::Visibility))
+                        if history.may_read_ahead && event.depth() >= varies_below =>
+                    {
+                        outcome.needs_state = Some((cause, Stop::Ancestors));
+                        break;
+                    }
                     Err(_) if event.depth() >= varies_below => {
                         RoomState::Partial(PartialState::new(backfill_auth.at_join))
                     }
                     Err((cause, stop)) => {
-                        if history.states.contains_key(&cause) {
-                            // It stays in the frontier, for a peer that knows more.
-                            events.remove(&event.id().to_owned());
-                            continue;
+                        outcome.needs_state = match history.states.contains_key(&cause) {
+                            true => next_to_ask(&backfill_auth, &derived, &event, &history.states)
+                                .map(|id| (id, Stop::Visibility)),
+                            false => Some((cause, stop)),
+                        };
+                        if outcome.needs_state.is_some() {
+                            break;
                         }
-                        outcome.needs_state = Some((cause, stop));
-                        break;
+                        // It stays in the frontier, for a peer that knows more.
+                        events.remove(&event.id().to_owned());
+                        continue;
                     }
                 };
                 let is_allowed = match self.authorize_backfilled(&mut backfill_auth, &event)? {
@@ -306,6 +326,30 @@ impl Engine {
         // A user is waiting to read the page, so its order is not left to later turns.
         self.move_rows(MOST_UNASKED as usize)?;
         Ok(outcome)
+    }
+
+    /// An event that cannot be stored is missing alone (ruling 4), so its parents take their turn with
+    /// the other branches. It stays in the frontier, in case its key turns up.
+    fn pass_unusable(
+        &mut self,
+        gap: &mut Gap,
+        levels: &mut LevelsInForce,
+        unusable: &mut BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
+    ) -> Result<()> {
+        let met = gap.frontier.iter().filter_map(|id| unusable.remove(id));
+        let mut parents = Vec::from_iter(met.flatten());
+        while let Some(id) = parents.pop() {
+            if let Some(earlier) = unusable.remove(&id) {
+                parents.extend(earlier);
+            } else if !gap.frontier.contains(&id)
+                && gap.frontier.len() < FRONTIER_LIMIT
+                && self.buffer.find_meta(&id)?.is_none_or(|(_, meta)| meta.log_index.is_none())
+            {
+                levels.reach(std::slice::from_ref(&id), self.levels_in(self.current.state())?);
+                gap.frontier.push(id);
+            }
+        }
+        Ok(())
     }
 
     /// Whether backfill has found a message that is no known ancestor of our join. It is fetched

@@ -7,6 +7,8 @@ use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
 
 use crate::{Result, engine::buffer::WriteBuffer};
 
+pub(super) const NOT_FAR: usize = 64;
+
 /// The lines of one state, each followed as far as it has been needed.
 pub(crate) struct Lineage {
     state: State,
@@ -39,14 +41,29 @@ impl Lineage {
         Ok(found == Some(event.index))
     }
 
-    /// What filled `slot` just short of `depth`, if the line goes back that far.
+    /// What filled `slot` just short of `depth`, if the line goes back that far. Those that are known
+    /// to have come `later` are passed over.
     pub(crate) fn below(
         &mut self,
         buffer: &WriteBuffer,
         slot: Slot,
         depth: u64,
+        later: &[EventIndex],
     ) -> Result<Option<EventIndex>> {
-        self.newest(buffer, slot, |holder| holder.depth < depth)
+        self.newest(buffer, slot, |holder| holder.depth < depth && !later.contains(&holder.event))
+    }
+
+    /// Whether `earlier` is in the line that ends with `event`, and not far back.
+    pub(crate) fn leads_to(
+        buffer: &WriteBuffer,
+        event: &Event,
+        earlier: EventIndex,
+    ) -> Result<bool> {
+        let Some(slot) = event.slot() else { return Ok(false) };
+        let line = Line { newest_first: Vec::new(), next: Some(event.index) };
+        let mut lineage =
+            Self { state: State::EMPTY, reach: NOT_FAR, lines: HashMap::from([(slot, line)]) };
+        Ok(lineage.newest(buffer, slot, |holder| holder.event <= earlier)? == Some(earlier))
     }
 
     pub(crate) fn has_join(&mut self, buffer: &WriteBuffer, slot: Slot) -> Result<bool> {

@@ -39,20 +39,21 @@ pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
 
 impl Engine {
     /// [`Self::derive_states`] for a page of history, going on from any state that we know or that
-    /// a peer has `supplied`.
+    /// a peer has `supplied`. Gives the page and its stored ancestors, parents first.
     pub(crate) fn derive_page(
         &mut self,
         auth: &mut BackfillAuth,
         page: Vec<Arc<Event>>,
         supplied: &HashMap<OwnedEventId, Option<FullState>>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Arc<Event>>> {
         let is_derived =
             |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
         let events = self.with_ancestors(page, is_derived)?;
         self.derive_states(auth, &events, |event, meta| {
             let known = meta.state_before().and_then(RoomState::full);
             known.or(*supplied.get(event.id())?)
-        })
+        })?;
+        Ok(events)
     }
 
     /// Works out the states before `events`, and their verdicts. Parents must come first. `known`
@@ -78,7 +79,7 @@ impl Engine {
     }
 
     /// `events` and their stored ancestors, as far back as those that `will_do`. Parents come
-    /// first, unless an event lies about its depth.
+    /// first, whatever depths they claim.
     pub(crate) fn with_ancestors(
         &mut self,
         mut events: Vec<Arc<Event>>,
@@ -97,7 +98,7 @@ impl Engine {
             }
         }
         events.sort_by_key(|event| (event.depth(), event.index));
-        Ok(events)
+        Ok(parents_first(&events))
     }
 
     fn after_parents(
@@ -169,8 +170,62 @@ impl Engine {
                 settings.push(event.clone());
             }
         }
-        Ok(settings.iter().map(|setting| may_be_secret_below(setting)).max().unwrap_or(0))
+        let mut below = 0;
+        for setting in settings {
+            let forks_until = setting.depth().saturating_add(LONGEST_FORK);
+            let is_original = self.cites_first_levels(&setting)?;
+            below = below.max(may_be_secret_below(&setting));
+            below = below.max(if is_original { 0 } else { forks_until });
+        }
+        Ok(below)
     }
+
+    /// A small depth does not show that a `setting` came with the room's creation, since any member can
+    /// pull depths down. Once the power levels have changed, there may have been other settings.
+    fn cites_first_levels(&self, setting: &Event) -> Result<bool> {
+        let slot = Slot::of(StateEventType::RoomPowerLevels);
+        let cited = AuthEvents::load(&self.buffer, &setting.auth)?;
+        let Some(levels) = cited.in_slot(slot) else { return Ok(true) };
+        Ok(AuthEvents::load(&self.buffer, &levels.auth)?.in_slot(slot).is_none())
+    }
+}
+
+/// Where to ask next for a state that leads to the one before `event`, if the peer has denied the one
+/// where they break off. It knows none from before its own join, so that is sought by halves among
+/// the `events`, which have parents first. `None` once it has been asked at `event` itself.
+pub(super) fn next_to_ask(
+    auth: &BackfillAuth,
+    events: &[Arc<Event>],
+    event: &Event,
+    answers: &HashMap<OwnedEventId, Option<FullState>>,
+) -> Option<OwnedEventId> {
+    let (mut ancestors, mut unknown) = (HashSet::from([event.id()]), Vec::new());
+    for it in events.iter().rev() {
+        if ancestors.contains(it.id()) && auth.state_before(it.index).is_none() {
+            if answers.contains_key(it.id()) {
+                break;
+            }
+            ancestors.extend(it.prev_events().iter().map(|id| &**id));
+            unknown.push(it.id());
+        }
+    }
+    unknown.get(unknown.len() / 2).map(|&id| id.to_owned())
+}
+
+/// Keeps the order of `events`, except that each is preceded by its parents.
+fn parents_first(events: &[Arc<Event>]) -> Vec<Arc<Event>> {
+    let mut unplaced = HashMap::<_, _>::from_iter(events.iter().map(|it| (it.id(), it)));
+    let mut sorted = Vec::with_capacity(events.len());
+    for event in events {
+        let mut path = Vec::from_iter(unplaced.remove(event.id()));
+        while let Some(&last) = path.last() {
+            match last.prev_events().iter().find_map(|id| unplaced.remove(&**id)) {
+                Some(parent) => path.push(parent),
+                None => sorted.extend(path.pop().cloned()),
+            }
+        }
+    }
+    sorted
 }
 
 /// The depth below which history may not be visible to every member, going by one `setting` of the

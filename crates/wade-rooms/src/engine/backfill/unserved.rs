@@ -32,23 +32,6 @@ impl Engine {
         Ok(self.backfill(participation, &history)?.added > 0)
     }
 
-    /// See [`crate::Room::go_on_from`].
-    pub(crate) fn go_on_from(
-        &mut self,
-        participation: u32,
-        events: Vec<ruma::OwnedEventId>,
-    ) -> Result<bool> {
-        let (before, mut unreached) = (self.gap(participation)?.frontier.len(), Vec::new());
-        for id in events {
-            if self.buffer.find_meta(&id)?.is_none_or(|(_, meta)| meta.log_index.is_none()) {
-                unreached.push(id);
-            }
-        }
-        let in_force = self.levels_in(self.current.state())?;
-        self.add_to_frontier(participation, &unreached, in_force)?;
-        Ok(self.gap(participation)?.frontier.len() > before)
-    }
-
     /// See [`crate::Room::pass_lost_history`].
     pub(crate) fn pass_lost_history(&mut self, participation: u32) -> Result<bool> {
         let gap = self.gap(participation)?;

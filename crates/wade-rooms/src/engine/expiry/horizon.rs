@@ -6,9 +6,6 @@ use wade_store::rooms::LogIndex;
 
 use crate::{Result, engine::Engine};
 
-/// An event that is dated further ahead than this would otherwise be kept until that date.
-const PLAUSIBLE_SKEW_MS: u64 = 24 * 3_600_000;
-
 impl Engine {
     /// See [`crate::Room::expire_before`].
     pub(crate) fn expire_before(
@@ -44,10 +41,7 @@ impl Engine {
     /// Whether `event` would be known for an old one by its own depth and time. Only such an event may
     /// leave the graph, since any other would be taken for news if it came again.
     pub(super) fn looks_old(&self, event: &Pdu) -> bool {
-        let boundary = self.log.join_boundary();
-        let is_implausible = u64::from(event.origin_server_ts().get())
-            > self.horizon.received_before + PLAUSIBLE_SKEW_MS;
-        boundary.is_after(event) || is_implausible && event.depth() < boundary.depth
+        self.log.join_boundary().is_after(event)
     }
 
     /// Whether an event that is not in the graph is as old as those that have left it. Depth and time

@@ -164,7 +164,7 @@ impl Engine {
 
         self.conclude_removals()?;
         self.record_last_sent()?;
-        self.record_end(&join)?;
+        self.record_end();
         let is_doubted = !self.forgeries.is_empty() || self.seals.unconfirmed().next().is_some();
         self.announced.doubted_end = is_doubted.then(|| self.mark());
         self.seal_what_we_hold(&join, &resident)?;

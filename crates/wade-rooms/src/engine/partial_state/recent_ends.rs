@@ -5,17 +5,13 @@
 //! that state was. So it is corrected against each of these.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, Graph};
 use wade_store::rooms::Mark;
 
-use crate::{Result, engine::Engine};
+use crate::engine::Engine;
 
-/// Every client pays for the corrections, whether or not it missed the absence. After more
-/// generations of events than this they would cost too much.
-const LONGEST_ABSENCE: u64 = 1000;
-const MOST_KEPT: usize = 4;
+const MOST_KEPT: usize = 64;
 
-/// Each with the depth of its deepest head, the oldest first.
+/// The oldest first. The numbers are not used, and keep their place in the records of older versions.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RecentEnds(Vec<(Mark, u64)>);
 
@@ -26,19 +22,12 @@ impl RecentEnds {
 }
 
 impl Engine {
-    /// The present participation, if there is one, is about to give way to that of `join`.
-    pub(crate) fn record_end(&mut self, join: &Event) -> Result<()> {
-        let mut deepest = None;
-        for head in self.heads.indexes() {
-            deepest = deepest.max(Some(self.buffer.event(head)?.depth()));
+    /// The present participation, if there is one, is about to give way to a new one.
+    pub(crate) fn record_end(&mut self) {
+        if self.heads.indexes().next().is_some() {
+            let (mark, ends) = (self.mark(), &mut self.recent_ends.0);
+            ends.push((mark, 0));
+            ends.drain(..ends.len().saturating_sub(MOST_KEPT));
         }
-        // If nobody counted our join, our users never left, and every client misses the absence.
-        let depth =
-            deepest.map(|it| if self.confirmation.is_refuted() { join.depth() } else { it });
-        let (mark, ends) = (self.mark(), &mut self.recent_ends.0);
-        ends.extend(depth.map(|depth| (mark, depth)));
-        ends.retain(|&(_, depth)| join.depth().saturating_sub(depth) <= LONGEST_ABSENCE);
-        ends.drain(..ends.len().saturating_sub(MOST_KEPT));
-        Ok(())
     }
 }

@@ -109,9 +109,13 @@ impl Engine {
             return Ok(true);
         }
         // Either a depth was false or its sender's clock was put back, and the graph may say which.
-        Ok(self.trace(event, shown.log_index)?.is_some_and(|trace| {
-            !trace.is_broken
-                && trace.in_graph.iter().all(|&(log_index, _)| log_index != shown.log_index)
+        // No walk leads across our absence to an earlier participation.
+        let row = self.buffer.log_row(shown.log_index)?;
+        let Some(row) = row.filter(|row| row.log_index >= self.log.start()) else {
+            return Ok(false);
+        };
+        Ok(self.trace(event, row.log_index)?.is_some_and(|trace| {
+            !trace.is_broken && trace.in_graph.iter().all(|(_, it)| it.index != row.event)
         }))
     }
 

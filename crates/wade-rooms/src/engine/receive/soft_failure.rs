@@ -13,7 +13,7 @@ use std::{
 
 use ruma::OwnedUserId;
 use wade_graph::{
-    AuthEvents, Event, EventIndex, Graph, Membership, Slot, State, repeats_first_join,
+    AuthEvents, Entry, Event, EventIndex, Graph, Membership, Slot, State, repeats_first_join,
 };
 use wade_store::{
     Batch,
@@ -107,10 +107,15 @@ impl Engine {
         Ok(!state.allows(event)?)
     }
 
-    /// Shows what was hidden only because the senders of `joins` were out, now that they are in.
-    /// That is so if they sent it under the same unbroken membership, or were never removed. It is
-    /// not if they have joined anew after a removal.
-    pub(crate) fn reconsider_soft_failures(&mut self, joins: &[EventIndex]) -> Result<()> {
+    /// Shows what was hidden only because its sender was out, now that the state counts their join.
+    /// That is so if they sent it under that join, or were never removed, even if they have left since.
+    /// It is not if they have joined anew after a removal.
+    ///
+    /// Each of `members` is a member event in the current state, with the entry that it has replaced.
+    pub(crate) fn reconsider_soft_failures(
+        &mut self,
+        members: &[(EventIndex, Option<Entry>)],
+    ) -> Result<()> {
         let end = self.soft_failures.last_row.next();
         let (mut memberships, mut senders, mut start) = (HashSet::new(), HashSet::new(), end);
         // They may all be from a participation that has ended.
@@ -118,20 +123,18 @@ impl Engine {
             true => self.log.floor(),
             false => LogIndex::start_of(end.participation()),
         };
-        for &join in joins.iter().filter(|_| end > floor) {
-            let line = self.memberships_back_from(join)?;
-            for join in line.iter().take_while(|it| it.membership() == Some(Membership::Join)) {
+        for &(member, replaced) in members.iter().filter(|_| end > floor) {
+            let line = self.memberships_back_from(member)?;
+            let joins = newly_counted_joins(&line, replaced);
+            for join in &joins {
                 memberships.insert(join.index);
                 start = start.min(self.buffer.meta(join.index)?.first_cited.unwrap_or(end));
             }
-            let sender = line[0].sender().to_owned();
-            let is_removal = |it: &Arc<Event>| {
-                matches!(it.membership(), Some(Membership::Leave | Membership::Ban))
-                    && it.sender() != sender
-            };
-            if let Some(&first) = self.soft_failures.never_admitted.get(&sender) {
+            if let Some(sender) = joins.first().map(|join| join.sender().to_owned())
+                && let Some(&first) = self.soft_failures.never_admitted.get(&sender)
+            {
                 self.soft_failures.never_admitted.remove(&sender);
-                if !line.iter().any(is_removal) {
+                if !line.iter().any(|it| is_removal(it)) {
                     start = start.min(first);
                     senders.insert(sender);
                 }
@@ -141,9 +144,7 @@ impl Engine {
             if let Some(message) = self.hidden_message(LogIndex(row))?
                 && (senders.contains(message.sender())
                     || message.auth.iter().any(|cited| memberships.contains(cited)))
-                && self
-                    .check_at(AuthMode::Full, &message, &message.auth, self.current.state())?
-                    .is_ok()
+                && self.would_pass_if_joined(&message)?
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
             }
@@ -153,13 +154,21 @@ impl Engine {
 
     /// At the end of a resync, for those who were let in while we were out of the room.
     pub(crate) fn reconsider_never_admitted(&mut self) -> Result<()> {
-        let mut joins = Vec::new();
+        let mut members = Vec::new();
         for user in self.soft_failures.never_admitted.keys() {
             let member = self.current.state().get(&self.buffer, Slot::member(user))?;
-            let join = member.filter(|it| it.membership == Some(Membership::Join));
-            joins.extend(join.map(|join| join.event));
+            members.extend(member.map(|member| (member.event, None)));
         }
-        self.reconsider_soft_failures(&joins)
+        self.reconsider_soft_failures(&members)
+    }
+
+    /// Whether the current state allows `message`, but for its sender's membership.
+    fn would_pass_if_joined(&self, message: &Event) -> Result<bool> {
+        let (mut state, slot) =
+            (CaughtUp::new(&self.buffer, self.current.state()), Slot::member(message.sender()));
+        let cited = AuthEvents::load(&self.buffer, &message.auth)?;
+        state.applied.extend(cited.in_slot(slot).map(|join| (slot, join.clone())));
+        state.allows(message)
     }
 
     /// Whether an event has soft-failed since `row`.
@@ -210,6 +219,24 @@ impl Engine {
         }
         Ok(line)
     }
+}
+
+fn is_removal(member: &Event) -> bool {
+    matches!(member.membership(), Some(Membership::Leave | Membership::Ban))
+        && member.target() != Some(member.sender())
+}
+
+/// The joins in a user's `line` of member events that have begun to count, now that it takes the place
+/// of `replaced`. Whoever has left cannot make up an earlier stay beside that leave.
+fn newly_counted_joins(line: &[Arc<Event>], replaced: Option<Entry>) -> Vec<&Arc<Event>> {
+    let is_join = |member: &&Arc<Event>| member.membership() == Some(Membership::Join);
+    let exit =
+        replaced.filter(|it| matches!(it.membership, Some(Membership::Leave | Membership::Ban)));
+    let stay = line.iter().take_while(is_join).count();
+    let new =
+        exit.map_or(Some(line.len()), |exit| line.iter().position(|it| it.index == exit.event));
+    let new = line[..new.unwrap_or(stay)].iter().take_while(|member| !is_removal(member));
+    new.filter(is_join).collect()
 }
 
 /// The current state, plus those auth events of one event that simply continue it.

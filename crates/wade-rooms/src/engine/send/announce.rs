@@ -64,8 +64,8 @@ impl Engine {
             let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
             let entered =
                 changes.iter().filter(|change| !change.old.as_ref().is_some_and(is_joined));
-            let joins = entered.filter_map(|change| Some(change.new.filter(is_joined)?.event));
-            self.reconsider_soft_failures(&Vec::from_iter(joins))?;
+            let members = entered.filter_map(|change| Some((change.new?.event, change.old)));
+            self.reconsider_soft_failures(&Vec::from_iter(members))?;
             self.adjust_destinations(changes, new)?;
         }
         Ok(())

@@ -17,8 +17,7 @@ use crate::{
     },
 };
 
-/// How far back in the outbox a user's last event is sought. Older ones have had time to be
-/// delivered.
+/// How far back in the outbox a user's last event is sought. Older ones are ancestors of these.
 const OUTBOX_ROWS: u32 = 1000;
 /// How many changes of a user's membership are looked through, for the one that took them out.
 const REACH: usize = 32;
@@ -64,11 +63,20 @@ impl Engine {
                 last.insert(event.sender().to_owned(), event);
             }
         }
+        let mut oldest: Option<LastSent> = None;
         for (user, last_event) in last {
             let exit = self.exit_after(&last_event)?;
-            self.last_sent
-                .0
-                .insert(user, LastSent { last_event: last_event.index, exit, cited_by: None });
+            let sent = LastSent { last_event: last_event.index, exit, cited_by: None };
+            oldest = oldest.filter(|it| it.last_event < sent.last_event).or(Some(sent));
+            self.last_sent.0.insert(user, sent);
+        }
+        // Whoever last spoke before those rows follows another user's event, which follows theirs.
+        if let Some(sent) = oldest.filter(|_| start > self.outbox.floor()) {
+            for member in self.current.state().entries(&self.buffer, self.local_prefix()) {
+                if let Some(user) = self.buffer.event(member?.event)?.target() {
+                    self.last_sent.0.entry(user.to_owned()).or_insert(sent);
+                }
+            }
         }
         Ok(())
     }

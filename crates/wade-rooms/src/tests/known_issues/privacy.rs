@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{is_rejected, read_page, visibility};
+use super::is_rejected;
 use crate::{
     Display,
     tests::{
@@ -10,28 +10,8 @@ use crate::{
         latecomers::{MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, member, message},
         unused_states::{a_join_beside_branches, unchecked},
-        visibility::seen_by_ada,
     },
 };
-
-#[test]
-#[should_panic(expected = "known issue: a stricter setting that lost is not noticed")]
-fn what_was_said_under_a_setting_that_lost_in_resolution_stays_secret() {
-    let mut model = room();
-    let fork = model.heads();
-    let strict = model.add(visibility("joined"));
-    model.add_after(visibility("shared"), &fork, &[]);
-    let secret = model.add_after(message(FOUNDER, "between us"), &[strict], &[]);
-    let open = model.add(message(FOUNDER, "hello, world"));
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-
-    read_page(&mut server, &model, &[open.clone(), secret.clone()], &[]);
-
-    let seen = seen_by_ada(&server);
-    assert!(seen.contains(&open));
-    assert!(!seen.contains(&secret), "known issue: a stricter setting that lost is not noticed");
-}
 
 #[test]
 #[should_panic(expected = "known issue: a banned server reads on under partial state")]

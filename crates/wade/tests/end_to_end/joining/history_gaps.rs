@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{Pen, converge, pdu, public_room, push, scroll_back};
+use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, in_time, texts};
 
 /// Bob has joined after Ada said "Long ago", and has none of the history.
@@ -147,6 +147,15 @@ async fn a_full_page_does_not_pass_a_parent_that_backfill_has_yet_to_fetch() {
 
 #[tokio::test]
 async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serves() {
+    assert_scroll_passes_a_dead_server("kick").await;
+}
+
+#[tokio::test]
+async fn nor_does_it_wait_for_that_server_though_it_is_still_a_member() {
+    assert_scroll_passes_a_dead_server("stay").await;
+}
+
+async fn assert_scroll_passes_a_dead_server(fate: &str) {
     let world = World::new();
     let ((hub, gate), mut doomed, newcomer) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
@@ -158,7 +167,9 @@ async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serve
         ada.sees(&room, &dan.say(&room, "Keyless").await).await;
     }
     ada.say(&room, "Four").await;
-    ada.act(&room, "kick", &dan).await.ok();
+    if fate == "kick" {
+        ada.act(&room, "kick", &dan).await.ok();
+    }
     doomed.kill();
     gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
     bob.join(&room, hub.name()).await;
@@ -167,4 +178,33 @@ async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serve
     let history = scroll_to_the_start(&bob, &room, Some(String::new()));
 
     assert_eq!(in_time("the scroll ends", history).await, ["Four", "Three", "Two", "One"]);
+}
+
+#[tokio::test]
+async fn scrolling_forward_fills_an_absence_and_does_not_skip_it() {
+    let world = World::new();
+    let ([hub, _newcomer], _gate, bob, room) = newcomer_behind(&world, |_| {}).await;
+    let cat = hub.user("cat").await;
+    cat.join(&room, hub.name()).await;
+    let before = cat.say(&room, "Before").await;
+    bob.sees(&room, &before).await;
+    bob.leave(&room).await;
+    has_membership(&cat, &room, &bob, "leave").await;
+    let said = Vec::from_iter((0..130).map(|number| number.to_string()));
+    for text in &said {
+        cat.say(&room, text).await;
+    }
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &cat, &room).await;
+    let context = bob.get(&format!("/rooms/{room}/context/{}?limit=0", escape(&before))).await;
+
+    let (mut read, mut from) = (Vec::new(), Some(context.text("end")));
+    while let Some(token) = from {
+        let path = format!("/rooms/{room}/messages?dir=f&limit=20&from={}", escape(&token));
+        let page = bob.get(&path).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body"));
+        from = page["end"].as_str().map(str::to_owned);
+    }
+
+    assert_eq!(read, said);
 }

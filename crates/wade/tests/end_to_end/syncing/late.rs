@@ -224,3 +224,25 @@ async fn a_receipt_for_the_last_message_covers_the_late_ones_that_belong_before_
     let entry = Follower::lazy(ada, room).sync().await;
     assert_eq!(entry["unread_notifications"]["notification_count"], 0);
 }
+
+#[tokio::test]
+async fn so_it_does_if_they_come_after_it() {
+    let scene = Scene::new().await;
+    let Scene { hub, room, ada, .. } = &scene;
+    let bob = hub.user("bob").await;
+    bob.join(room, hub.name()).await;
+    ada.reads(room, "m.read", &bob.say(room, "Five").await, json!({})).await.ok();
+    let unread = async || {
+        Follower::lazy(ada, room).sync().await["unread_notifications"]["notification_count"].take()
+    };
+
+    scene.deliver(0).await;
+    scene.deliver(1).await;
+
+    let is_whole =
+        async || (ada.history(room).await[3..] == ["Three", "Four", "Five"]).then_some(());
+    eventually("both are in their places", is_whole).await;
+    assert_eq!(unread().await, 0);
+    bob.say(room, "Six").await;
+    assert_eq!(unread().await, 1);
+}

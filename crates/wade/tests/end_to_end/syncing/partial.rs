@@ -2,8 +2,8 @@ use serde_json::json;
 
 use super::follower::{Follower, PARTIAL, assert_all_catch_up, sync_all};
 use crate::{
-    harness::{Gate, Server, User, World, escape, eventually, texts},
-    joining::has_membership,
+    harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
+    joining::{Pen, has_membership, pdu, push},
 };
 
 const REFUSAL: &str = "ORG.RIVERBENDCOMMONS.PARTIAL_STATE";
@@ -154,7 +154,17 @@ async fn a_lazy_client_that_never_saw_its_absence_is_told_what_became_of_the_mem
 
 #[tokio::test]
 async fn so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence() {
-    let Scene { hub, gate, newcomer: _running, room, ada, cat, bob, .. } = Scene::new(600).await;
+    assert_clients_add_up_after_an_absence_until(100).await;
+}
+
+#[tokio::test]
+async fn so_it_is_however_long_the_absence_was() {
+    assert_clients_add_up_after_an_absence_until(5000).await;
+}
+
+async fn assert_clients_add_up_after_an_absence_until(depth: u64) {
+    let Scene { world, hub, gate, newcomer: _running, room, ada, cat, bob, .. } =
+        Scene::new(600).await;
     gate.release();
     bob.join(&room, hub.name()).await;
     bob.state(&room).await;
@@ -169,6 +179,10 @@ async fn so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the
     bob.leave(&room).await;
     has_membership(&ada, &room, &bob, "leave").await;
     cat.leave(&room).await;
+    let puppet = Puppet::new(&world).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await.at_depth(depth);
+    let later = pen.message("Later", &ada.say(&room, "Meanwhile").await);
+    push(&puppet, &hub, &[pdu(&later)]).await.ok();
     // More than a joiner fetches, so that the state at the join must be asked for.
     for _ in 0..30 {
         ada.say(&room, "Meanwhile").await;

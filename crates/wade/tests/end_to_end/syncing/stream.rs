@@ -145,7 +145,7 @@ async fn leaving_a_second_time_repeats_nothing_though_the_first_leave_is_not_in_
 }
 
 #[tokio::test]
-async fn a_left_room_is_shown_up_to_the_leave_and_later_only_on_request() {
+async fn a_left_room_is_shown_up_to_the_leave_until_it_is_forgotten() {
     let hub = World::new().wade().await;
     let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
     let room = ada.create_public_room().await;
@@ -162,7 +162,7 @@ async fn a_left_room_is_shown_up_to_the_leave_and_later_only_on_request() {
         follower.assert_agrees_with_server().await;
         assert!(follower.sync().await.is_null());
     }
-    assert!(Follower::eager(&bob, &room).sync().await.is_null());
+    assert_eq!(bodies(&Follower::eager(&bob, &room).sync().await), ["Before"]);
     let archive = async || {
         let mut follower = Follower::eager(&bob, &room);
         follower.filter["include_leave"] = true.into();
@@ -243,10 +243,10 @@ async fn a_stored_filter_chooses_rooms_and_events_and_state_still_arrives() {
 }
 
 #[tokio::test]
-async fn a_first_sync_tells_of_a_ban_until_the_room_is_forgotten() {
+async fn a_first_sync_tells_of_a_kick_or_a_ban_until_the_room_is_forgotten() {
     let server = World::new().wade().await;
     let (ada, bob) = (server.user("ada").await, server.user("bob").await);
-    for (action, is_told) in [("leave", false), ("ban", true)] {
+    for (action, is_told) in [("leave", false), ("kick", true), ("ban", true)] {
         let room = ada.create_public_room().await;
         bob.join(&room, server.name()).await;
         (if is_told { &ada } else { &bob }).act(&room, action, &bob).await.ok();

@@ -1,0 +1,214 @@
+//! History is judged by its exact states where those decide who may read it, and no false depth hides it.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::Draft;
+
+use super::{
+    latecomers::{MALLORY, ada_joins, chatter, room},
+    model::{FOUNDER, Model, draft, member, message},
+    server::Server,
+    visibility::seen_by_ada,
+};
+use crate::{Display, History, Stop, full_state::full};
+
+const CAROL: &str = "@carol:far";
+
+pub(super) fn visibility(to: &str) -> Draft {
+    draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": to}))
+}
+
+/// Takes in a page of history from a peer that tells every state but those before the `denied`.
+/// Gives how many it was asked for.
+fn read_page(
+    server: &mut Server,
+    model: &Model,
+    page: &[OwnedEventId],
+    denied: &[OwnedEventId],
+) -> usize {
+    server.store_outliers(model, page.to_vec());
+    let mut history = History { events: page.to_vec(), ..History::default() };
+    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+        let state = (!denied.contains(&id)).then(|| server.make_state(model, &model[&id].before));
+        assert!(history.states.insert(id, state.map(full)).is_none(), "it asks for ever");
+    }
+    server.run();
+    history.states.len()
+}
+
+/// Ada joins, and is given the history back to `oldest`, as the first page in a large room.
+fn shown_of_page_from(model: &mut Model, oldest: &OwnedEventId) -> Vec<OwnedEventId> {
+    let page = model.order[model.number(oldest)..].to_vec();
+    let mut server = ada_joins(model);
+    server.resync(model);
+    read_page(&mut server, model, &page, &[]);
+    server.shown(Display::Quiet)
+}
+
+#[test]
+fn what_was_said_under_a_setting_that_lost_in_resolution_stays_secret() {
+    let mut model = room();
+    let fork = model.heads();
+    let strict = model.add(visibility("joined"));
+    model.add_after(visibility("shared"), &fork, &[]);
+    let secret = model.add_after(message(FOUNDER, "between us"), &[strict], &[]);
+    let open = model.add(message(FOUNDER, "hello, world"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    read_page(&mut server, &model, &[open.clone(), secret.clone()], &[]);
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&open));
+    assert!(!seen.contains(&secret));
+}
+
+/// The room's first setting still stands, so the state at our join gives no sign of Mallory's.
+#[test]
+fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
+    let mut model = room();
+    chatter(&mut model);
+    let fork = model.heads();
+    model.add(model.levels(FOUNDER, json!({})));
+    let strict = Draft { sender: MALLORY.try_into().unwrap(), ..visibility("joined") };
+    let strict = model.add_after(strict, &fork, &[]);
+    let earlier = model.add_after(message(MALLORY, "Hello"), &[strict], &[]);
+    let secret = model.add_after(message(MALLORY, "Between us"), &[earlier], &[]);
+    let open = model.add(message(FOUNDER, "Hello, world"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let events = vec![open.clone(), secret.clone()];
+    server.store_outliers(&model, events.clone());
+
+    let history = History { events, may_read_ahead: true, ..History::default() };
+    let stop = server.engine.backfill(1, &history).unwrap().needs_state;
+    assert_eq!(stop.map(|(_, why)| why), Some(Stop::Ancestors));
+    server.store_outliers(&model, model.order.clone());
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+
+    let seen = seen_by_ada(&server);
+    assert!(server.shown(Display::Quiet).contains(&secret));
+    assert!(seen.contains(&open) && !seen.contains(&secret));
+}
+
+/// The peer joined soon after the lost event, and knows the state before all but its child.
+#[test]
+fn history_is_shown_though_nobody_knows_the_state_at_its_beginning() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    model.add(visibility("shared"));
+    let [_lost, child] = ["Lost", "Its child"].map(|it| model.add(message(MALLORY, it)));
+    chatter(&mut model);
+    let page = model.order[model.number(&child)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    read_page(&mut server, &model, &page, &[child]);
+
+    assert!(server.shown(Display::Quiet).contains(&page[5]));
+}
+
+#[test]
+fn where_a_peers_states_begin_is_found_in_a_few_requests() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    model.add(visibility("shared"));
+    model.add(message(MALLORY, "Beyond the page"));
+    let page = Vec::from_iter((0..100).map(|_| model.add(message(FOUNDER, "Hello"))));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    let asked = read_page(&mut server, &model, &page, &page[..70]);
+
+    let shown = server.shown(Display::Quiet);
+    assert!(asked < 16 && shown.contains(&page[70]) && !shown.contains(&page[69]), "{asked}");
+}
+
+#[test]
+fn a_false_depth_does_not_put_a_users_leave_before_what_they_said() {
+    for remover in [CAROL, FOUNDER] {
+        let mut model = room();
+        model.add(member(CAROL, CAROL, "join"));
+        chatter(&mut model);
+        let said = model.add(message(CAROL, "Hello"));
+        model.add_at_depth(message(MALLORY, "Psst"), 1);
+        model.add(member(remover, CAROL, "leave"));
+
+        assert!(shown_of_page_from(&mut model, &said).contains(&said));
+    }
+}
+
+#[test]
+fn nor_their_return_after_what_they_said() {
+    let mut model = room();
+    model.add(member(CAROL, CAROL, "join"));
+    model.add(member(CAROL, CAROL, "leave"));
+    chatter(&mut model);
+    model.add(member(CAROL, CAROL, "join"));
+    model.add_at_depth(message(MALLORY, "Psst"), 10);
+    let said = model.add(message(CAROL, "Hello"));
+    model.add(message(FOUNDER, "Welcome back"));
+
+    assert!(shown_of_page_from(&mut model, &said).contains(&said));
+}
+
+#[test]
+fn states_are_worked_out_across_a_false_depth() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    model.add(visibility("shared"));
+    chatter(&mut model);
+    model.add_at_depth(message(MALLORY, "Psst"), 1);
+    let said = model.add(message(FOUNDER, "Hello"));
+    let all = model.order.clone();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert_eq!(read_page(&mut server, &model, &all, &[]), 0);
+
+    assert!(seen_by_ada(&server).contains(&said));
+}
+
+/// Carol comes back and speaks on one side of a partition, while Ada joins on the other.
+#[test]
+fn a_leave_that_the_senders_join_follows_hides_nothing() {
+    let mut model = room();
+    model.add(member(CAROL, CAROL, "join"));
+    chatter(&mut model);
+    let fork = [model.add(member(CAROL, CAROL, "leave"))];
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add_after(member(CAROL, CAROL, "join"), &fork, &[]);
+    let said = model.add_after(message(CAROL, "I am back"), &[join], &[]);
+    let leave = model.add_after(member(CAROL, CAROL, "leave"), std::slice::from_ref(&said), &[]);
+    server.push(&model, &leave);
+    server.supply_state(&model, &leave);
+
+    read_page(&mut server, &model, std::slice::from_ref(&said), &[]);
+
+    assert!(server.shown(Display::Quiet).contains(&said));
+}
+
+#[test]
+fn history_goes_on_in_order_past_events_that_cannot_be_stored() {
+    let mut model = room();
+    let first = model.add(message(FOUNDER, "First"));
+    let cited = model.add(message(FOUNDER, "Only Mallory has cited this"));
+    let keyless = ["One", "Two"].map(|body| model.add(message(MALLORY, body)));
+    model.add_after(message(FOUNDER, "Beside"), std::slice::from_ref(&first), &[]);
+    let mut events = model.order[model.number(&first)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let unusable = keyless.clone().map(|id| (id.clone(), model[&id].event.prev_events().to_vec()));
+    events.retain(|id| !keyless.contains(id));
+    server.store_outliers(&model, events.clone());
+
+    let history = History { events, unusable: unusable.into(), ..History::default() };
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown[0] == first && shown.contains(&cited));
+}
