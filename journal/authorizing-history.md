@@ -72,8 +72,8 @@ A re-authorization knows the heads at each row, so it resolves them at each reda
 Backfill has no states. It hands the levels down from child to parent instead, and steps back one change only on passing
 that change. So each event meets the newest levels that do not descend from it, whatever depth it claims.
 
-An honest redaction that crosses its sender's demotion in flight still depends on which came first, as in Synapse.
-Backfill takes it as too late; a server that applied it serves the target redacted anyway.
+An honest redaction that crosses its sender's demotion in flight is too late as well, and a server that has applied it
+[takes it back](bugs/a-redaction-that-crosses-a-demotion-splits-servers.md).
 
 ## What failed
 

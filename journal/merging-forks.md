@@ -59,4 +59,5 @@ no ancestor of its join, and merges it on nobody's word.
 
 ## Whether it still stands
 
-Yes. A silent room in which no Wade server with full state may send is not merged until somebody speaks.
+Yes. A silent room in which no Wade server with full state may send is not merged until somebody speaks. Each such server
+[counts what it would have cited](bugs/a-shallow-branch-never-counts-where-we-may-not-send.md) instead.

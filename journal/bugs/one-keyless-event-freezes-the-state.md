@@ -14,5 +14,5 @@ so a forgery could have come back through a fork.
 
 **Tests.** `the_room_goes_on_without_a_member_whose_key_neither_we_nor_a_witness_have`, `the_room_goes_on_without_the_levels_of_a_moderator_whom_we_cannot_reach`.
 
-**The cost.** A state that lacks more than 16,000 such events is still unusable. Until the key turns up, our state differs from the room's in that slot. An event that was stored with a stand-in keeps it, so a later
-resolution may order it otherwise than other servers do.
+**The cost.** A state that lacks more than 16,000 such events is still unusable. Until the key turns up, our state differs from the room's in that slot.
+Stand-ins brought two more bugs: one [outlasted the missing key](a-stand-in-outlasts-the-missing-key.md), and one [served a made-up event](an-event-counts-that-cites-a-made-up-one.md).

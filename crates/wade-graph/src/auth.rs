@@ -103,7 +103,22 @@ impl AuthEvents {
     }
 
     /// The rules that depend on state, with these events as the state.
+    ///
+    /// Synapse, and any server that joins later, goes by redacted power levels as they are now. We
+    /// allow what either form allows, so that a redaction never rejects what the room has built on.
     pub fn check(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
+        let verdict = self.check_as_sent(version, pdu);
+        if verdict.is_ok() || !self.iter().any(|event| event.is_stripped) {
+            return verdict;
+        }
+        let as_it_is_now = |event: &Arc<Event>| match event.is_stripped {
+            true => Arc::new(Event::new(event.index, event.redacted(version), event.auth.clone())),
+            false => event.clone(),
+        };
+        Self::from_iter(self.iter().map(as_it_is_now)).check_as_sent(version, pdu).or(verdict)
+    }
+
+    fn check_as_sent(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
         self.check_federation(pdu)?;
         if let Some(verdict) = self.check_third_party_invite(pdu) {
             return verdict;

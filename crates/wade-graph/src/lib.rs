@@ -44,7 +44,7 @@ pub use self::{
     slot::{Prefix, Slot},
     state::{
         Change, Digest, Edits, Entries, Entry, Event, EventIndex, FullState, Graph, GraphMut,
-        Lookup, Node, NodeId, PartialState, RoomState, State, Subtree, Tally,
+        Lookup, Node, NodeId, PartialState, RoomState, State, Subtree, Tally, late_auth::LateAuth,
     },
     version::{RoomVersion, UnsupportedVersion},
 };

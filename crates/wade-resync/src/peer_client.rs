@@ -3,6 +3,7 @@
 mod backlogs;
 mod chunks;
 mod content_recovery;
+mod credence;
 mod handover;
 mod heads;
 mod history;

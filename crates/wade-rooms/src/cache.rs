@@ -6,9 +6,9 @@ use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
-use ruma::{EventId, OwnedRoomId};
+use ruma::{EventId, OwnedRoomId, events::TimelineEventType};
 use tokio::sync::Semaphore;
-use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
+use wade_graph::{Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, RoomVersion};
 use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
 use wade_store::{
     Store,
@@ -102,6 +102,13 @@ impl<K> Weighter<K, Arc<Node>> for BySize {
     }
 }
 
+pub(crate) const LATE_AUTH_FIELD: &str = "late auth events";
+
+/// The name of the saved field that says how often [`Event::is_stripped`] has changed.
+pub(crate) fn stripped_field(levels: EventIndex) -> String {
+    format!("stripped levels {}", levels.0)
+}
+
 #[derive(Clone)]
 pub(crate) struct ReadCache {
     pub(crate) number: RoomNumber,
@@ -129,8 +136,21 @@ impl ReadCache {
             |&index: &EventIndex| !self.caches.events.contains_key(&(self.number, index));
         let absent = Vec::from_iter(events.filter(is_absent).collect::<BTreeSet<_>>());
         let events = self.store.events(self.number, &self.id, &absent)?;
-        events.into_iter().for_each(|event| self.remember_event(event.into()));
+        for event in events {
+            self.remember_event(self.with_redaction_noted(event)?);
+        }
         Ok(())
+    }
+
+    fn with_redaction_noted(&self, mut event: Event) -> Result<Arc<Event>> {
+        event.is_stripped = *event.kind() == TimelineEventType::RoomPowerLevels
+            && self.store.may_be_targeted(event.hash())
+            && self.times_stripped_or_restored(event.index)? % 2 == 1;
+        Ok(Arc::new(event))
+    }
+
+    pub(crate) fn times_stripped_or_restored(&self, levels: EventIndex) -> Result<u8> {
+        Ok(self.store.room_field(self.number, &stripped_field(levels))?.unwrap_or(0))
     }
 
     pub(crate) fn at_hand(&self, index: EventIndex) -> Option<Arc<Event>> {
@@ -174,13 +194,17 @@ impl Graph for ReadCache {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
-        let load = || self.store.event(self.number, &self.id, index).map(Arc::new);
-        Ok(self.caches.events.get_or_insert_with(&(self.number, index), load)?)
+        let load = || self.with_redaction_noted(self.store.event(self.number, &self.id, index)?);
+        self.caches.events.get_or_insert_with(&(self.number, index), load)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {
         let load = || self.store.state_node(self.number, id).map(Arc::new);
         Ok(self.caches.nodes.get_or_insert_with(&(self.number, id), load)?)
+    }
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>> {
+        Ok(self.store.room_field(self.number, LATE_AUTH_FIELD)?.unwrap_or_default())
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {

@@ -49,3 +49,8 @@ pub(crate) fn own_state_after(meta: &EventMeta, join: LogIndex) -> Option<State>
     let is_since_join = !meta.below_join && meta.log_index >= Some(join);
     meta.under_full_state.filter(|_| is_since_join).map(|result| result.after)
 }
+
+/// Whether `event` is both deeper and later than `other`. Either alone may be so of an ancestor.
+pub(crate) fn seems_newer(event: &Pdu, other: &Pdu) -> bool {
+    event.depth() > other.depth() && event.origin_server_ts() > other.origin_server_ts()
+}

@@ -553,8 +553,8 @@ impl Room {
     }
 
     /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
-    /// own entries then stand in for them wherever they are cited as auth events.
-    pub async fn go_on_without(&self, events: Vec<Listed>) -> Result<()> {
+    /// own entries then stand in for them where they are cited as auth events, as far as their credence allows.
+    pub async fn go_on_without(&self, events: Vec<(Listed, crate::Credence)>) -> Result<()> {
         self.update(move |engine| engine.go_on_without(events)).await
     }
 

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, sync::Arc};
 
-use wade_graph::{Event, EventIndex, Graph, GraphMut, Node, NodeId};
+use wade_graph::{Event, EventIndex, Graph, GraphMut, LateAuth, Node, NodeId};
 
 use crate::{Error, Result, cache::ReadCache};
 
@@ -33,6 +33,10 @@ impl Graph for Scratch<'_> {
             Some(own) => Ok(self.nodes[own as usize].clone()),
             None => self.cache.node(id),
         }
+    }
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>> {
+        self.cache.late_auth()
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {

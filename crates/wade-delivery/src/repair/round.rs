@@ -194,6 +194,7 @@ impl Round {
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
         let heads = heads.to_vec();
         let sort = move |view: &View| {
+            let heads = view.through_outsiders(heads)?;
             let has_all_ours = view.head_ids(MAX_HEADS)?.iter().all(|ours| heads.contains(ours));
             let (mut lacking, mut below_join) = (Vec::new(), Vec::new());
             for head in heads {

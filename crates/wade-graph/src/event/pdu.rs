@@ -264,6 +264,16 @@ impl Pdu {
             || self.membership() == Some(Membership::Invite)
     }
 
+    /// Whether it is power levels that would allow more if they were redacted.
+    pub fn allows_more_when_redacted(&self, version: RoomVersion) -> bool {
+        let is_needed =
+            |level: CanonicalJsonValue| level != CanonicalJsonValue::Integer(Int::from(0));
+        *self.kind() == TimelineEventType::RoomPowerLevels
+            && (self.content_field("notifications").is_some()
+                || self.content_field("invite").is_some_and(is_needed)
+                    && self.redacted(version).content_field("invite").is_none())
+    }
+
     /// The same event with our signature added, as invites and restricted joins need.
     pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
         self.edited(|object| redaction::sign(version, object, identity).is_ok())

@@ -6,7 +6,7 @@ use super::{
     conflict::{Conflict, Inputs},
     memo::Reader,
 };
-use crate::{EventIndex, Graph};
+use crate::{EventIndex, Graph, LateAuth, state::late_auth::Rank};
 
 /// The events in some inputs' auth chains but not in all. As in Synapse, a state's chain
 /// includes its own events (ruling 2).
@@ -19,7 +19,7 @@ pub(super) fn auth_difference<G: Graph>(
     conflict: &Conflict<'_>,
     common_below: u64,
 ) -> Result<Vec<EventIndex>, G::Error> {
-    let mut frontier = Frontier::default();
+    let mut frontier = Frontier::new(&reader.late);
     conflict.holdings().for_each(|(event, inputs)| frontier.reach(event, inputs));
     let conflicted = conflict.events();
     let mut unconflicted = UnconflictedChain { reader, conflict, known: HashMap::new() };
@@ -40,16 +40,21 @@ pub(super) fn auth_difference<G: Graph>(
 }
 
 /// Events still to visit, with the inputs that reach them.
-#[derive(Default)]
-pub(super) struct Frontier {
-    reached: BTreeMap<EventIndex, Inputs>,
+pub(super) struct Frontier<'a> {
+    late: &'a LateAuth,
+    reached: BTreeMap<(Rank, EventIndex), Inputs>,
     /// How many are not reached by every input.
     open: usize,
 }
 
-impl Frontier {
+impl<'a> Frontier<'a> {
+    pub(super) fn new(late: &'a LateAuth) -> Self {
+        Self { late, reached: BTreeMap::new(), open: 0 }
+    }
+
     pub(super) fn reach(&mut self, event: EventIndex, by: &Inputs) {
-        let reached = self.reached.entry(event).or_insert_with(|| Inputs::with_capacity(by.len()));
+        let place = self.reached.entry((self.late.rank(event), event));
+        let reached = place.or_insert_with(|| Inputs::with_capacity(by.len()));
         let is_open = |reached: &Inputs| !reached.is_clear() && !reached.is_full();
         self.open -= usize::from(is_open(reached));
         reached.union_with(by);
@@ -58,7 +63,7 @@ impl Frontier {
 
     /// The newest event, unless all that are left are reached by every input.
     pub(super) fn pop(&mut self) -> Option<(EventIndex, Inputs)> {
-        let (event, reached) = (self.open > 0).then(|| self.reached.pop_last())??;
+        let ((_, event), reached) = (self.open > 0).then(|| self.reached.pop_last())??;
         self.open -= usize::from(!reached.is_full());
         Some((event, reached))
     }
@@ -77,6 +82,7 @@ struct Step {
     event: EventIndex,
     untried: std::vec::IntoIter<EventIndex>,
     last_tried: EventIndex,
+    late: Vec<EventIndex>,
 }
 
 impl<G: Graph> UnconflictedChain<'_, G> {
@@ -87,7 +93,13 @@ impl<G: Graph> UnconflictedChain<'_, G> {
             match self.known.get(&event) {
                 Some(false) => {}
                 None if !self.is_in_state(event)? => {
-                    path.push(Step { event, untried: Vec::new().into_iter(), last_tried: event });
+                    let late = self.reader.late.citers(event).collect();
+                    path.push(Step {
+                        event,
+                        untried: Vec::new().into_iter(),
+                        last_tried: event,
+                        late,
+                    });
                 }
                 _ => {
                     self.known.extend(path.iter().map(|step| (step.event, true)));
@@ -105,12 +117,18 @@ impl<G: Graph> UnconflictedChain<'_, G> {
             if step.untried.len() == 0 {
                 step.untried = self.reader.graph.citers(step.event, step.last_tried)?.into_iter();
             }
-            if let Some(citer) = step.untried.next() {
-                step.last_tried = citer;
+            let stored = step.untried.next().inspect(|&citer| step.last_tried = citer);
+            let Some(citer) = stored.or_else(|| step.late.pop()) else {
+                self.known.insert(step.event, false);
+                path.pop();
+                continue;
+            };
+            // The event may only have stood in for another.
+            if !self.reader.late.may_affect(citer)
+                || self.reader.summary(citer)?.auth.contains(&step.event)
+            {
                 return Ok(Some(citer));
             }
-            self.known.insert(step.event, false);
-            path.pop();
         }
         Ok(None)
     }
@@ -129,12 +147,13 @@ pub(super) fn conflicted_subgraph<G: Graph>(
     reader: &Reader<'_, G>,
     conflicted: &BTreeSet<EventIndex>,
 ) -> Result<BTreeSet<EventIndex>, G::Error> {
-    let Some(&oldest) = conflicted.first() else { return Ok(BTreeSet::new()) };
+    let ranked = |&event: &EventIndex| (reader.late.rank(event), event);
+    let mut frontier = BTreeSet::from_iter(conflicted.iter().map(ranked));
+    let Some(&oldest) = frontier.first() else { return Ok(BTreeSet::new()) };
     let mut ancestors = Vec::new();
-    let mut frontier = conflicted.clone();
-    while let Some(index) = frontier.pop_last() {
+    while let Some((_, index)) = frontier.pop_last() {
         let event = reader.summary(index)?;
-        frontier.extend(event.auth.iter().filter(|&&cited| cited > oldest));
+        frontier.extend(event.auth.iter().map(ranked).filter(|&cited| cited > oldest));
         ancestors.push(event);
     }
     let mut subgraph = conflicted.clone();

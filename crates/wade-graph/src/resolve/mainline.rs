@@ -3,7 +3,7 @@
 use imbl::OrdSet;
 
 use super::memo::Reader;
-use crate::{EventIndex, Graph};
+use crate::{EventIndex, Graph, state::late_auth::Rank};
 
 pub(super) struct Mainline(OrdSet<EventIndex>);
 
@@ -15,7 +15,7 @@ impl Mainline {
         let (mut line, mut newer, mut next) = (OrdSet::new(), Vec::new(), Some(power_levels));
         while let Some(index) = next {
             let event = reader.graph.event(index)?;
-            if let Some(known) = event.mainline.get() {
+            if let Some(known) = event.mainline.get().filter(|_| !reader.late.may_affect(index)) {
                 line = known.clone();
                 break;
             }
@@ -23,21 +23,23 @@ impl Mainline {
             next = cited_power_levels(reader, index)?;
         }
         line.extend(newer);
-        reader.graph.event(power_levels)?.mainline.get_or_init(|| line.clone());
+        if !reader.late.may_affect(power_levels) {
+            reader.graph.event(power_levels)?.mainline.get_or_init(|| line.clone());
+        }
         Ok(Self(line))
     }
 
-    /// The closest mainline event. Indexes rise along the mainline, so they serve as positions.
+    /// The closest mainline event. Ranks rise along the mainline, so they serve as positions.
     pub(super) fn position<G: Graph>(
         &self,
         reader: &Reader<'_, G>,
         event: EventIndex,
-    ) -> Result<Option<EventIndex>, G::Error> {
+    ) -> Result<Option<Rank>, G::Error> {
         let mut candidate = Some(event);
         while let Some(index) = candidate.filter(|index| !self.0.contains(index)) {
             candidate = cited_power_levels(reader, index)?;
         }
-        Ok(candidate)
+        Ok(candidate.map(|index| reader.late.rank(index)))
     }
 }
 

@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use ruma::events::room::power_levels::UserPowerLevel;
 
 use super::summary::Summary;
-use crate::{AuthEvents, EventIndex, Graph, RoomVersion};
+use crate::{AuthEvents, EventIndex, Graph, LateAuth, RoomVersion};
 
 /// Facts about one room's events, which any number of threads may share. It never changes the
-/// outcome of a resolution, but must be dropped when a redacted event gets its content back.
+/// outcome of a resolution, but must be dropped when a redacted event gets its content back, or
+/// a stand-in is replaced.
 #[derive(Default)]
 pub struct Memo {
     summaries: Mutex<HashMap<EventIndex, Arc<Summary>>>,
@@ -31,12 +32,31 @@ struct Check {
 pub(super) struct Reader<'a, G> {
     pub(super) graph: &'a G,
     pub(super) version: RoomVersion,
-    pub(super) memo: &'a Memo,
+    pub(super) late: Arc<LateAuth>,
+    memo: &'a Memo,
 }
 
-impl<G: Graph> Reader<'_, G> {
+impl<'a, G: Graph> Reader<'a, G> {
+    pub(super) fn new(
+        graph: &'a G,
+        version: RoomVersion,
+        memo: &'a Memo,
+    ) -> Result<Self, G::Error> {
+        Ok(Self { graph, version, late: graph.late_auth()?, memo })
+    }
+
     pub(super) fn summary(&self, event: EventIndex) -> Result<Arc<Summary>, G::Error> {
-        let load = || Ok(self.graph.event(event)?.summary(self.version));
+        let load = || {
+            let summary = self.graph.event(event)?.summary(self.version);
+            if !self.late.may_affect(event) {
+                return Ok(summary);
+            }
+            // A stand-in that remains may descend from its own citer, which would make a cycle.
+            let auth = self.late.corrected(event).unwrap_or(&summary.auth).iter().copied();
+            let auth =
+                auth.filter(|&cited| self.late.rank(cited) < self.late.rank(event)).collect();
+            Ok(Arc::new(Summary { auth, ..Summary::clone(&summary) }))
+        };
         get_or_load(&self.memo.summaries, event, load)
     }
 
@@ -44,7 +64,8 @@ impl<G: Graph> Reader<'_, G> {
     pub(super) fn senders_power(&self, event: EventIndex) -> Result<UserPowerLevel, G::Error> {
         get_or_load(&self.memo.senders_power, event, || {
             let event = self.graph.event(event)?;
-            Ok(AuthEvents::load(self.graph, &event.auth)?.power_of(self.version, event.sender()))
+            let cited = AuthEvents::load(self.graph, self.late.of(&event))?;
+            Ok(cited.power_of(self.version, event.sender()))
         })
     }
 

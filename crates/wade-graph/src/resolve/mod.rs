@@ -66,7 +66,7 @@ pub fn resolve_partial<G: Graph>(
     }
 
     let (reader, conflict) =
-        (&Reader { graph, version, memo }, Conflict::between(graph, &distinct)?);
+        (&Reader::new(graph, version, memo)?, Conflict::between(graph, &distinct)?);
     let mut full_conflicted_set = conflict.events();
     full_conflicted_set.extend(difference::auth_difference(reader, &conflict, join_depth)?);
     if version.resolution().consider_conflicted_state_subgraph {

@@ -8,12 +8,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::summary::Summary;
-use crate::{Entry, Node, Pdu, RoomVersion};
+use crate::{Entry, LateAuth, Node, Pdu, RoomVersion};
 
 /// An event's number within one room on this server. Never sent to peers.
 ///
 /// An event is numbered only after its auth events are, so the numbers are a topological order
-/// of the auth graph that no sender can influence.
+/// of the auth graph that no sender can influence. [`LateAuth`] has the one exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EventIndex(pub u32);
 
@@ -28,6 +28,8 @@ pub struct Event {
     pub pdu: Pdu,
     /// The numbers of [`Pdu::authorizers`], or of what stands in for one whose key nobody serves.
     pub auth: Vec<EventIndex>,
+    /// Whether it is power levels that a redaction has stripped of something that the rules read.
+    pub is_stripped: bool,
     /// A power-level event's mainline, once it is known. Nearly every merge needs that of the
     /// current one, and those of successive events share their memory.
     pub(crate) mainline: OnceLock<imbl::OrdSet<EventIndex>>,
@@ -36,7 +38,8 @@ pub struct Event {
 
 impl Event {
     pub fn new(index: EventIndex, pdu: Pdu, auth: Vec<EventIndex>) -> Self {
-        Self { index, pdu, auth, mainline: OnceLock::new(), summary: OnceLock::new() }
+        let (mainline, summary) = Default::default();
+        Self { index, pdu, auth, is_stripped: false, mainline, summary }
     }
 
     /// It is kept, since in a wide graph hundreds of resolutions ask for that of one event.
@@ -75,6 +78,10 @@ pub trait Graph {
     /// Some of the state events that cite `cited` as an auth event: the first few above `after`,
     /// in ascending order. An empty answer means that there are no more.
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Self::Error>;
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>, Self::Error> {
+        Ok(Arc::default())
+    }
 }
 
 /// A graph in which new states can be made.

@@ -8,6 +8,7 @@ mod aligned;
 mod diff;
 mod graph;
 mod knowledge;
+pub(crate) mod late_auth;
 mod node;
 mod subtree;
 pub(crate) mod summary;

@@ -6,7 +6,7 @@ use crate::{Entry, Event, EventIndex, Membership, RoomVersion, Slot, event::rest
 
 /// A state event without its JSON. A large resolution keeps these in memory, and loads an event
 /// itself only to run the authorization rules on it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Summary {
     pub(crate) index: EventIndex,
     pub(crate) id: OwnedEventId,

@@ -131,7 +131,7 @@ impl PeerClient {
             match self.better_copy(id).await? {
                 Some(copy) => return Ok(Some(*copy)),
                 None if self.clients.keyless_since.is_overdue(listed.hash) => {
-                    self.room.go_on_without(vec![listed]).await?;
+                    self.room.go_on_without(vec![(listed, self.credence(id).await?)]).await?;
                 }
                 None => {}
             }

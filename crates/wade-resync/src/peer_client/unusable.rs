@@ -9,12 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{StreamExt, future, stream};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use ruma::{EventId, OwnedEventId};
 use wade_graph::{EventHash, FullState, Listed, Unverified, Verified};
 use wade_keys::{Route, Witnesses};
-use wade_rooms::{Lacking, StateIds};
+use wade_rooms::{Credence, Lacking, StateIds};
 
 use super::{PeerClient, Sighting};
 use crate::failure::Result;
@@ -23,7 +23,7 @@ use crate::failure::Result;
 const MAX_LOOKED_AT: usize = 16_000;
 const REQUESTS_AT_ONCE: usize = 8;
 /// How many witnesses are asked for a better copy of an event.
-const WITNESSES_ASKED: usize = 3;
+pub(super) const WITNESSES_ASKED: usize = 3;
 
 /// For this long an event's server may just be restarting. Messages are shown meanwhile.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -69,7 +69,19 @@ impl PeerClient {
         let Some(Causes { sound, mut keyless }) = self.causes(&lacking).await? else {
             return Ok(Err(why));
         };
-        self.room.go_on_without(keyless.clone()).await?;
+        let cited =
+            BTreeSet::from_iter(sound.iter().flat_map(|event| event.auth_events().to_vec()));
+        let weigh = |event: Listed| {
+            let is_cited = cited.contains(&event.hash.event_id());
+            async move {
+                match is_cited {
+                    true => self.credence(&event.hash.event_id()).await.map(|it| (event, it)),
+                    false => Ok((event, Credence::None)),
+                }
+            }
+        };
+        let weighed = stream::iter(keyless.clone()).map(weigh).buffer_unordered(REQUESTS_AT_ONCE);
+        self.room.go_on_without(weighed.try_collect().await?).await?;
         let unstored = self.room.store_outliers(sound).await?;
         keyless.extend(unstored.iter().filter_map(|event| {
             Some(Listed { hash: event.hash(), slot: event.slot()?, membership: event.membership() })

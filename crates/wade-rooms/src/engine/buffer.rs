@@ -10,7 +10,8 @@ use quick_cache::unsync::Cache;
 use ruma::EventId;
 use serde::{Deserialize, Serialize};
 use wade_graph::{
-    Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu, Standpoint,
+    Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, LateAuth, Node, NodeId, Pdu,
+    Standpoint,
 };
 use wade_store::{
     Batch, Store, StreamPosition,
@@ -21,7 +22,10 @@ use super::{
     outside_marks::OutsideMarks,
     saved::{Part, Saved},
 };
-use crate::{Error, Result, cache::ReadCache};
+use crate::{
+    Error, Result,
+    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field},
+};
 
 /// A pending event is compared with the stored copy each time that it is looked at.
 const RECENT_BODIES: usize = 1024;
@@ -34,6 +38,7 @@ pub(crate) struct WriteBuffer {
     pub(super) batch: Batch,
     /// Spares a sender's next message the rules, and the loading of the sender's member event.
     pub(super) allowed: Cache<Standpoint, ()>,
+    pub(super) late_auth: Saved<Arc<LateAuth>>,
     counters: Saved<Counters>,
     outside: OutsideMarks,
     draft: Uncommitted,
@@ -81,6 +86,7 @@ impl WriteBuffer {
     pub(super) fn load(cache: ReadCache) -> Result<Self> {
         let recent = cache.caches.recent_events();
         Ok(Self {
+            late_auth: Saved::load(&cache, LATE_AUTH_FIELD)?,
             counters: Saved::load(&cache, COUNTERS_FIELD)?,
             cache,
             batch: Batch::default(),
@@ -228,7 +234,10 @@ impl WriteBuffer {
 
     /// Swaps a redacted copy for the intact `pdu`.
     pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
-        let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
+        let stored = self.event(index)?;
+        let mut event = Event::new(index, pdu, stored.auth.clone());
+        event.is_stripped = stored.is_stripped;
+        let event = Arc::new(event);
         // The rules may read fields that the redacted copy lacked.
         self.allowed.clear();
         let numbers = self.auth_numbers(&event)?;
@@ -237,6 +246,16 @@ impl WriteBuffer {
             self.batch.add_redaction(self.cache.number, target, index);
         }
         self.draft.events.insert(index, (event, Body::Intact));
+        Ok(())
+    }
+
+    /// Changes [`Event::is_stripped`], which has had so many `changes` before.
+    pub(super) fn toggle_stripped(&mut self, levels: &Event, changes: u8) -> Result<()> {
+        let body = self.find_copy(levels.id())?.map_or(Body::Intact, |(_, body)| body);
+        let mut levels = levels.clone();
+        levels.is_stripped = !levels.is_stripped;
+        self.batch.set_room_field(self.cache.number, &stripped_field(levels.index), &(changes + 1));
+        self.draft.events.insert(levels.index, (Arc::new(levels), body));
         Ok(())
     }
 
@@ -293,6 +312,7 @@ impl WriteBuffer {
     pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
         self.pin_events_with_further_rows()?;
         self.counters.save(&self.cache, &mut self.batch);
+        self.late_auth.save(&self.cache, &mut self.batch);
         self.outside.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
@@ -340,6 +360,10 @@ impl Graph for WriteBuffer {
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {
         self.draft.nodes.get(&id).cloned().map_or_else(|| self.cache.node(id), Ok)
+    }
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>> {
+        Ok(self.late_auth.clone())
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {

@@ -63,6 +63,7 @@ impl Engine {
 
     /// Withdraws or reinstates `event`, if it has a row that says otherwise than it should.
     pub(crate) fn reconcile(&mut self, event: &Event, finding: Finding) -> Result<()> {
+        self.review_if_levels_are_redacted_by(event)?;
         let Some(row) = self.row_of(event.index)? else { return Ok(()) };
         match (row.display != Display::Hidden, self.is_to_be_shown(event, finding)?) {
             (true, false) => self.withdraw(event, row),

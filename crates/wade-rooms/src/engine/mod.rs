@@ -34,14 +34,27 @@ use self::{
     history_order::HistoryOrder,
     log::Log,
     partial_state::{
-        bridges::Bridges, join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
-        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
+        bridges::Bridges, disowned_auth::Disowned, join::Join, reauthorize::Reauthorizer,
+        recent_ends::RecentEnds, supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
-        authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
-        heads::RoomHeads, open_gaps::OpenGaps, outsiders::Outsiders, pending::Pending,
-        policy::Policy, quotas::Quotas, resolve::Merges, sender_order::SenderOrder, shelf::Shelf,
-        soft_failure::SoftFailures, stalled_timeline::StalledMessages, stand_ins::Keyless,
+        authorize::AuthMode,
+        current_state::CurrentState,
+        early_messages::EarlyMessages,
+        heads::RoomHeads,
+        open_gaps::OpenGaps,
+        outlived_heads::Outlived,
+        outsiders::Outsiders,
+        pending::Pending,
+        policy::Policy,
+        quotas::Quotas,
+        redacted_levels::LevelsToReview,
+        resolve::Merges,
+        sender_order::SenderOrder,
+        shelf::Shelf,
+        soft_failure::SoftFailures,
+        stalled_timeline::StalledMessages,
+        stand_ins::{Keyless, StandIns},
         tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
@@ -55,7 +68,7 @@ pub use self::{
     backfill::history::{Backfilled, Gap, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
-    receive::{intake::Arrival, pending::KeySearch},
+    receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
     send::{merge::is_dummy, removals::Removal},
 };
 pub(crate) use self::{
@@ -63,6 +76,7 @@ pub(crate) use self::{
     buffer::{Demand, stored_counts},
     copying::Copier,
     loader::Loader,
+    outside_marks::outside_field,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::{
         early_readers::{Readers, readers_field},
@@ -96,6 +110,7 @@ pub(crate) struct Engine {
     heads: RoomHeads,
     tips: TipTracker,
     outsiders: Outsiders,
+    outlived: Saved<Outlived>,
     current: CurrentState,
     merges: Merges,
     early: EarlyMessages,
@@ -105,6 +120,8 @@ pub(crate) struct Engine {
     policy: Policy,
     sender_order: SenderOrder,
     keyless: Keyless,
+    stand_ins: Saved<StandIns>,
+    redacted_levels: Saved<LevelsToReview>,
     pub(crate) faults: Faults,
 
     // Partial state.
@@ -114,6 +131,7 @@ pub(crate) struct Engine {
     supplied: SuppliedStates,
     bridges: Saved<Bridges>,
     unconfirmed_auth: Saved<UnconfirmedAuth>,
+    disowned: Saved<Disowned>,
     unproven: Saved<Arc<Unproven>>,
     forgeries: Saved<Forgeries>,
     seals: Saved<Seals>,
@@ -150,6 +168,7 @@ impl Engine {
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
             outsiders: Outsiders::default(),
+            outlived: Saved::load(&cache, "outlived heads")?,
             current,
             merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
@@ -158,6 +177,8 @@ impl Engine {
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
+            stand_ins: Saved::load(&cache, "stand-ins")?,
+            redacted_levels: Saved::load(&cache, "levels to review")?,
             faults: Faults::default(),
             sender_order: SenderOrder::load(&cache)?,
             join,
@@ -166,6 +187,7 @@ impl Engine {
             supplied: SuppliedStates::load(&cache)?,
             bridges: Saved::load(&cache, "bridges")?,
             unconfirmed_auth: Saved::load(&cache, "unconfirmed auth events")?,
+            disowned: Saved::load(&cache, "disowned auth events")?,
             unproven: Saved::load(&cache, "unproven")?,
             forgeries: Saved::load(&cache, "forgeries")?,
             seals: Saved::load(&cache, "seals")?,
@@ -201,12 +223,14 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
+            disowned, outlived, stand_ins, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
+            disowned, outlived, stand_ins, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
@@ -236,6 +260,7 @@ impl Engine {
             || may_resume
             || self.payer_to_resume().is_some()
             || self.reauth.has_work()
+            || !self.redacted_levels.is_empty()
             || self.history_order.has_work()
             || self.gap_notices.is_due()
             || self.needs_background_merge()

@@ -15,6 +15,11 @@ use crate::{Result, cache::ReadCache};
 const EVENTS_PER_RECORD: u32 = 1024;
 const RECORDS_KEPT: usize = 64;
 
+/// The name of the saved field that has `event` if it is marked.
+pub(crate) fn outside_field(event: EventIndex) -> String {
+    format!("outside {}", event.0 / EVENTS_PER_RECORD)
+}
+
 #[derive(Default)]
 pub(super) struct OutsideMarks(BTreeMap<u32, Saved<BTreeSet<EventIndex>>>);
 
@@ -39,10 +44,9 @@ impl OutsideMarks {
         cache: &ReadCache,
         event: EventIndex,
     ) -> Result<&mut Saved<BTreeSet<EventIndex>>> {
-        let number = event.0 / EVENTS_PER_RECORD;
-        Ok(match self.0.entry(number) {
+        Ok(match self.0.entry(event.0 / EVENTS_PER_RECORD) {
             Entry::Occupied(record) => record.into_mut(),
-            Entry::Vacant(place) => place.insert(Saved::load(cache, &format!("outside {number}"))?),
+            Entry::Vacant(place) => place.insert(Saved::load(cache, &outside_field(event))?),
         })
     }
 }

@@ -348,3 +348,57 @@ fn a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirm
 
     assert!(template.auth_events().contains(&counted));
 }
+
+/// Like Synapse, the peers tell no state before an event that they have rejected.
+#[test]
+fn news_that_cites_a_forgery_is_withdrawn_though_the_forgerys_parent_is_forged_too() {
+    let mut model = small_room();
+    let membership = [model.add(member(MALLORY, MALLORY, "join"))];
+    model.add(member(PUPPET, PUPPET, "join"));
+    let leave = model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add_after(message(MALLORY, "still here"), &[leave], &membership);
+    let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1}));
+    let forgery = [model.add_after(levels, &[parent], &membership)];
+    model.add_after(message(FOUNDER, "who said that?"), &forgery, &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let news = model.add_after(message(PUPPET, "obey"), &model.heads(), &forgery);
+    assert!(!model[&news].accepted);
+
+    follow(&mut server, &model, model.number(&news));
+    for _ in 0..10 {
+        for id in server.engine.status().boundary_events.keys() {
+            match model[id].accepted {
+                true => server.supply_state(&model, id),
+                false => server.engine.set_aside(id).unwrap(),
+            }
+            server.run();
+            server.fetch_all(&model);
+        }
+    }
+
+    assert!(!server.shown(Display::Quiet).contains(&news));
+}
+
+/// Mallory's levels are true, and have lost to her demotion.
+#[test]
+fn news_that_cites_a_true_event_is_shown_again_once_a_peer_tells_the_state_there() {
+    let mut model = small_room();
+    let fork = [model.add(member(PUPPET, PUPPET, "join"))];
+    let levels = [model.add(model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1})))];
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let news = model.add_after(message(PUPPET, "Hello"), &model.heads(), &levels);
+    follow(&mut server, &model, model.number(&news));
+    server.engine.set_aside(&levels[0]).unwrap();
+    server.run();
+    server.restart();
+
+    server.resync(&model);
+
+    assert!(server.shown(Display::Quiet).contains(&news));
+    server.assert_agrees(&model);
+}

@@ -98,3 +98,24 @@ fn where_only_moderators_may_send_a_moderator_merges_and_nobody_else_signs_anyth
         server.assert_agrees(&model);
     }
 }
+
+/// Only moderators may send, so Ada's server cannot merge the branch, and nobody else speaks.
+#[test]
+fn a_change_on_a_branch_that_is_shallower_than_our_join_counts() {
+    let mut model = room();
+    let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+    levels.content.insert("events_default".into(), ruma::int!(50).into());
+    let fork = [model.add(levels)];
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &[]);
+    assert!(model.current().values().any(|id| *id == change));
+
+    follow(&mut server, &model, model.number(&change));
+    server.resync(&model);
+    server.cite_on_a_witnesses_word(&mut model, &change);
+    server.restart();
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}

@@ -1,10 +1,12 @@
 //! A user's events descend from their earlier ones, also across a time outside the room (`order`).
 
 use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::Trust;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
-    model::{FOUNDER, Model, member, message},
+    model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
 use crate::{Display, Error};
@@ -303,4 +305,40 @@ fn a_false_depth_during_our_absence_keeps_nobodys_messages_out_of_sync() {
     server.push(&model, &news);
 
     assert!(server.shown(Display::Live).contains(&news));
+}
+
+/// Ada's second join cites her first, and a liar omits the founder from the state before that one.
+#[test]
+fn a_correction_reaches_a_participation_that_ended_under_partial_state() {
+    let mut model = room();
+    let joined = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
+    chatter(&mut model);
+    let heard = [model.add(message(MALLORY, "The last thing before the join"))];
+    let mut server = ada_joins(&mut model);
+    let first_join = model.heads().remove(0);
+    let levels = model.add(model.levels(FOUNDER, json!({MALLORY: 50, ADA: 1})));
+    follow(&mut server, &model, model.number(&levels));
+    let leave = leaves(&mut server, &mut model, ADA);
+    let beside = model.add_after(message(MALLORY, "Beside the join"), &heard, &[]);
+    returns(&mut server, &mut model, &[first_join.clone(), leave, beside]);
+    server.fetch_all(&model);
+    while let Some(id) =
+        server.engine.status().boundary_events.keys().min_by_key(|id| model.number(id))
+    {
+        let mut told = model[id].before.clone();
+        told.retain(|(_, key), _| key != FOUNDER || *id != first_join);
+        server.supply_state_as(&model, id, &told);
+        server.fetch_all(&model);
+    }
+    let is_rejected = |server: &Server| {
+        let view = server.view();
+        view.meta(view.find(&levels).unwrap().unwrap().index).unwrap().is_rejected()
+    };
+    assert!(is_rejected(&server), "the lie is believed at first");
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+    server.resync(&model);
+
+    assert!(!is_rejected(&server));
 }

@@ -1,15 +1,18 @@
 //! An event that cites one whose key nobody serves (ruling 4).
 
+use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::{Listed, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    model::{FOUNDER, Model, member, redacted_copy, topic},
+    model::{FOUNDER, Model, RECENT_VERSIONS, member, message, redacted_copy, topic},
     server::Server,
 };
+use crate::Credence;
 
 const BO: &str = "@bo:far";
+const CY: &str = "@cy:near";
 
 /// Its ID and its signature cover the IDs of the events that it cites.
 #[test]
@@ -25,7 +28,8 @@ fn an_event_that_is_stored_with_a_stand_in_is_read_back_as_it_was_signed() {
         let keyless = model.add(model.levels(BO, json!({BO: 100, "@cy:far": 1})));
         let keyless = &model[&keyless].event;
         let slot = keyless.slot().unwrap();
-        server.engine.go_on_without(vec![Listed { hash: keyless.hash(), slot, membership: None }]);
+        let listed = Listed { hash: keyless.hash(), slot, membership: None };
+        server.engine.go_on_without(vec![(listed, Credence::Witnessed)]);
         let id = model.add(topic(FOUNDER, "After"));
         let intact = model[&id].event.clone();
         let redacted = redacted_copy(version, &intact);
@@ -39,5 +43,90 @@ fn an_event_that_is_stored_with_a_stand_in_is_read_back_as_it_was_signed() {
 
         server.push(&model, &id);
         assert_eq!(on_disk(&mut server), intact.json().get());
+    }
+}
+
+/// A server with all of a room in which Bo is an admin.
+fn with_an_admin(version: RoomVersion) -> (Model, Server) {
+    let mut model = Model::new(version, 1);
+    [BO, CY].into_iter().for_each(|user| drop(model.add(member(user, user, "join"))));
+    model.add(model.levels(FOUNDER, json!({BO: 100})));
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::founding(&store, "home", &model);
+    model.order.iter().for_each(|id| server.push(&model, id));
+    (model, server)
+}
+
+fn go_on_without(server: &mut Server, model: &Model, id: &OwnedEventId, credence: Credence) {
+    let event = &model[id].event;
+    let (slot, membership) = (event.slot().unwrap(), event.membership());
+    server.engine.go_on_without(vec![(Listed { hash: event.hash(), slot, membership }, credence)]);
+}
+
+/// The later of each pair has the earlier time, so only its auth events put it last.
+#[test]
+fn once_the_key_has_come_events_are_resolved_by_what_they_cite() {
+    for (version, are_levels) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, true), (v, false)]) {
+        let (mut model, mut server) = with_an_admin(version);
+        let change = |model: &Model, n: u32| match are_levels {
+            true => model.levels(BO, json!({BO: 100, CY: n})),
+            false => member(BO, CY, "ban"),
+        };
+        model.clock += 1000;
+        let first = model.add(change(&model, 1));
+        model.clock -= 100;
+        let second = model.add(change(&model, 2));
+        model.clock -= 100;
+        let third = model.add(change(&model, 3));
+        [&first, &second]
+            .into_iter()
+            .for_each(|id| go_on_without(&mut server, &model, id, Credence::Witnessed));
+        server.push(&model, &third);
+        server.restart();
+        go_on_without(&mut server, &model, &first, Credence::Witnessed);
+        server.push(&model, &second);
+        server.restart();
+
+        server.push(&model, &first);
+        for fork in [&first, &second] {
+            let beside = model.add_after(topic(FOUNDER, "Beside"), std::slice::from_ref(fork), &[]);
+            server.push(&model, &beside);
+            server.assert_agrees(&model);
+            server.restart();
+        }
+    }
+}
+
+#[test]
+fn an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected() {
+    let (mut model, mut server) = with_an_admin(RoomVersion::V11);
+    let fork = model.heads();
+    let rejected = model.add(model.levels(CY, json!({CY: 100})));
+    let citer = model.add_after(topic(BO, "Knitting"), &fork, std::slice::from_ref(&rejected));
+    go_on_without(&mut server, &model, &rejected, Credence::Witnessed);
+    server.push(&model, &citer);
+
+    server.push(&model, &rejected);
+
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_member_changes_nothing_by_citing_what_it_may_have_made_up() {
+    for (credence, is_own_membership) in [(Credence::None, false), (Credence::Plausible, true)] {
+        let (mut model, mut server) = with_an_admin(RoomVersion::V11);
+        let (fork, state) = (model.heads(), model.current());
+        let made_up = [model.add(match is_own_membership {
+            true => member(CY, CY, "join"),
+            false => model.levels(BO, json!({BO: 100, CY: 1})),
+        })];
+        go_on_without(&mut server, &model, &made_up[0], credence);
+
+        let said = model.add_after(message(CY, "Hello"), &fork, &made_up);
+        let rename = model.add_after(member(CY, CY, "join"), &fork, &made_up);
+        [&said, &rename].into_iter().for_each(|id| server.push(&model, id));
+
+        assert!(server.whole(&model, server.engine.status().state.known()) == state);
+        assert!(server.shown(crate::Display::Live).contains(&said));
     }
 }

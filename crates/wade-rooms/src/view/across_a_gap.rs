@@ -8,12 +8,11 @@ use ruma::{ServerName, api::Direction};
 use wade_graph::{Edits, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden};
 use wade_store::rooms::{Display, LogIndex};
 
-use crate::{Result, View, join_boundary::own_state_after, scratch::Scratch};
-
-/// Whether `event` is both deeper and later than `other`. Either alone may be so of an ancestor.
-pub(super) fn seems_newer(event: &Event, other: &Event) -> bool {
-    event.depth() > other.depth() && event.origin_server_ts() > other.origin_server_ts()
-}
+use crate::{
+    Result, View,
+    join_boundary::{own_state_after, seems_newer},
+    scratch::Scratch,
+};
 
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a

@@ -8,6 +8,7 @@ mod history;
 mod join_state;
 mod made_up;
 mod moderators;
+mod outsiders;
 mod overlooked;
 mod peer_state;
 mod policy;
@@ -24,8 +25,8 @@ use std::{ops::Range, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use wade_graph::{
-    Body, Entry, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion,
-    Slot,
+    Body, Entry, Event, EventHash, EventIndex, Graph, LateAuth, Lookup, Node, NodeId, RoomState,
+    RoomVersion, Slot,
 };
 use wade_store::{
     Store, StreamPosition,
@@ -325,6 +326,10 @@ impl Graph for View {
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {
         self.cache.node(id)
+    }
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>> {
+        self.cache.late_auth()
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {

@@ -8,9 +8,8 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
-use super::across_a_gap::seems_newer;
 use crate::full_state::full;
-use crate::{Result, View, scratch::Scratch};
+use crate::{Result, View, join_boundary::seems_newer, scratch::Scratch};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;

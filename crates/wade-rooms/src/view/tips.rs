@@ -21,7 +21,8 @@ const LATEST: usize = 20;
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
     /// A later comer would have to ask for the state at each, so it gets only those that no history
-    /// may ever lead to: the ones still pending here, and while a state is cheap the rejected ones.
+    /// may ever lead to: the ones still pending here, and while a state is cheap those that are
+    /// rejected or set aside.
     pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
         if tips.is_empty() {
             return Ok(Vec::new());
@@ -32,11 +33,15 @@ impl View {
         for tip in tips {
             let copy = self.find_copy_for(server, &tip.event_id())?;
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
-            let stored = self.find(&tip.event_id())?.map(|event| self.meta(event.index));
-            let is_rejected = stored.transpose()?.is_some_and(|meta| meta.is_rejected());
+            let is_left_out = match self.find(&tip.event_id())? {
+                Some(event) => {
+                    self.meta(event.index)?.is_rejected() || self.is_set_aside(&event)?
+                }
+                None => false,
+            };
             let was_there =
                 |tip: &Disclosed| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
-            owed.extend(copy.filter(|tip| is_pending || is_rejected && is_small || was_there(tip)));
+            owed.extend(copy.filter(|tip| is_pending || is_left_out && is_small || was_there(tip)));
         }
         Ok(owed)
     }

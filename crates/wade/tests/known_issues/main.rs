@@ -118,16 +118,12 @@ known_issues! { reviews:
         => "our full state lacks our own user's knock",
     a_lone_resident_makes_our_user_leave
         => "a server without power made the room's only admin leave",
-    a_lost_event_leaves_an_old_head_that_resets_the_state
-        => "our state differs from the resident's",
     a_members_deep_invite_hides_a_ban
         => "Bob is shown the member's invite, and not his ban",
     a_second_users_join_waits_for_its_ancestors
         => "a join that the resident had taken waited for its ancestors",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
-    an_event_counts_that_cites_made_up_power_levels
-        => "an event that cites made-up power levels counts in our state",
     an_invite_waits_for_full_state
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
@@ -135,10 +131,10 @@ known_issues! { reviews:
 }
 
 known_issues! { rooms:
-    a_redaction_that_crosses_a_demotion_splits_servers
-        => "the message reads ['hello', None] on the two servers",
     a_withdrawn_invite_stays_after_the_server_has_left
         => "Carol is still shown the invite",
-    redacted_power_levels_split_the_state
-        => "Carol is `None` at home and `join` away",
+}
+
+fixed! { stand_ins:
+    an_event_counts_that_cites_made_up_power_levels,
 }

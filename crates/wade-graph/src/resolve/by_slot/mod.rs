@@ -136,7 +136,8 @@ impl SlotResolver {
 
         let states = distinct(graph, states)?;
         let conflict = Conflict::between(graph, &states)?;
-        let reader = &Reader { graph: &*graph, version: self.version, memo: &Memo::default() };
+        let memo = Memo::default();
+        let reader = &Reader::new(&*graph, self.version, &memo)?;
         let mut winners = Vec::new();
         for slot in conflict.slots() {
             let versions = conflict.holdings_in(slot);

@@ -68,7 +68,7 @@ impl Surroundings {
         assumptions: &mut BTreeSet<Assumption>,
     ) -> Result<Option<Entry>, Stop<G::Error>> {
         let conflicted = BTreeSet::from_iter(versions.clone().map(|(event, _)| event));
-        let (mut frontier, mut doubtful) = (Frontier::default(), Vec::new());
+        let (mut frontier, mut doubtful) = (Frontier::new(&reader.late), Vec::new());
         versions.for_each(|(event, inputs)| frontier.reach(event, inputs));
         while let Some((event, inputs)) = frontier.pop() {
             if !inputs.is_full() && !conflicted.contains(&event) {

@@ -2,6 +2,7 @@
 
 pub(super) mod ancestry;
 pub(super) mod authorize;
+mod crossed_redactions;
 pub(super) mod history;
 pub(super) mod lineage;
 pub(super) mod redaction;

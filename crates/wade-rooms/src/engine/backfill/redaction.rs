@@ -1,7 +1,9 @@
 //! Whether the sender of a redaction still had the power when it came.
 //!
-//! A demoted moderator can choose old parents and old auth events, so neither says. A server that
-//! is there asks its current state. One that comes later works out what that state was.
+//! A demoted moderator can choose old parents and old auth events, so neither says. What counts is
+//! the newest levels that do not descend from the redaction. A server that is there asks its current
+//! state, and [asks again](super::crossed_redactions) when that changes. One that comes later works
+//! out what that state was.
 
 use std::collections::BTreeMap;
 
@@ -37,13 +39,16 @@ impl Engine {
     /// Checks a redaction that [claims power](Self::claims_power_to_redact) against the levels in
     /// force.
     pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
+        let (room, is_too_late) = (self.cache().number, self.is_too_late(redaction, in_force)?);
+        self.buffer.batch.set_room_field(room, &too_late_field(redaction.index), &is_too_late);
+        self.review_if_levels_are_redacted_by(redaction)
+    }
+
+    pub(super) fn is_too_late(&self, redaction: &Event, in_force: Levels) -> Result<bool> {
         let cited = cited_levels(&self.buffer, redaction)?;
         let others = redaction.auth.iter().copied().filter(|&index| Some(index) != cited);
         let actual = AuthEvents::load(&self.buffer, &Vec::from_iter(others.chain(in_force)))?;
-        let is_too_late = !actual.may_redact(self.version, redaction.sender());
-        let room = self.cache().number;
-        self.buffer.batch.set_room_field(room, &too_late_field(redaction.index), &is_too_late);
-        Ok(())
+        Ok(!actual.may_redact(self.version, redaction.sender()))
     }
 }
 
@@ -69,18 +74,8 @@ impl LevelsInForce {
 
     /// Gives the levels in force when `event` came, and hands them on to its parents.
     pub(crate) fn pass(&mut self, buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
-        let cited = cited_levels(buffer, event)?;
-        let mut levels = self.0.remove(event.id()).unwrap_or(cited);
-        if event.slot() == Some(Slot::of(StateEventType::RoomPowerLevels)) {
-            // Only a change that led to these levels counts. Anyone can make others on a fork.
-            let mut earlier = levels;
-            while let Some(index) = earlier.filter(|&index| index > event.index) {
-                earlier = cited_levels(buffer, &*buffer.event(index)?)?;
-            }
-            if earlier == Some(event.index) {
-                levels = cited;
-            }
-        }
+        let levels = levels_before(buffer, event, self.at(buffer, event)?)?;
+        self.0.remove(event.id());
         self.reach(event.prev_events(), levels);
         Ok(levels)
     }
@@ -90,7 +85,20 @@ impl LevelsInForce {
     }
 }
 
-fn cited_levels(buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
+/// The newest of `levels` and those that led to them, once we have gone back past `event`.
+pub(super) fn levels_before(buffer: &WriteBuffer, event: &Event, levels: Levels) -> Result<Levels> {
+    if event.slot() != Some(Slot::of(StateEventType::RoomPowerLevels)) {
+        return Ok(levels);
+    }
+    // Only a change that led to these levels counts. Anyone can make others on a fork.
+    let mut earlier = levels;
+    while let Some(index) = earlier.filter(|&index| index > event.index) {
+        earlier = cited_levels(buffer, &*buffer.event(index)?)?;
+    }
+    if earlier == Some(event.index) { cited_levels(buffer, event) } else { Ok(levels) }
+}
+
+pub(super) fn cited_levels(buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
     let cited = AuthEvents::load(buffer, &event.auth)?;
     Ok(cited.in_slot(Slot::of(StateEventType::RoomPowerLevels)).map(|levels| levels.index))
 }

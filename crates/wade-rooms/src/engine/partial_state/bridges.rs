@@ -85,6 +85,9 @@ impl Engine {
 
     /// `child` leaves the graph, so its parents are of no more use.
     pub(crate) fn forget_bridge(&mut self, child: &Event) {
+        if self.outlived.contains_key(&child.index) {
+            self.outlived.remove(&child.index);
+        }
         for id in child.prev_events() {
             if let Some(parent) = EventHash::of(id)
                 && self.bridges.0.contains(&(parent, child.index))
@@ -113,6 +116,11 @@ impl Engine {
         for &child in &children {
             if let Some(row) = self.first_row_to_follow(child)? {
                 self.reconsider_ancestors(parent, row)?;
+                // Until now we could not tell what a change of the levels in the gap descends from.
+                if let Some(then) = self.buffer.log_row(row)?.and_then(|row| row.state.full()) {
+                    let heads = self.heads.indexes().collect();
+                    self.weigh_crossed_redactions(heads, then.state(), self.current.state())?;
+                }
             }
         }
         self.check_bridges(children)
@@ -147,6 +155,7 @@ impl Engine {
     fn check_bridges(&mut self, children: BTreeSet<EventIndex>) -> Result<()> {
         for child in children {
             let event = self.buffer.event(child)?;
+            self.restore_outlived_if_filled(&event)?;
             if let Some(supplied_state) = self.buffer.meta(child)?.supplied_state
                 && let Some(derived) = self.derive_now(AuthMode::Full, &event)?
                 && supplied_state.digest(&self.buffer)? != derived.state.digest(&self.buffer)?

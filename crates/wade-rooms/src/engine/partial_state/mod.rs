@@ -1,6 +1,7 @@
 //! Joining before we have the room's state, and correcting our verdicts once we have it.
 
 pub(super) mod bridges;
+pub(super) mod disowned_auth;
 pub(super) mod forgery;
 pub(super) mod from_creation;
 pub(super) mod gather;

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use ruma::api::Direction;
+use ruma::{api::Direction, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::{
@@ -110,6 +110,8 @@ struct Reauthorization {
     without_state: Vec<EventIndex>,
     /// The backfilled rows that rest on the state at the join, and have yet to be looked at.
     history: Range<LogIndex>,
+    /// The state before the last row, if that has power levels which redactions may have crossed.
+    before_new_levels: Option<State>,
 }
 
 /// What re-authorization knows of the state before an event.
@@ -142,6 +144,7 @@ impl Engine {
     /// Re-authorizes at least a little, and goes on while there is time. Call it first in a turn: it
     /// reads the log and the checkpoints from disk.
     pub(crate) fn reauthorize_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+        self.review_redacted_levels()?;
         self.reauthorize_some()?;
         while self.reauth.rewind.is_none() && self.reauth.has_work() && has_time() {
             self.reauthorize_some()?;
@@ -165,6 +168,7 @@ impl Engine {
                 behind,
                 without_state,
                 history,
+                before_new_levels: None,
             });
             self.reauth.until = Some(next);
         }
@@ -176,6 +180,11 @@ impl Engine {
         let rows = cache.store.log(cache.number, rest, forward, all, cache.tuning.reauth_rows)?;
         cache.preload(rows.iter().map(|row| row.event))?;
         for row in rows {
+            if let Some(old) = reauth.before_new_levels {
+                let Some(new) = self.state_so_far(&mut reauth)? else { break };
+                self.weigh_crossed_redactions(reauth.heads.indexes().collect(), old, new)?;
+                reauth.before_new_levels = None;
+            }
             let start = LogIndex::start_of(row.log_index.participation());
             if row.log_index == start {
                 (reauth.heads, reauth.behind) = Default::default();
@@ -319,6 +328,10 @@ impl Engine {
                 let after = Basis::firm(auth_result.after);
                 reauth.heads.add(row.event, after, self.author(&event), &predecessors);
             }
+            self.drop_outlived(&mut reauth.heads, &event, row.log_index)?;
+            if *event.kind() == TimelineEventType::RoomPowerLevels {
+                reauth.before_new_levels = Some(auth_result.before);
+            }
         }
         Ok(())
     }
@@ -387,6 +400,9 @@ impl Engine {
         }
         let current = self.resolve_now(&self.heads.merge())?;
         self.current.set(current);
+        if let Some(old) = reauth.before_new_levels {
+            self.weigh_crossed_redactions(self.heads.indexes().collect(), old, current)?;
+        }
         self.turn_full(&reauth.without_state)?;
         self.add_hidden_destinations()?;
         self.check_all_bridges()?;

@@ -260,8 +260,12 @@ impl Engine {
             *self.supplied.was_corrected = true;
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
-            self.reauthorize_from(match self.supplied.earlier.get(&supplied_at) {
-                Some(&participation) => LogIndex::start_of(participation),
+            // An event that was added to the graph again after a rejoin still has its first row.
+            let first = meta.log_index.map(LogIndex::participation);
+            let first = first.filter(|&it| it < self.log.participation());
+            let earlier = self.supplied.earlier.get(&supplied_at).copied();
+            self.reauthorize_from(match earlier.into_iter().chain(first).min() {
+                Some(participation) => LogIndex::start_of(participation),
                 None => meta.log_index.filter(|_| !is_old).unwrap_or(self.log.start()),
             });
         }

@@ -120,8 +120,9 @@ impl Engine {
     /// Whether `event` may be an ancestor of our join, and so may have descendants that we will
     /// never see. Such an event is not a head, and counts only once a later event cites it.
     ///
-    /// No clock enters this and it is never revised. So a server with a shallower join has every
-    /// head that we have, and can [merge](crate::Room::merge_heads) those that we leave out.
+    /// No clock enters this. So a server with a shallower join has every head that we have, and can
+    /// [merge](crate::Room::merge_heads) those that we leave out. It is revised only in place of a
+    /// merge that we may not send.
     fn is_below_join(&mut self, event: &Event) -> Result<bool> {
         if self.is_join_parent(event) {
             return Ok(true);
@@ -194,8 +195,13 @@ impl Engine {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);
         }
-
-        Ok(())
+        if self.mode() != AuthMode::Full {
+            return Ok(());
+        }
+        let mut heads = self.heads.take();
+        let outcome = self.drop_outlived(&mut heads, event, self.log.end());
+        *self.heads = heads;
+        outcome
     }
 
     pub(crate) fn author(&self, event: &Event) -> Author {

@@ -25,8 +25,14 @@ impl Engine {
             if let Some(first) = self.buffer.meta(cited)?.first_cited {
                 self.reauthorize_from(first);
             }
-            let citers = self.buffer.citers(cited, after)?;
+            let mut citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));
+            for late in
+                Vec::from_iter(self.buffer.late_auth.citers(cited).filter(|_| after == cited))
+            {
+                self.reauthorize_at(late)?;
+                citers.push(late);
+            }
             for citer in citers {
                 if self.reassess(&*self.buffer.event(citer)?)? {
                     unvisited.push((citer, citer));
@@ -49,8 +55,10 @@ impl Engine {
 
     /// Checks it against its auth events again, and says whether the verdict changed.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
-        let fails_auth_events =
-            self.forgeries.contains(&event.index) || self.check_cited(event, &event.auth)?.is_err();
+        let auth = self.buffer.late_auth.of(event).to_vec();
+        let fails_auth_events = self.forgeries.contains(&event.index)
+            || self.disowned.contains_key(&event.index)
+            || self.check_cited(event, &auth)?.is_err();
         let before = self.buffer.meta(event.index)?;
         if before.fails_auth_events != fails_auth_events {
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = fails_auth_events)?;
@@ -69,13 +77,19 @@ impl Engine {
         self.merges.forget();
         self.reauth.record_restored();
         self.reassess(&event)?;
+        self.reauthorize_at(index)?;
+        self.cascade(index)
+    }
+
+    /// Has the log re-authorized from wherever `index` may first have counted.
+    pub(super) fn reauthorize_at(&mut self, index: EventIndex) -> Result<()> {
         let meta = self.buffer.meta(index)?;
-        if self.is_boundary_event(&event) {
+        if self.is_boundary_event(&self.buffer.event(index)?.pdu) {
             // It may be in the auth chain of a peer-supplied state, and so in any merge.
             self.reauthorize_from(self.log.floor());
         } else if let Some(log_index) = meta.log_index.filter(|_| meta.under_full_state.is_some()) {
             self.reauthorize_from(log_index);
         }
-        self.cascade(index)
+        Ok(())
     }
 }

@@ -202,6 +202,18 @@ impl Heads {
         self.states.values().map(|&(state, _)| state)
     }
 
+    pub(crate) fn with_states(&self) -> impl Iterator<Item = (EventIndex, State)> {
+        self.indexes().zip(self.states())
+    }
+
+    /// The other heads are taken to descend from these.
+    pub(crate) fn give_up(&mut self, heads: &[EventIndex]) {
+        self.states.retain(|head, _| !heads.contains(head));
+        if self.own.extract_if(.., |own| heads.contains(own)).count() > 0 {
+            self.own.extend(self.states.keys());
+        }
+    }
+
     pub(crate) fn merge(&self) -> Merge {
         Merge::from_iter(self.states()).partial_since(self.partial_since)
     }

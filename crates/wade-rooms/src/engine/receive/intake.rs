@@ -328,6 +328,7 @@ impl Engine {
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
+        self.reclaim_if_state_is_known(event)?;
         // What it cites may have been cleared since, and no index leads from there to a message.
         if self.buffer.meta(event.index)?.fails_auth_events && self.reassess(event)? {
             self.cascade(event.index)?;
@@ -345,6 +346,7 @@ impl Engine {
         // Anyone can send an event that fails its own auth events. It gets no work done for it
         // until one that passes them descends from it.
         let deserves_work = !meta.fails_auth_events
+            || self.awaits_a_verdict(event.index)
             || self.pending.is_cited(event.id())
             || self.is_bridged(event.hash());
         if meta.supplied_state.is_none() && self.would_crowd_the_heads(event)? {

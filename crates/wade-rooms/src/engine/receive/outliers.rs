@@ -63,6 +63,7 @@ impl Engine {
         {
             self.buffer.restore(index, Pdu::clone(event))?;
             self.reconsider_restored(index)?;
+            self.review_if_levels(&*self.buffer.event(index)?);
         }
         if is_unproven && event.is_proven() {
             self.prove(index, event)?;
@@ -112,6 +113,10 @@ impl Engine {
                 }
             }
         }
+        if self.cache().store.may_be_targeted(event.hash()) {
+            self.review_if_levels(&event);
+        }
+        self.follow_stand_ins(&event)?;
         self.wake_waiters_of(&event)?;
         Ok(event)
     }

@@ -5,13 +5,14 @@
 //! it. As a head it would resolve an old state into the present one, which can put every member out
 //! who joined before the room was closed. [`super::raced_heads`] applies the same test to heads.
 //!
-//! The order of arrival decides what is set aside, so two things keep that as little as is safe. A
-//! tip that would change nothing is merged away. And a tip counts after all once its server is in
-//! the room, whose members can cite old parents anyway.
+//! The order of arrival decides what is set aside, so three things keep that as little as is safe. A
+//! tip that would change nothing is merged away. A tip counts after all once its server is in the
+//! room, whose members can cite old parents anyway, or once what kept it out has been undone. And
+//! nobody is kept out by a join rule that they have the rank to change.
 
 use std::collections::BTreeSet;
 
-use ruma::ServerName;
+use ruma::{ServerName, events::StateEventType};
 use wade_graph::{
     AuthEvents, Digest, Event, EventIndex, Graph, Lookup, Membership, Prefix, Slot, State,
     repeats_first_join,
@@ -20,7 +21,7 @@ use wade_store::rooms::{AuthResult, LogIndex, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
-    heads::{Heads, MAX_PARENTS, Predecessors},
+    heads::{Author, Heads, MAX_PARENTS, Predecessors},
     resolve::Merge,
 };
 use crate::{Result, engine::Engine, fair_list::LastingTips};
@@ -53,9 +54,9 @@ impl Engine {
     /// `event`.
     pub(crate) fn lets_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
         match mode {
-            AuthMode::Full => {
-                Ok(self.has_server_of(state, event)? || !self.soft_fails_against(event, state)?)
-            }
+            AuthMode::Full => Ok(self.has_server_of(state, event)?
+                || !self.soft_fails_against(event, state)?
+                || self.outranks_the_closer(state, event)?),
             AuthMode::Provisional { .. } => self.seems_to_let_in(mode, state, event),
         }
     }
@@ -63,6 +64,28 @@ impl Engine {
     fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
         let Some(author) = event.author() else { return Ok(false) };
         Ok(state.tally(&self.buffer, Prefix::server(author))?.joined > 0)
+    }
+
+    /// Whether the sender's server has a moderator who has neither left nor been removed, and who is
+    /// not below whoever set the join rule. If that one's join crosses a closing and they then ban
+    /// the closer, each side has put the other out, and one of the two must give way.
+    fn outranks_the_closer(&self, state: State, event: &Event) -> Result<bool> {
+        use StateEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
+        let settings = [RoomCreate, RoomPowerLevels, RoomJoinRules].map(Slot::of);
+        let settings = settings.iter().filter_map(|&it| state.event(&self.buffer, it).transpose());
+        let settings = settings.collect::<Result<AuthEvents>>()?;
+        let Some(rule) = settings.in_slot(Slot::of(RoomJoinRules)) else { return Ok(false) };
+        let power = |user| settings.power_of(self.version, user);
+        let moderators = settings.moderators(self.version);
+        for user in moderators.iter().filter(|it| Some(it.server_name()) == event.author()) {
+            let membership =
+                state.get(&self.buffer, Slot::member(user))?.and_then(|it| it.membership);
+            if !matches!(membership, Some(Membership::Leave | Membership::Ban)) {
+                // They come in order of rank.
+                return Ok(power(user) >= power(rule.sender()));
+            }
+        }
+        Ok(false)
     }
 
     /// A partial state takes a sender's word for a membership that it omits. That is enough for a
@@ -191,8 +214,8 @@ impl Engine {
     }
 
     /// Makes a head of each tip whose server is now in the room, or that the state allows and that
-    /// goes on from a head. To be allowed is not enough: a room that is opened again would then be
-    /// reset by whatever was planted while it was closed.
+    /// cannot have been planted. To be allowed is not enough: a room that is opened again would then
+    /// be reset by whatever was planted while it was closed.
     fn readmit(&mut self, tips: &[(EventIndex, AuthResult)]) -> Result<bool> {
         if self.outsiders.readmitted.0 != self.log.end() {
             self.outsiders.readmitted = (self.log.end(), BTreeSet::new());
@@ -203,7 +226,10 @@ impl Engine {
             // One that was readmitted just now may descend from it.
             if self.tips.lasting().server_of(tip.hash()).is_some()
                 && (self.has_server_of(state, &tip)?
+                    || self.outranks_the_closer(state, &tip)?
                     || (self.follows_a_head(&tip)?
+                        || self.enters_as_it_would_now(state, &tip)?
+                        || self.author(&tip) == Author::Ours && tip.author().is_some()
                         || self.is_unsigned_in_a_members_name(state, &tip)?)
                         && self.lets_in(AuthMode::Full, state, &tip)?)
                 && self.outsiders.readmitted.1.insert(tip.index)
@@ -214,6 +240,25 @@ impl Engine {
             }
         }
         Ok(has_any)
+    }
+
+    /// Whether the sender came in by the join rule that `state` has, and from the membership that it
+    /// has. So whatever kept them out has lost in resolution, and not merely been replaced.
+    fn enters_as_it_would_now(&self, state: State, event: &Event) -> Result<bool> {
+        let (member, rules) =
+            (Slot::member(event.sender()), Slot::of(StateEventType::RoomJoinRules));
+        let (mut event, present) =
+            (self.buffer.event(event.index)?, state.get(&self.buffer, member)?);
+        for _ in 0..MAX_FOLLOWED {
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            let entry = |slot| cited.in_slot(slot).and_then(|it| it.entry());
+            if entry(member) == present {
+                return Ok(entry(rules) == state.get(&self.buffer, rules)?);
+            }
+            let Some(earlier) = cited.in_slot(member) else { break };
+            event = earlier.clone();
+        }
+        Ok(false)
     }
 
     /// Such an invite would count if it came now and were allowed, so an earlier copy must too.
@@ -300,7 +345,8 @@ impl Engine {
         Ok(parents)
     }
 
-    fn digest_after(&mut self, parents: &[EventIndex]) -> Result<Option<Digest>> {
+    /// `None` if it is costly to find out.
+    pub(crate) fn digest_after(&mut self, parents: &[EventIndex]) -> Result<Option<Digest>> {
         let merge = self.merge_of(parents)?;
         self.resolve_if_cheap(&merge)?.map(|state| state.digest(&self.buffer)).transpose()
     }

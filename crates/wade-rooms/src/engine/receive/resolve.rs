@@ -8,8 +8,8 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use wade_graph::{
-    Event, EventIndex, Graph, GraphMut, Memo, Node, NodeId, Resolution, RoomVersion, SlotResolver,
-    State, resolve_partial,
+    Event, EventIndex, Graph, GraphMut, LateAuth, Memo, Node, NodeId, Resolution, RoomVersion,
+    SlotResolver, State, resolve_partial,
 };
 
 use super::merge_queue::{MergeQueue, Payer, Waiter};
@@ -280,6 +280,10 @@ impl Graph for Metered<'_> {
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>, Stop> {
         self.read(|buffer| buffer.node(id))
+    }
+
+    fn late_auth(&self) -> Result<Arc<LateAuth>, Stop> {
+        Ok(self.buffer.late_auth.clone())
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Stop> {

@@ -2,11 +2,19 @@
 //!
 //! It may be a forgery, so it is not stored, and nothing can rest on it. An event that cites it is
 //! stored as if it cited our own entry in that slot, which its sender was free to cite anyway.
+//!
+//! Servers that lack the event reject whatever cites it. So a change of state gets a stand-in only if
+//! the event has some [`Credence`]. If the key turns up, that change is authorized and resolved by
+//! [what it really cites](wade_graph::LateAuth).
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use ruma::{OwnedEventId, events::StateEventType};
-use wade_graph::{Listed, Pdu, Slot};
+use wade_graph::{Event, EventHash, EventIndex, Graph, LateAuth, Listed, Pdu, Slot};
+use wade_store::rooms::LogIndex;
 
 use super::outliers::Authorizers;
 use crate::{Result, engine::Engine};
@@ -14,18 +22,38 @@ use crate::{Result, engine::Engine};
 /// The searches that found them go on, and report them again after a restart or an overflow.
 const MAX_KEYLESS: usize = 4096;
 
+/// The lists of stand-ins are saved whole. Beyond this many, waiting or replaced, one stays for good.
+const MAX_REPLACED: usize = 16_384;
+
+/// What speaks for an event that no key verifies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Credence {
+    /// Whoever cites it may have made it up.
+    None,
+    /// It may be the work of a server that cannot be reached.
+    Plausible,
+    /// A witness other than its own server has it.
+    Witnessed,
+}
+
 /// The state events that peers serve and that no key verifies, each with its slot.
-pub(crate) type Keyless = HashMap<OwnedEventId, Slot>;
+pub(crate) type Keyless = HashMap<OwnedEventId, (Slot, Credence)>;
+
+/// Each such event, with the changes of state that are stored with a stand-in for it, and where the
+/// log ended when the first was.
+pub(crate) type StandIns = BTreeMap<EventHash, (Vec<EventIndex>, LogIndex)>;
 
 impl Engine {
     /// See [`crate::Room::go_on_without`].
-    pub(crate) fn go_on_without(&mut self, events: Vec<Listed>) {
+    pub(crate) fn go_on_without(&mut self, events: Vec<(Listed, Credence)>) {
         if self.keyless.len() + events.len() > MAX_KEYLESS {
             self.keyless.clear();
         }
-        for Listed { hash, slot, .. } in events {
+        for (Listed { hash, slot, .. }, credence) in events {
             let id = hash.event_id();
-            if self.keyless.insert(id.clone(), slot).is_none() {
+            let known = self.keyless.get(&id).map(|&(_, credence)| credence);
+            self.keyless.insert(id.clone(), (slot, credence.max(known.unwrap_or(credence))));
+            if known.is_none() {
                 tracing::warn!(
                     room = %self.cache().id, event = %id,
                     "no key verifies this change of state, so it does not count until its server or one in `federation.notaries` gives one"
@@ -47,7 +75,7 @@ impl Engine {
         for id in pdu.authorizers(self.version) {
             match (self.buffer.find(&id)?, self.keyless.get(&id)) {
                 (Some(index), _) => auth.push(index),
-                (None, Some(&slot)) if slot != Slot::of(StateEventType::RoomCreate) => {
+                (None, Some(&(slot, credence))) if may_do_without(pdu, slot, credence) => {
                     auth.extend(self.current.state().get(&self.buffer, slot)?.map(|it| it.event));
                 }
                 (None, _) => return Ok(found),
@@ -55,4 +83,46 @@ impl Engine {
         }
         Ok(if self.check_cited(pdu, &auth)?.is_ok() { Ok(auth) } else { found })
     }
+
+    /// `event` has just been stored. It may have stand-ins, and it may be what others stood in for.
+    pub(super) fn follow_stand_ins(&mut self, event: &Event) -> Result<()> {
+        for id in event.auth_events().iter().filter(|_| event.state_key().is_some()) {
+            if self.keyless.contains_key(id)
+                && self.buffer.find(id)?.is_none()
+                && let Some(cited) = EventHash::of(id)
+                && self.stand_ins.values().map(|(citers, _)| citers.len()).sum::<usize>()
+                    + self.buffer.late_auth.count()
+                    < MAX_REPLACED
+            {
+                self.stand_ins
+                    .entry(cited)
+                    .or_insert((Vec::new(), self.log.end()))
+                    .0
+                    .push(event.index);
+            }
+        }
+        // Asking first spares us saving a list that has not changed.
+        if !self.stand_ins.contains_key(&event.hash()) {
+            return Ok(());
+        }
+        let (citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
+        let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
+        late_auth.add(&self.buffer, event, &citers)?;
+        *self.buffer.late_auth = Arc::new(late_auth);
+        self.merges.forget();
+        if since < self.log.end() {
+            self.reauthorize_from(since);
+        }
+        self.cascade(event.index)
+    }
+}
+
+fn may_do_without(citer: &Pdu, slot: Slot, credence: Credence) -> bool {
+    let needed = match citer.state_key() {
+        None => Credence::None,
+        // Its server can be reached, and could make this one up. Our ban of that user would cite it.
+        Some(_) if slot == Slot::member(citer.sender()) => Credence::Witnessed,
+        Some(_) => Credence::Plausible,
+    };
+    credence >= needed && slot != Slot::of(StateEventType::RoomCreate)
 }

@@ -58,6 +58,10 @@ impl Engine {
         for change in old.known().diff(&self.buffer, new.known(), self.local_prefix())? {
             self.record_membership(change, new)?;
         }
+        if !old.is_partial() && !new.is_partial() {
+            let heads = self.heads.indexes().collect();
+            self.weigh_crossed_redactions(heads, old.known(), new.known())?;
+        }
         // A join and the end of a resync replace all the destinations at once, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
             let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;

@@ -50,7 +50,29 @@ impl Engine {
                 outcome => return outcome.map(|event| event.id().to_owned()),
             }
         }
+        self.count_without_merging(&parents)?;
         Err(refusal)
+    }
+
+    /// None of our users may send. The branches below our join that we would have cited become heads
+    /// instead, as they are for the servers that joined earlier. If that would change nothing they are
+    /// left out, since as heads they would be resolved with every later state.
+    fn count_without_merging(&mut self, parents: &[EventIndex]) -> Result<()> {
+        if self.digest_after(parents)? == Some(self.current.state().digest(&self.buffer)?) {
+            return Ok(());
+        }
+        for &parent in parents {
+            let meta = self.buffer.meta(parent)?;
+            if let Some(row) = meta.log_index.filter(|&row| row > self.log.start())
+                && meta.below_join
+                && self.heads.is_uncounted(parent)
+                && !self.is_join_parent(&self.buffer.event(parent)?.pdu)
+            {
+                self.buffer.amend(parent, |meta| meta.below_join = false)?;
+                self.reauthorize_from(row);
+            }
+        }
+        Ok(())
     }
 
     /// Our moderators come first, since in some rooms nobody else may send.

@@ -3,13 +3,13 @@
 mod attacks;
 
 use ruma::{OwnedEventId, server_name};
-use wade_graph::RoomVersion;
+use wade_graph::{Draft, RoomVersion};
 use wade_store::{Limits, Sqlite, Store};
 
 use self::attacks::{ATTACKS, BOB, CAROL, MAL, OUT, Story, join, leave, rule, say};
 use super::{
-    latecomers::ADA,
-    model::{FOUNDER, Model, member, reissued, topic},
+    latecomers::{ADA, ada_joins, chatter},
+    model::{FOUNDER, Model, draft, member, reissued, topic},
     server::Server,
 };
 
@@ -277,14 +277,122 @@ fn a_join_across_a_gap_in_which_the_room_was_opened_counts_once_the_gap_is_fille
     server.assert_agrees(&story.model);
 }
 
-/// Bob closes the room while Ada, who outranks him, joins through a resident that then dies, and bans
-/// him. Each server sees just what it would if the other were citing old parents on purpose.
+#[test]
+fn a_join_that_crossed_a_ban_counts_if_the_ban_is_undone() {
+    for (version, length) in VERSIONS.into_iter().flat_map(|v| [(v, 1), (v, 3)]) {
+        let mut story = Story::new(version);
+        let levels = story.model.levels(FOUNDER, serde_json::json!({BOB: 50}));
+        let fork = story.then([join(BOB), levels]);
+        story.then([member(BOB, CAROL, "ban")]);
+        story.fork(&[&fork], [join(CAROL), join(CAROL), say(CAROL)].into_iter().take(length));
+        story.fork(&[&fork], [story.model.levels(FOUNDER, serde_json::json!({}))]);
+        let mut server = adas(&story);
+
+        push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+
+        let state = server.whole(&story.model, server.engine.status().state.known());
+        assert!(state == story.model.current());
+    }
+}
+
+/// Those who hear of the opening first count Ada's message and with it her join, and so must her own server.
+#[test]
+fn our_own_join_that_lost_to_a_closing_counts_if_the_room_is_opened_again() {
+    let mut story = Story::new(RoomVersion::V11);
+    let mut server = adas(&story);
+    server.send(&mut story.model, say(ADA)).unwrap();
+    let before = story.model[&story.adas_join].event.prev_events()[0].clone();
+    let closing = story.fork(&[&before], [say(FOUNDER), rule(FOUNDER, "knock")]);
+    story.fork(&[&closing, &story.tip()], [say(FOUNDER), rule(FOUNDER, "public")]);
+
+    for id in &story.attack {
+        server.push(&story.model, id);
+        server.resync(&story.model);
+    }
+
+    let state = server.whole(&story.model, server.engine.status().state.known());
+    assert!(state == story.model.current());
+}
+
+/// Only Carol's own server has merged the demotion, which is shallower than Ada's join.
+#[test]
+fn a_witness_that_counts_what_we_set_aside_leads_us_to_the_branch_that_undoes_a_kick() {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    [BOB, CAROL].into_iter().for_each(|user| drop(model.add(join(user))));
+    let fork = [model.add(model.levels(FOUNDER, serde_json::json!({BOB: 50})))];
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let kick = model.add(member(BOB, CAROL, "leave"));
+    let demotion = model.add_after(model.levels(FOUNDER, serde_json::json!({})), &fork, &[]);
+    let merge = model.add(say(CAROL));
+    for id in [&kick, &merge] {
+        server.push(&model, id);
+        server.resync(&model);
+    }
+    assert!(has_state_after(&server, &model, &kick));
+
+    let mut heads = server.view().through_outsiders(vec![merge]).unwrap();
+    heads.sort_by_key(|id| model.number(id));
+    assert_eq!(heads, [kick, demotion.clone()]);
+    server.cite_on_a_witnesses_word(&mut model, &demotion);
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}
+
+#[test]
+fn what_is_set_aside_reaches_a_plain_server_that_joins_later() {
+    let mut story = Story::new(RoomVersion::V11);
+    let old = story.then([join(MAL)]);
+    story.then([member(FOUNDER, MAL, "ban"), say(FOUNDER), say(FOUNDER)]);
+    let name = draft(MAL, "m.room.name", Some(""), serde_json::json!({"name": "Knitting"}));
+    let aside = story.fork(&[&old], [name]);
+    let mut server = adas(&story);
+    push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+
+    let late = story.then([join(BOB)]);
+    server.push(&story.model, &late);
+
+    assert_eq!(server.tips_for("north"), [aside]);
+}
+
+#[test]
+fn a_moderator_who_has_never_joined_cannot_get_past_a_closing_by_a_higher_one() {
+    let mut story = Story::new(RoomVersion::V11);
+    let old = story.close([]);
+    story.then([story.model.levels(FOUNDER, serde_json::json!({OUT: 50}))]);
+    story.fork(&[&old], [join(OUT)]);
+    let mut server = adas(&story);
+
+    push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
+
+    assert!(has_state_after(&server, &story.model, &story.tip()));
+}
+
+#[test]
+fn servers_agree_after_each_has_put_the_other_out_during_a_partition() {
+    assert!(agree_after_putting_each_other_out([]));
+}
+
+/// Each server sees just what it would if the other were citing old parents on purpose: Bob's an admin
+/// who has left and would ban him, and Ada's a banned moderator who backdates a closing.
 #[test]
 #[should_panic(expected = "known issue: two servers that put each other out never agree again")]
-fn servers_agree_after_each_has_put_the_other_out_during_a_partition() {
+fn they_agree_too_if_one_of_the_two_had_left_the_room_before() {
+    assert!(
+        agree_after_putting_each_other_out([join(ADA), leave(ADA)]),
+        "known issue: two servers that put each other out never agree again"
+    );
+}
+
+/// Bob closes the room while Ada, who outranks him, joins through a resident that then dies, and bans
+/// him.
+fn agree_after_putting_each_other_out(earlier: impl IntoIterator<Item = Draft>) -> bool {
     let mut model = Model::new(RoomVersion::V11, 1);
     model.add(model.levels(FOUNDER, serde_json::json!({ADA: 75, BOB: 50})));
+    earlier.into_iter().for_each(|draft| drop(model.add(draft)));
     let [bobs_join, adas_join] = [BOB, ADA].map(|user| model.add(join(user)));
+    let start = model.number(&adas_join);
     let mut servers = [bobs_join, adas_join].map(|join| joined_by(&model, &join));
     servers.iter_mut().for_each(|server| server.resync(&model));
     servers[0].send(&mut model, rule(BOB, "invite")).unwrap();
@@ -292,7 +400,7 @@ fn servers_agree_after_each_has_put_the_other_out_during_a_partition() {
 
     for _ in 0..3 {
         for server in &mut servers {
-            let all = model.order[6..].to_vec();
+            let all = model.order[start..].to_vec();
             push(server, &model, &all);
             server.resync(&model);
             server.merge_any_fork(&mut model);
@@ -300,5 +408,5 @@ fn servers_agree_after_each_has_put_the_other_out_during_a_partition() {
     }
 
     let [bobs, adas] = servers.map(|it| it.whole(&model, it.engine.status().state.known()));
-    assert_eq!(bobs, adas, "known issue: two servers that put each other out never agree again");
+    bobs == adas
 }

@@ -1,0 +1,116 @@
+//! Heads from before a gap, which the event after the gap most likely descends from.
+//!
+//! While the gap is open we cannot see that it does. To resolve such a head with its own future can
+//! undo what has happened since: it puts out whoever joined a room that has been closed again. So
+//! where that would change the state, the head is *outlived*, and is a tip until the gap is filled.
+
+use std::collections::BTreeMap;
+
+use ruma::events::StateEventType::RoomPowerLevels;
+use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, Slot, State, cites};
+use wade_store::rooms::LogIndex;
+
+use super::{authorize::AuthMode, heads::Heads, resolve::Merge};
+use crate::{Result, engine::Engine, join_boundary::seems_newer};
+
+/// The changes are read and resolved on the room's writer.
+const MOST_CHANGES: usize = 4096;
+/// Each may stay for good, and is looked at for every event.
+const MOST_BRIDGES: usize = 8;
+
+/// The [bridges](crate::engine::partial_state::bridges) that have outlived heads, with those heads.
+pub(crate) type Outlived = BTreeMap<EventIndex, Vec<EventHash>>;
+
+impl Engine {
+    /// `event` has just come to count among `heads`, in `row`. The events before a lost one may come
+    /// after those that follow it, so it may be outlived itself.
+    pub(crate) fn drop_outlived(
+        &mut self,
+        heads: &mut Heads,
+        event: &Event,
+        row: LogIndex,
+    ) -> Result<()> {
+        if self.buffer.meta(event.index)?.supplied_state.is_some() && !self.is_boundary_event(event)
+        {
+            return self.drop_outlived_by(event, heads, heads.with_states().collect());
+        }
+        for bridge in Vec::from_iter(self.outlived.keys().copied()) {
+            let its_row = self.buffer.meta(bridge)?.log_index;
+            if its_row.is_some_and(|it| it < row && it.participation() == row.participation()) {
+                let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
+                self.drop_outlived_by(&*self.buffer.event(bridge)?, heads, new)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn drop_outlived_by(
+        &mut self,
+        bridge: &Event,
+        heads: &mut Heads,
+        candidates: Vec<(EventIndex, State)>,
+    ) -> Result<()> {
+        let Some(result) = self.buffer.meta(bridge.index)?.under_full_state else { return Ok(()) };
+        let (mut past, mut states) = (Vec::new(), vec![result.before]);
+        for (head, state) in candidates {
+            let head = self.buffer.event(head)?;
+            if seems_newer(bridge, &head) && self.is_wholly_before(&head, state, result.before)? {
+                past.push(head);
+                states.push(state);
+            }
+        }
+        if past.is_empty()
+            || past.len() == heads.indexes().count()
+            || self.parents(AuthMode::Full, bridge)?.is_some()
+            || self.resolve_now(&Merge::from_iter(states))?.digest(&self.buffer)?
+                == result.before.digest(&self.buffer)?
+        {
+            return Ok(());
+        }
+        heads.give_up(&Vec::from_iter(past.iter().map(|head| head.index)));
+        past.iter().try_for_each(|head| self.add_lasting_tip(head))?;
+        let is_tip = |hash: &EventHash| self.tips.lasting().server_of(*hash).is_some();
+        let outlived = self.outlived.entry(bridge.index).or_default();
+        outlived.extend(past.iter().map(|head| head.hash()));
+        outlived.retain(is_tip);
+        if self.outlived.len() > MOST_BRIDGES {
+            self.outlived.pop_first();
+        }
+        Ok(())
+    }
+
+    /// Whether `later` differs from the `state` after `head`, and only by events that seem newer.
+    fn is_wholly_before(&self, head: &Event, state: State, later: State) -> Result<bool> {
+        let changes = state.diff(&self.buffer, later, Prefix::ALL)?;
+        if changes.is_empty() || changes.len() > MOST_CHANGES {
+            return Ok(false);
+        }
+        for change in changes {
+            let Some(new) = change.new else { return Ok(false) };
+            // These cite what they replace. A ban must not give way to what merely crossed it.
+            let is_citing = new.slot.is_member() || new.slot == Slot::of(RoomPowerLevels);
+            if let Some(old) = change.old.filter(|_| is_citing)
+                && !cites(&self.buffer, new, old)?
+            {
+                return Ok(false);
+            }
+            if !seems_newer(&*self.buffer.event(new.event)?, head) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Once the parents of `bridge` are here, those heads that they do not lead to count again.
+    pub(crate) fn restore_outlived_if_filled(&mut self, bridge: &Event) -> Result<()> {
+        if self.outlived.contains_key(&bridge.index)
+            && self.parents(AuthMode::Full, bridge)?.is_some()
+            && let Some(heads) = self.outlived.remove(&bridge.index)
+            && heads.into_iter().any(|head| self.tips.lasting().server_of(head).is_some())
+            && let Some(row) = self.buffer.meta(bridge.index)?.log_index
+        {
+            self.reauthorize_from(row);
+        }
+        Ok(())
+    }
+}

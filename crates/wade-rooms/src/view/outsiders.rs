@@ -1,0 +1,55 @@
+//! Events that we have set aside, and that other servers may count (journal/which-heads-count.md).
+
+use std::collections::BTreeSet;
+
+use ruma::OwnedEventId;
+use wade_graph::{Event, EventIndex};
+
+use crate::{Result, View, engine::outside_field};
+
+/// How many events behind one of a peer's heads are looked through.
+const MOST_TRACED: usize = 256;
+
+impl View {
+    /// A peer's `heads`, with each that we have set aside and that goes on from a head of ours replaced
+    /// by what it merges. That may be a branch from below our join, by which its sender is in.
+    pub fn through_outsiders(&self, heads: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+        let mut found = Vec::new();
+        for id in heads {
+            match self.find(&id)? {
+                Some(event) if self.is_set_aside(&event)? => {
+                    found.extend(self.merged_by(&event)?.unwrap_or_else(|| vec![id]));
+                }
+                _ => found.push(id),
+            }
+        }
+        Ok(found)
+    }
+
+    /// The events before `outsider` and the others that were set aside with it, if one is a head.
+    fn merged_by(&self, outsider: &Event) -> Result<Option<Vec<OwnedEventId>>> {
+        let (mut unvisited, mut seen) = (outsider.prev_events().to_vec(), BTreeSet::new());
+        let (mut merged, mut follows_a_head) = (Vec::new(), false);
+        while let Some(id) = unvisited.pop().filter(|_| seen.len() < MOST_TRACED) {
+            let Some(event) = self.find(&id)?.filter(|it| seen.insert(it.index)) else { continue };
+            let is_head = self.status.heads.contains(&event.index);
+            follows_a_head |= is_head;
+            match !is_head && self.is_from_outside(event.index)? {
+                true => unvisited.extend_from_slice(event.prev_events()),
+                false => merged.push(id),
+            }
+        }
+        Ok(follows_a_head.then_some(merged))
+    }
+
+    pub(super) fn is_set_aside(&self, event: &Event) -> Result<bool> {
+        Ok(self.status.tips.lasting.server_of(event.hash()).is_some()
+            && !self.status.heads.contains(&event.index)
+            && self.is_from_outside(event.index)?)
+    }
+
+    fn is_from_outside(&self, event: EventIndex) -> Result<bool> {
+        let marked = self.store().room_field(self.number(), &outside_field(event))?;
+        Ok(marked.is_some_and(|marked: BTreeSet<EventIndex>| marked.contains(&event)))
+    }
+}

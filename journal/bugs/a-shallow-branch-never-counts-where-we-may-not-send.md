@@ -1,0 +1,11 @@
+# A branch from below our join never counted where we may not send
+
+**How it showed.** In a silent room where only moderators may send, a newcomer lacked a topic that every older server had.
+
+**The cause.** Such a branch counted only by a [dummy event](../merging-forks.md), and none of our users could sign one.
+
+**The fix.** If the merge is refused, what it would have cited becomes a head, on the same evidence.
+
+**Tests.** `a_change_on_a_branch_that_is_shallower_than_our_join_counts`.
+
+**The cost.** One re-authorization from that event. A witness that names an ancestor of our join as a head now misleads us even where we may not send.

@@ -1,0 +1,12 @@
+# An event counted though it cited a forgery from before our join
+
+**How it showed.** A departed moderator signed power levels on top of a message of her own, both rejected everywhere. A member's message that cited those levels was shown on a newcomer only.
+
+**The cause.** The levels were to be judged by the state before them or their parent, and Synapse tells none before an event that it has rejected.
+
+**The fix.** Once every peer has failed to tell it, such an auth event counts as rejected if neither the state at our join nor the present one allows it, and the former does not rest on it
+(`partial_state/disowned_auth.rs`). The state is still sought, and decides if it comes.
+
+**Tests.** `news_that_cites_a_forgery_is_withdrawn_though_the_forgerys_parent_is_forged_too`, `news_that_cites_a_true_event_is_shown_again_once_a_peer_tells_the_state_there`.
+
+**The cost.** An event that cites a true one which has lost in resolution, and whose sender has since lost the right to it, is withdrawn for as long as no peer tells the state there.
