@@ -8,22 +8,26 @@
 //! again, and from then on so are the lists of the members that each room turns out to have.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    mem,
     sync::Arc,
     time::Duration,
 };
 
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, UserId};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
 use wade_edus::{Durable, EduQueue};
 use wade_graph::{Graph, Membership, Prefix};
-use wade_http::Result;
+use wade_http::{MatrixError, Result};
 use wade_rooms::{Destinations, Room, Rooms, View};
 use wade_store::{Batch, Store, encryption::Reader};
 
 use super::{
     recipients::{Reach, recipients},
-    tracking::{is_tracked, joined_rooms},
+    tracking::{joined_rooms, may_be_tracked},
     updates::{device_update, signing_update},
 };
 
@@ -99,8 +103,9 @@ impl Announcer {
         if self.rooms.all().iter().any(|room| room.status().catching_up.is_some()) {
             self.store.suspect_loss();
         }
-        let mut has_renewed = false;
+        let (mut has_renewed, mut failed, mut retry_at) = (false, BTreeMap::new(), Instant::now());
         loop {
+            let mut due = BTreeMap::new();
             tokio::select! {
                 biased;
                 () = changed.notified() => {
@@ -110,15 +115,34 @@ impl Announcer {
                 }
                 () = self.store.suspected_loss(), if !has_renewed => {
                     self.renew_all().await?;
+                    // As if each were new, so that its members' lists are announced.
+                    seen.clear();
+                    due.extend(self.rooms.all().into_iter().map(|room| (room.id().to_owned(), room)));
                     has_renewed = true;
                     changed.notify_one();
                 }
-                rooms = self.rooms.awaiting_device_lists() => for room in rooms {
-                    let now = Seen::of(&room);
-                    let before = seen.insert(room.id().to_owned(), now.clone());
-                    self.follow_room(&room, before.as_ref(), &now).await?;
-                    if has_renewed && before.is_none_or(|before| now.may_have_more_of_ours(&before)) {
+                rooms = self.rooms.awaiting_device_lists() => {
+                    due.extend(rooms.into_iter().map(|room| (room.id().to_owned(), room)));
+                }
+                () = sleep_until(retry_at), if !failed.is_empty() => {
+                    (due, retry_at) = (mem::take(&mut failed), Instant::now() + RETRY_AFTER);
+                }
+            }
+            for (id, room) in due {
+                let (before, now) = (seen.get(&id), Seen::of(&room));
+                let followed = async {
+                    self.follow_room(&room, before, &now).await?;
+                    if has_renewed && before.is_none_or(|it| now.may_have_more_of_ours(it)) {
                         self.announce_members(&room).await?;
+                    }
+                    Ok::<_, MatrixError>(())
+                };
+                // A room that cannot be read must not stop the others.
+                match followed.await {
+                    Ok(()) => drop(seen.insert(id, now)),
+                    Err(error) => {
+                        tracing::warn!(room = %id, %error, "device lists wait for a room");
+                        failed.insert(id, room);
                     }
                 }
             }
@@ -161,11 +185,7 @@ impl Announcer {
         tracing::warn!("the database may have lost changes to devices, so all are announced again");
         let mut batch = Batch::default();
         batch.renew_device_lists();
-        self.store.commit(batch).await?;
-        for room in self.rooms.all() {
-            self.announce_members(&room).await?;
-        }
-        Ok(())
+        Ok(self.store.commit(batch).await.map(drop)?)
     }
 
     /// Tells those of a room's servers that have not been told of our members' lists. A member whose
@@ -217,7 +237,7 @@ impl Announcer {
         if matches!(occasion, Occasion::Change | Occasion::Loss) {
             batch.set_device_list_announced(user, latest.version);
             for view in rooms.iter().map(Room::view) {
-                if is_tracked(&view, view.status().state)? {
+                if may_be_tracked(&view) {
                     batch.report_device_list_to_room(view.id(), user);
                 }
             }
@@ -231,7 +251,7 @@ impl Announcer {
         let (device_update, signing_update) =
             (device_update(&self.store, user, &latest)?, signing_update(&self.store, user)?);
         let mut edus = Vec::new();
-        for server in recipients(&rooms, &readers, latest.version, reach)? {
+        for server in recipients(&rooms, &readers, latest.version, reach) {
             let lacks_signing_keys =
                 readers.get(&server).map_or(0, |it| it.version) < latest.signing_version;
             let signing_update = signing_update.as_ref().filter(|_| lacks_signing_keys);

@@ -8,14 +8,14 @@ use wade_limits::encryption as limits;
 use wade_rooms::{Result, Room, View};
 use wade_store::encryption::Reader;
 
-use super::tracking::is_tracked;
+use super::tracking::may_be_tracked;
 
 /// Whom an announcement is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reach {
     /// The servers that have asked for the list, and so may hold a copy.
     Readers,
-    /// Those, and every server in a [tracked](is_tracked) room, as the specification has it.
+    /// Those, and every server in a [tracked](may_be_tracked) room, as the specification has it.
     Everyone,
     /// Every server in any room, since we have lost the record of who has asked.
     AllThatMayHaveAsked,
@@ -27,7 +27,7 @@ pub(super) fn recipients(
     readers: &HashMap<OwnedServerName, Reader>,
     version: u64,
     reach: Reach,
-) -> Result<BTreeSet<OwnedServerName>> {
+) -> BTreeSet<OwnedServerName> {
     let is_behind = |server: &ServerName| readers.get(server).is_none_or(|it| it.version < version);
     let mut found = BTreeSet::new();
     for view in rooms.iter().map(Room::view) {
@@ -37,17 +37,16 @@ pub(super) fn recipients(
             .iter()
             .filter(|(server, it)| it.has_asked && status.destinations.contains(server));
         found.extend(askers.map(|(server, _)| server).filter(is_allowed).cloned());
-        if reach == Reach::AllThatMayHaveAsked
-            || reach == Reach::Everyone && is_tracked(&view, status.state)?
+        if reach == Reach::AllThatMayHaveAsked || reach == Reach::Everyone && may_be_tracked(&view)
         {
             for server in status.destinations.servers().filter(is_allowed) {
-                if !seems_removed(&view, server)? {
+                if !seems_removed(&view, server).unwrap_or(false) {
                     found.insert(server.clone());
                 }
             }
         }
     }
-    Ok(found)
+    found
 }
 
 /// Whether one more stranger that asks for the list would be recorded among its `readers`.

@@ -22,6 +22,12 @@ pub(super) fn is_tracked(view: &View, state: RoomState) -> Result<bool> {
         && (!state.is_partial() || has_few_servers()))
 }
 
+/// For announcing a change. A room that cannot be read must not keep it from the user's other rooms,
+/// and an announcement too many does no harm.
+pub(super) fn may_be_tracked(view: &View) -> bool {
+    is_tracked(view, view.status().state).unwrap_or(true)
+}
+
 pub(super) fn is_encrypted(view: &View, state: RoomState) -> Result<bool> {
     Ok(state.event(view, StateEventType::RoomEncryption)?.is_some())
 }

@@ -3,10 +3,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use serde_json::json;
 use wade_store::Limits;
 
 use super::complaint;
-use crate::harness::{Server, User, World};
+use crate::{
+    encryption::upload_device_keys,
+    harness::{Puppet, Server, User, World},
+};
 
 const PAGE: usize = 4096;
 
@@ -118,4 +122,26 @@ fn flip_a_bit(database: &Path) {
     let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
     bytes[at + 4] ^= b'1' ^ b'9';
     fs::write(database, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_room_that_cannot_be_read_keeps_no_change_of_devices_from_being_announced() {
+    let world = World::on_postgres();
+    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let (broken, sound) = (ada.create_public_room().await, ada.create_public_room().await);
+    peer.join(&sound, server.name()).await;
+    for number in 0..80 {
+        let kind = if number == 40 { "m.room.encryption" } else { "filler" };
+        ada.set_state(&broken, kind, json!({ "algorithm": format!("Qz{number}zQ") })).await;
+    }
+    bury(&ada, &broken).await;
+    server.stop().await;
+    let (cluster, url) = server.postgres().unwrap();
+    let spoil = r"UPDATE events SET block = '\xff' WHERE position('Qz40zQ'::bytea IN block) > 0";
+    cluster.sql(url, spoil).unwrap();
+    server.start().await;
+
+    upload_device_keys(&ada, "Ada's key").await;
+    peer.is_sent_edu_with("Ada's key").await;
 }
