@@ -142,8 +142,7 @@ impl ToDevice {
             let cost = stored_bytes.max(copied_bytes.min(share));
             self.from_strangers.check_up_to_a_share(&origin, cost)?;
             if overflow_bytes > 0 {
-                self.overflow.check_up_to_a_share(&origin, overflow_bytes)?;
-                self.overflow.charge(&origin, overflow_bytes);
+                self.overflow.spend(&origin, overflow_bytes)?;
             }
             self.from_strangers.charge(&origin, cost);
             let source = format!("{STRANGER}{origin}");

@@ -344,6 +344,9 @@ async fn a_device_that_syncs_lets_a_stranger_add_only_a_little_to_one_that_does_
     let (server, stranger) = tokio::join!(world.wade(), Puppet::new(&world));
     let bob = server.user("bob").await;
     let abandoned = bob.on_another_device().await;
+    let huge = json!({ &bob.device_id: {}, &abandoned.device_id: padded("huge", 7 << 20) });
+    let edus = [direct(&stranger, "eve", "huge", json!({ &bob.id: huge }))];
+    push_all(&stranger, &server, &edus).await.refused(429, "M_LIMIT_EXCEEDED");
     let mut taken = 0;
     for id in (0..14).map(|number| number.to_string()) {
         let both = json!({ &bob.device_id: {}, &abandoned.device_id: padded(&id, 500_000) });
