@@ -154,3 +154,33 @@ fn a_final_dot_does_not_get_a_server_past_the_acl() {
         assert!(!acl.allows(name.try_into().unwrap()), "{name}");
     }
 }
+
+#[test]
+fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_since() {
+    let mut model = room();
+    let visibility = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (first, second) = ("@bob:far", "@cleo:far");
+    let heads = model.heads();
+    let [_lost, before] = ["Lost", "Saved"].map(|it| model.add(message(MALLORY, it)));
+    let join = model.add_after(member(first, first, "join"), &heads, &[]);
+    let lost = model.add_after(message(MALLORY, "Lost"), std::slice::from_ref(&join), &[]);
+    let meanwhile = model.add_after(message(MALLORY, "Saved"), &[lost], &[]);
+    let mut last = join;
+    for draft in [message(FOUNDER, "One"), message(FOUNDER, "Two"), member(second, second, "join")]
+    {
+        last = model.add_after(draft, &[last], &[]);
+    }
+    last = model.add_after(member(FOUNDER, first, "ban"), &[last], &[]);
+
+    [&last, &before, &meanwhile].iter().for_each(|id| server.push(&model, id));
+    let is_lost = |id: &OwnedEventId| model[id].event.content().get().contains("Lost");
+    while let Some(id) = server.engine.status().missing.keys().find(|id| !is_lost(id)) {
+        server.push(&model, id);
+    }
+
+    assert!(server.serves("far", &meanwhile));
+    assert!(!server.serves("far", &before));
+}

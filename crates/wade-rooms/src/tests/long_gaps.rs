@@ -365,3 +365,33 @@ fn a_backlog_that_is_pushed_after_a_join_costs_few_states_and_counts_once_it_is_
     server.resync(&model);
     server.assert_agrees(&model);
 }
+
+#[test]
+fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_forgotten() {
+    for restarts in [false, true] {
+        let (mut server, mut model, _folder) = room();
+        let expired = model.add(message(ROGUES[0], "Expired"));
+        let backlog = Vec::from_iter((0..50).map(|_| model.add(message(BOB, "Meanwhile"))));
+        backlog.iter().for_each(|id| server.push(&model, id));
+        server.engine.report_denied(&backlog[0]).unwrap();
+        server.run();
+        server.wait_a_moment();
+        backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
+        server.run();
+        server.supply_state(&model, &backlog[49]);
+
+        (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+        server.run();
+        if restarts {
+            server.restart();
+        }
+
+        // The first three are still being asked about, and a restart walks back to them.
+        assert!(server.engine.status().pending <= if restarts { 12 } else { 3 });
+        assert!(server.shown(Display::Live).ends_with(&backlog));
+        server.push(&model, &expired);
+        let view = server.view();
+        assert!(backlog.iter().all(|id| view.is_in_graph(EventHash::of(id).unwrap()).unwrap()));
+        server.assert_agrees(&model);
+    }
+}

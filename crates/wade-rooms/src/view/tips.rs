@@ -12,6 +12,7 @@ use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_tim
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;
+const MAX_FORMER_MEMBERS: usize = 32;
 const MAX_CHANGES: usize = 16;
 /// With so few members, the IDs of a whole state are smaller than one event may be.
 const SMALL_STATE: u32 = 1000;
@@ -104,8 +105,8 @@ impl View {
         let mut joins = self.joins_of(server)?;
         joins.retain(|join| JoinBoundary::at(event).is_after(join));
         let entered = self.store().room_field(self.number(), &entry_time_field(server))?;
-        if joins.is_empty() || entered <= Some(event.origin_server_ts()) {
-            return Ok(!joins.is_empty());
+        if entered <= Some(event.origin_server_ts()) {
+            return Ok(!joins.is_empty() || self.had_a_member_who_left_after(server, event)?);
         }
         for parent in event.prev_events() {
             let Some(parent) = self.find(parent)? else { continue };
@@ -114,6 +115,23 @@ impl View {
                 if after.state().get(self, join.slot)? == Some(join) {
                     return Ok(true);
                 }
+            }
+        }
+        Ok(false)
+    }
+
+    /// A server can stay in the room while all its members change.
+    fn had_a_member_who_left_after(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
+        let Some(state) = self.status.state.full() else { return Ok(false) };
+        for entry in state.state().entries(self, Prefix::server(server)).take(MAX_FORMER_MEMBERS) {
+            let line = self.member_line(self.event(entry?.event)?, MAX_CHANGES)?;
+            let spans_it = |[end, join]: &[Arc<Event>; 2]| {
+                join.membership() == Some(Membership::Join)
+                    && JoinBoundary::at(event).is_after(join)
+                    && JoinBoundary::at(end).is_after(event)
+            };
+            if line.array_windows().any(spans_it) {
+                return Ok(true);
             }
         }
         Ok(false)

@@ -6,13 +6,16 @@
 //!
 //! A fetched event is thus never refused for want of memory, since it may be the one that all the
 //! others wait for. If too many are left that still lack something, the newest of whoever has most
-//! make way. Nothing that was acknowledged is touched, and a restart walks back from those again.
+//! make way. Nothing that was acknowledged makes way, and a restart walks back from those again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use roaring::RoaringBitmap;
 use ruma::{EventId, OwnedServerName, ServerName};
-use wade_graph::{Event, EventIndex, Pdu};
+use wade_graph::{Event, EventIndex, Pdu, Verified};
 use wade_store::Batch;
 
 use super::intake::Arrival;
@@ -122,18 +125,43 @@ impl Engine {
         for (_, id) in self.pending.evictable() {
             // Otherwise it is worth its memory, since it may be shown early or need no work at all.
             let may_go = self.is_short_of_memory() || self.pending.only_waits_for_parents(&id);
-            if let Some(event) = self.pending.idle(&id).filter(|_| may_go)
-                && let Some(index) = self.buffer.find(&id)?
-                && let Some(parent) = self.parent_to_wait_for(&event)?
-                && let page = self.shelf.page_of(parent, &mut self.buffer)?
-                && page.len() < MOST_ON_A_PAGE
-            {
-                if self.pending.is_needed(&id) {
-                    page.insert((parent, index));
-                    self.shelf.events.insert(index.0);
-                }
-                self.pending.remove(&id);
+            if may_go {
+                self.shelve_if_idle(&id)?;
             }
+        }
+        Ok(())
+    }
+
+    /// For pushed events that the room has gone on without. They may wait for good, and would use their
+    /// senders' quotas meanwhile. They are stored, and a restart walks back to them from the bridge.
+    pub(super) fn shelve_behind_bridges(&mut self, overdue: &[Arc<Verified>]) -> Result<()> {
+        let bridged = overdue.iter().filter(|event| self.is_bridged(event.hash()));
+        let mut unvisited = Vec::from_iter(bridged.map(|event| event.id().to_owned()));
+        let mut seen = HashSet::new();
+        while let Some(id) = unvisited.pop() {
+            if let Some(waiting) = self.pending.get(&id).filter(|_| self.pending.is_needed(&id))
+                && !self.is_boundary_event(&waiting.event)
+                && seen.insert(waiting.event.hash())
+            {
+                unvisited.extend_from_slice(waiting.event.prev_events());
+                self.shelve_if_idle(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn shelve_if_idle(&mut self, id: &EventId) -> Result<()> {
+        if let Some(event) = self.pending.idle(id)
+            && let Some(index) = self.buffer.find(id)?
+            && let Some(parent) = self.parent_to_wait_for(&event)?
+            && let page = self.shelf.page_of(parent, &mut self.buffer)?
+            && page.len() < MOST_ON_A_PAGE
+        {
+            if self.pending.is_needed(id) {
+                page.insert((parent, index));
+                self.shelf.events.insert(index.0);
+            }
+            self.pending.remove(id);
         }
         Ok(())
     }

@@ -72,10 +72,11 @@ impl Engine {
         let patience = if is_flowing { PATIENCE } else { PATIENCE_AT_A_STANDSTILL };
         self.give_the_postponed_a_turn()?;
         let mut first = BTreeMap::new();
-        for event in self.pending.count_review(patience) {
+        let overdue = self.pending.count_review(patience);
+        for event in &overdue {
             if self.may_be_bridge(event.hash())? {
                 let (server, its) =
-                    (self.author_or_us(&event), (event.depth(), event.id().to_owned()));
+                    (self.author_or_us(event), (event.depth(), event.id().to_owned()));
                 let known = first.entry(server).or_insert_with(|| its.clone());
                 *known = its.min(known.clone());
             }
@@ -83,6 +84,10 @@ impl Engine {
         let is_new = |(_, id): &(_, OwnedEventId)| !self.pending.boundary_events.contains_key(id);
         let oldest_first = BTreeSet::from_iter(first.into_values().filter(is_new));
         oldest_first.iter().take(ASKED_IN_A_REVIEW).for_each(|(_, id)| self.ask_for_state_at(id));
+        // A few do no harm, and are better off in memory, where they are shown and passed on.
+        if overdue.len() > self.cache().tuning.fetched_in_memory && !self.join.is_partial() {
+            self.shelve_behind_bridges(&overdue)?;
+        }
         Ok(())
     }
 

@@ -1,0 +1,12 @@
+# An expired backlog kept its sender's quota
+
+**How it showed.** A peer pushed a backlog whose first parent and states had expired everywhere. The room went on from its newest event, and the rest stayed pending for good.
+
+**The cause.** Only fetched events could leave memory while they waited.
+
+**The fix.** When over 2,048 pushed events are overdue at a review, those that a bridge leads to are shelved as fetched ones are. They are stored, and a restart walks
+back to them from the bridge.
+
+**Test.** `a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_forgotten`.
+
+**The cost.** A smaller backlog keeps its place, which is a tenth of a member's quota or so. Each restart reads the shelved one again.
