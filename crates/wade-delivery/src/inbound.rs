@@ -34,7 +34,7 @@ use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals};
-use crate::outside::outside_event;
+use crate::outside::invite_or_knock;
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -193,7 +193,9 @@ impl Inbox {
         let is_live = || self.rooms.get(&id).is_some_and(|room| room.watch().borrow().is_live());
         if !is_live() {
             // The room starts sending when the resident has taken our join, before we have.
-            time::timeout(JOIN_TIMEOUT, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
+            time::timeout(JOIN_TIMEOUT, self.joins.ended(&id, is_live))
+                .await
+                .or(Err(Error::Busy))?;
         }
         let mut report = Report::new();
         if !is_live() {
@@ -289,7 +291,9 @@ impl Inbox {
         let Ok(About { state_key: user }) = serde_json::from_str(pdu.get()) else {
             return Ok(None);
         };
-        let Some((version, standing)) = outside_event(&self.store, &user, room).await? else {
+        let Some((version, standing)) =
+            invite_or_knock(&self.store, &self.rooms, &user, room).await?
+        else {
             return Ok(None);
         };
         let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };

@@ -2,6 +2,7 @@
 
 use ruma::{RoomId, UserId};
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
+use wade_rooms::Rooms;
 use wade_store::{Result, Store};
 
 /// The invite or knock with which `user` stands outside `room`, and a room version that gives it
@@ -21,4 +22,25 @@ pub async fn outside_event(
             (event.id() == id).then(|| (version, event.claimed().clone()))
         })
     }))
+}
+
+/// [`outside_event`], or else the one that the room's graph brought while we followed that.
+pub(crate) async fn invite_or_knock(
+    store: &Store,
+    rooms: &Rooms,
+    user: &UserId,
+    id: &RoomId,
+) -> wade_rooms::Result<Option<(RoomVersion, Pdu)>> {
+    let (outside, user) = (outside_event(store, user, id).await?, user.to_owned());
+    let (None, Some(room)) = (&outside, rooms.get(id)) else { return Ok(outside) };
+    let version = room.version();
+    room.read(move |view| {
+        let record = view.membership(&user)?;
+        let record =
+            record.filter(|r| matches!(r.membership, Membership::Invite | Membership::Knock));
+        let event =
+            record.and_then(|record| record.event_id).map(|id| view.find(&id)).transpose()?;
+        Ok(event.flatten().map(|event| (version, event.pdu.clone())))
+    })
+    .await
 }

@@ -192,6 +192,7 @@ impl Federation {
             rejoin_after,
         );
         remote.resume_joins().await?;
+        remote.resume_leaves().await?;
         spawn_service("backfills", remote.clone().backfill_unasked());
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());
         spawn_service("lost memberships", remote.clone().heed(reminded));

@@ -44,6 +44,8 @@ pub struct Remote {
     rooms: Rooms,
     peer_clients: PeerClients,
     joins: Joins,
+    /// Two residents may differ on a room's version, and only one of them must bring us in.
+    entries: RoomLocks,
     backfills: RoomLocks,
     stuck: StuckGaps,
     /// The servers that gave no answer.
@@ -70,6 +72,7 @@ impl Remote {
             rooms,
             peer_clients,
             joins,
+            entries: RoomLocks::default(),
             backfills,
             stuck: StuckGaps::new(),
             silent,

@@ -81,12 +81,15 @@ pub(crate) async fn pour<W: Write + Send + 'static>(
     sink: W,
     max_bytes: u64,
     stall: Duration,
+    on_bytes: &(dyn Fn(usize) + Sync),
 ) -> Result<W, Error> {
     let (head, mut body) = response.into_parts();
     let mut decoder =
         Decoder::new(&head.headers, Rewriter::escaping().writing_to(sink), max_bytes)?;
     loop {
-        let step = time::timeout(stall, next_step(&mut body)).await.or(Err(Error::TimedOut))??;
+        let step = time::timeout(stall, next_step(&mut body, on_bytes))
+            .await
+            .or(Err(Error::TimedOut))??;
         if step.is_empty() {
             return Ok(blocking(|| decoder.finish()).await?.into_inner());
         }
@@ -100,11 +103,15 @@ pub(crate) async fn blocking<T: Send + 'static>(
     wade_tasks::blocking(work).await.map_err(Error::local)?
 }
 
-async fn next_step(body: &mut Incoming) -> Result<Vec<u8>, Error> {
+async fn next_step(
+    body: &mut Incoming,
+    on_bytes: &(dyn Fn(usize) + Sync),
+) -> Result<Vec<u8>, Error> {
     let mut step = Vec::new();
     while step.len() < SPOOL_STEP
         && let Some(chunk) = next_chunk(body).await?
     {
+        on_bytes(chunk.len());
         step.extend_from_slice(&chunk);
     }
     Ok(step)

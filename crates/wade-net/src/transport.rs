@@ -137,9 +137,15 @@ pub struct Begun {
     transport: Transport,
     exchange: Exchange,
     limits: SpoolLimits,
+    on_bytes: Box<dyn Fn(usize) + Send + Sync>,
 }
 
 impl Begun {
+    /// Has `on_bytes` told the size of each piece of the body as it comes.
+    pub fn reporting_to(self, on_bytes: impl Fn(usize) + Send + Sync + 'static) -> Self {
+        Self { on_bytes: Box::new(on_bytes), ..self }
+    }
+
     /// Writes the body into the empty `file`, and returns that rewound.
     pub async fn spool(self, file: File) -> Result<File, Error> {
         let mut file = self.pour(file).await?;
@@ -148,8 +154,9 @@ impl Begun {
 
     /// Writes the body into `sink` as it comes.
     pub async fn pour<W: Write + Send + 'static>(self, sink: W) -> Result<W, Error> {
-        let Self { transport, exchange: Exchange { response, connection, turn }, limits } = self;
-        let sink = body::pour(response, sink, limits.max_bytes, limits.stall).await?;
+        let Self { transport, exchange: Exchange { response, connection, turn }, limits, on_bytes } =
+            self;
+        let sink = body::pour(response, sink, limits.max_bytes, limits.stall, &*on_bytes).await?;
         transport.keep(turn, connection);
         Ok(sink)
     }
@@ -332,7 +339,7 @@ impl Transport {
         let exchange =
             time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
         self.has_answered(server);
-        Ok(Begun { transport: self.clone(), exchange, limits })
+        Ok(Begun { transport: self.clone(), exchange, limits, on_bytes: Box::new(drop) })
     }
 
     /// Sends `request`, whose answer may never end. Its headers, and then its first chunk, must come

@@ -328,6 +328,12 @@ impl Room {
         self.writer.call(join).await
     }
 
+    /// Has a further user's `join`, which [`Self::join`] was given, count without waiting for its
+    /// ancestors, as far as that can be done. Says whether the state now shows what comes of it.
+    pub async fn count_join(&self, join: OwnedEventId, resident: OwnedServerName) -> Result<bool> {
+        self.writer.call(move |engine| engine.count_join(&join, &resident)).await
+    }
+
     /// [`Self::store_outliers`], and then adds the `listed` members to `members`.
     pub async fn store_listed(
         &self,
@@ -540,7 +546,7 @@ impl Room {
         self.writer.call(move |engine| engine.confirm_member(&user, event.as_deref())).await
     }
 
-    /// Pushes the join that began our partial state to the room's servers, which is otherwise left
+    /// Pushes the join that began our participation to the room's servers, which is otherwise left
     /// to its resident.
     pub async fn push_own_join(&self) -> Result<()> {
         self.writer.call(Engine::push_own_join).await

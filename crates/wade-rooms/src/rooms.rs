@@ -4,8 +4,8 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::RwLock;
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
-    ServerName, events::AnyStrippedStateEvent, serde::Raw,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName,
+    OwnedUserId, RoomId, ServerName, events::AnyStrippedStateEvent, serde::Raw,
 };
 use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
@@ -181,6 +181,16 @@ impl Rooms {
         pdu: &Pdu,
         stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
     ) -> Result<()> {
+        self.record_outside_via(pdu, stripped_state, Vec::new()).await
+    }
+
+    /// The same for a knock, with the servers through which it can be taken back.
+    pub async fn record_outside_via(
+        &self,
+        pdu: &Pdu,
+        stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
+        via: Vec<OwnedServerName>,
+    ) -> Result<()> {
         let membership = pdu.membership().filter(|&membership| membership != Membership::Join);
         let user = pdu.target().filter(|user| user.server_name() == self.0.identity.server_name);
         let (Some(membership), Some(user)) = (membership, user) else {
@@ -196,7 +206,7 @@ impl Rooms {
                 room.record_departure(user.to_owned()).await?;
             }
         }
-        let outside = Outside { pdu: pdu.json().to_owned(), stripped_state, declined_at };
+        let outside = Outside { pdu: pdu.json().to_owned(), stripped_state, declined_at, via };
         let mut batch = Batch::default();
         batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
         let is_in = |room: Room| room.status().destinations.contains(pdu.sender().server_name());

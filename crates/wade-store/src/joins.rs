@@ -1,6 +1,9 @@
-//! Joins through other servers that have begun and not ended.
+//! Joins and leaves through other servers that have begun and not succeeded.
 
-use ruma::{CanonicalJsonObject, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedServerName, OwnedUserId, RoomId, UserId,
+};
 
 use crate::{
     Batch, Result, Store, StreamPosition,
@@ -15,6 +18,17 @@ pub struct BegunJoin {
     pub content: CanonicalJsonObject,
 }
 
+/// The end of an invite or a knock, which the room has yet to be told of.
+#[derive(Clone, Debug)]
+pub struct UnheardLeave {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub via: Vec<OwnedServerName>,
+    pub content: CanonicalJsonObject,
+    /// The invite or the knock.
+    pub ended: OwnedEventId,
+}
+
 column_type!(CanonicalJsonObject as Text:
     |object| serde_json::to_string(&object).expect("it is JSON"),
     |json| serde_json::from_str(&json).ok());
@@ -26,6 +40,31 @@ impl Store {
         let join =
             |(room, user, Packed(via), content, at)| (BegunJoin { room, user, via, content }, at);
         Ok(self.rows(sql, params![])?.into_iter().map(join).collect())
+    }
+
+    /// Whether a join of `user` that bears `date` is one that we [gave up](Batch::abandon_joins).
+    pub fn is_abandoned_join(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        date: MilliSecondsSinceUnixEpoch,
+    ) -> Result<bool> {
+        let sql =
+            "SELECT earliest, latest FROM abandoned_joins WHERE room_id = ?1 AND user_id = ?2";
+        let span: Option<(u64, u64)> = self.row(sql, params![room, user])?;
+        Ok(span.is_some_and(|(earliest, latest)| (earliest..=latest).contains(&date.0.into())))
+    }
+
+    pub fn unheard_leaves(&self) -> Result<Vec<UnheardLeave>> {
+        let sql = "SELECT room_id, user_id, via, content, ended FROM unheard_leaves";
+        let leave = |(room, user, Packed(via), content, ended)| UnheardLeave {
+            room,
+            user,
+            via,
+            content,
+            ended,
+        };
+        Ok(self.rows(sql, params![])?.into_iter().map(leave).collect())
     }
 }
 
@@ -39,8 +78,44 @@ impl Batch {
         );
     }
 
-    pub fn end_join(&mut self, room: &RoomId, user: &UserId) {
-        let sql = "DELETE FROM begun_joins WHERE room_id = ?1 AND user_id = ?2";
-        self.push(sql, params![room, user]);
+    /// Does nothing if the user has begun another join since the one that `began`.
+    pub fn end_join(&mut self, room: &RoomId, user: &UserId, began: StreamPosition) {
+        let sql = "DELETE FROM begun_joins WHERE room_id = ?1 AND user_id = ?2 AND position = ?3";
+        self.push(sql, params![room, user, began]);
+    }
+
+    /// Gives up the joins of `user` that we signed between two dates.
+    pub fn abandon_joins(
+        &mut self,
+        room: &RoomId,
+        user: &UserId,
+        [earliest, latest]: [MilliSecondsSinceUnixEpoch; 2],
+    ) {
+        self.push(
+            "INSERT INTO abandoned_joins VALUES (?1, ?2, ?3, ?4)
+             ON CONFLICT (room_id, user_id) DO UPDATE SET
+                earliest = CASE WHEN excluded.earliest < abandoned_joins.earliest
+                    THEN excluded.earliest ELSE abandoned_joins.earliest END,
+                latest = CASE WHEN excluded.latest > abandoned_joins.latest
+                    THEN excluded.latest ELSE abandoned_joins.latest END",
+            params![room, user, u64::from(earliest.0), u64::from(latest.0)],
+        );
+    }
+
+    pub fn add_unheard_leave(
+        &mut self,
+        UnheardLeave { room, user, via, content, ended }: UnheardLeave,
+    ) {
+        self.push(
+            "INSERT INTO unheard_leaves VALUES (?1, ?2, ?3, ?4, ?5)
+             ON CONFLICT (room_id, user_id) DO UPDATE SET
+                via = excluded.via, content = excluded.content, ended = excluded.ended",
+            params![room, user, Packed(via), content, ended],
+        );
+    }
+
+    pub fn remove_unheard_leave(&mut self, room: &RoomId, user: &UserId, ended: &EventId) {
+        let sql = "DELETE FROM unheard_leaves WHERE room_id = ?1 AND user_id = ?2 AND ended = ?3";
+        self.push(sql, params![room, user, ended]);
     }
 }

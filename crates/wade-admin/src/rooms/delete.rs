@@ -107,7 +107,12 @@ fn purge(view: &View) -> Result<Batch> {
             && let Some(event) = view.find(&id)?
         {
             let pdu = view.shown(event)?.event.json().to_owned();
-            outside = Some(Outside { pdu, stripped_state: Vec::new(), declined_at: None });
+            outside = Some(Outside {
+                pdu,
+                stripped_state: Vec::new(),
+                declined_at: None,
+                via: Vec::new(),
+            });
         }
         // A server that has not heard of the leave will remind us of the join, and must not undo it.
         if let Some(outside) = &mut outside {

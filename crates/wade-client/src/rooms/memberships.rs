@@ -13,6 +13,7 @@ use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
 use wade_store::{Batch, Store, accounts::Profile};
+use wade_tasks::{joined, spawn};
 
 use super::{StateWait, not_in_room, texts};
 use crate::lookups::{Enquirer, Lookups};
@@ -50,10 +51,15 @@ impl Memberships {
         via: Vec<OwnedServerName>,
         own_content: CanonicalJsonObject,
     ) -> Result<()> {
-        let introduction = self.introduction(user, None).await?;
-        self.enter(id, user, via, introduction.clone(), own_content).await?;
-        self.renew_introduction(id, user, &introduction).await;
-        Ok(())
+        let (this, id, user) = (self.clone(), id.to_owned(), user.to_owned());
+        // A join outlasts a client that hangs up, and so must what follows it.
+        joined(spawn(async move {
+            let introduction = this.introduction(&user, None).await?;
+            this.enter(&id, &user, via, introduction.clone(), own_content).await?;
+            this.renew_introduction(&id, &user, &introduction).await;
+            Ok(())
+        }))
+        .await
     }
 
     /// A profile that changed while the user was entering a room was not announced there.
@@ -91,8 +97,8 @@ impl Memberships {
         let record = self.record(id, user).await?;
         match record.as_ref().map(|record| record.membership) {
             Some(Membership::Join) => return Ok(()),
-            // Once we have left a room, we would not hear of an unban.
-            Some(Membership::Ban) if room.is_some() => {
+            // Otherwise we may not have heard of an unban.
+            Some(Membership::Ban) if room.as_ref().is_some_and(is_resident) => {
                 return Err(MatrixError::forbidden("You are banned from this room"));
             }
             _ => {}

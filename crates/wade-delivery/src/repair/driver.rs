@@ -24,6 +24,9 @@ use super::{
 };
 use crate::transaction::MAX_PDUS;
 
+/// About so many of a room's servers tell one that it is out, without waiting for its turn.
+const TELLERS: usize = 16;
+
 pub(super) struct Driver {
     room: Room,
     shared: Arc<Shared>,
@@ -48,7 +51,7 @@ impl Driver {
 
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
         let (mut status, mut end, mut last) = (self.room.watch(), LogIndex::MIN, None);
-        let mut was_comparable = false;
+        let (mut was_comparable, mut removed) = (false, status.borrow().removed.clone());
         status.mark_changed();
         loop {
             let input = tokio::select! {
@@ -66,6 +69,10 @@ impl Driver {
                     let is_comparable = status.borrow().is_comparable();
                     if !mem::replace(&mut was_comparable, is_comparable) {
                         self.fetch_privileged_keys().await;
+                    }
+                    let known = mem::replace(&mut removed, status.borrow().removed.clone());
+                    if !Arc::ptr_eq(&known, &removed) {
+                        removed.difference(&known).for_each(|server| self.tell_removed(server));
                     }
                     Input::Grew(end)
                 }
@@ -100,6 +107,19 @@ impl Driver {
         peers.plain.extend(status.removed.iter().filter(|it| status.acl.allows(it)).cloned());
         peers.plain.shuffle(&mut rand::rng());
         for (peer, job) in self.machine.rounds(Instant::now(), &peers) {
+            self.round(peer, job);
+        }
+    }
+
+    /// Its users read nothing meanwhile, and nobody else may tell it: a join can lose to a join rule.
+    fn tell_removed(&mut self, server: &OwnedServerName) {
+        let status = self.room.status();
+        if self.shared.peer_clients.keys.shares(server, Extension::Heads)
+            && status.acl.allows(server)
+            && rand::random_range(0..=status.destinations.servers().count()) < TELLERS
+            && let Some((peer, job)) =
+                self.machine.handle(Instant::now(), Input::Removed(server.clone()))
+        {
             self.round(peer, job);
         }
     }

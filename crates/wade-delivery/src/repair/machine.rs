@@ -29,6 +29,8 @@ const FEW_PEERS: usize = 16;
 /// Peers' claims can start only so many visits, which leaves room for those of our own choosing.
 pub(super) const MAX_FOLLOWING: usize = 2;
 const MAX_ROUNDS: usize = 24;
+/// How many servers are told at once that they are out, within one [`RIPENING`].
+const MAX_TOLD: usize = 8;
 /// How long the claims of a peer are ignored after one came to nothing.
 pub(super) const DISBELIEF: Duration = Duration::from_mins(1);
 
@@ -38,6 +40,8 @@ pub(super) enum Input {
     Grew(LogIndex),
     /// A peer has named heads that we lack.
     Claimed(OwnedServerName, Vec<OwnedEventId>),
+    /// A Wade server has dropped out of the room, and we are among those who tell it at once.
+    Removed(OwnedServerName),
     Ended(OwnedServerName, Outcome),
 }
 
@@ -89,6 +93,8 @@ pub(super) struct Machine {
     assisted: HashMap<OwnedServerName, LogIndex>,
     rounds: HashMap<OwnedServerName, Occasion>,
     disbelieved: HashMap<OwnedServerName, Instant>,
+    /// The servers that were told at once that they are out. For a while they then wait their turn.
+    told: HashMap<OwnedServerName, Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,6 +102,7 @@ enum Occasion {
     WadeRound,
     PlainRound,
     Claim,
+    Removal,
 }
 
 /// Every peer has a turn before any has a second.
@@ -118,6 +125,7 @@ impl Machine {
             assisted: HashMap::new(),
             rounds: HashMap::new(),
             disbelieved: HashMap::new(),
+            told: HashMap::new(),
         }
     }
 
@@ -134,6 +142,7 @@ impl Machine {
         match input {
             Input::Grew(end) => self.grew(now, end),
             Input::Claimed(peer, heads) => return self.claimed(now, peer, heads),
+            Input::Removed(peer) => return self.removed(now, peer),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
         }
         None
@@ -223,6 +232,20 @@ impl Machine {
         Some((peer, RoundKind::Follow(heads)))
     }
 
+    fn removed(
+        &mut self,
+        now: Instant,
+        peer: OwnedServerName,
+    ) -> Option<(OwnedServerName, RoundKind)> {
+        self.told.retain(|_, at| now < *at + RIPENING);
+        if self.told.len() >= MAX_TOLD || self.told.contains_key(&peer) {
+            return None;
+        }
+        self.told.insert(peer.clone(), now);
+        self.rounds.entry(peer.clone()).or_insert(Occasion::Removal);
+        Some((peer, RoundKind::PushToPlain(LogIndex::MIN..LogIndex::MIN)))
+    }
+
     fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
         let schedule = match self.rounds.remove(&peer) {
             Some(Occasion::WadeRound) => &mut self.wade.schedule,
@@ -231,7 +254,7 @@ impl Machine {
                 self.disbelieved.insert(peer, now + DISBELIEF);
                 return;
             }
-            Some(Occasion::Claim) | None => return,
+            Some(Occasion::Claim | Occasion::Removal) | None => return,
         };
         match outcome {
             Outcome::Failed => schedule.failed(now),

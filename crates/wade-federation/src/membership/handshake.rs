@@ -18,6 +18,7 @@ use wade_protocol::{
     fast_join::{KeyHints, Offer},
 };
 use wade_resync::failure::{Failure, Result};
+use wade_rooms::{Arrival, Error};
 
 use super::Remote;
 
@@ -206,7 +207,7 @@ impl Remote {
             match outcome {
                 Err(failure @ (Failure::Peer(..) | Failure::UnsupportedVersion(_))) => {
                     tracing::info!(room = %wish.room, "no {}: {failure}", wish.membership.as_str());
-                    if is_final(&failure) {
+                    if is_refusal(&failure) {
                         refused_at.get_or_insert_with(Instant::now);
                         head_start = Duration::ZERO;
                     }
@@ -216,6 +217,16 @@ impl Remote {
                 }
                 concluded => return concluded,
             }
+        }
+    }
+
+    /// A resident does not send us our own knock or leave back, and our state must have it if we are
+    /// in the room. If the room does not take it now, comparing heads will bring it.
+    pub(super) async fn hand_to_room(&self, Signed { server, event, .. }: Signed) {
+        if let Some(room) = self.rooms.get(event.room_id()).filter(|room| room.status().is_live())
+            && let Err(error) = room.receive(vec![event], server, Arrival::Pushed).await
+        {
+            tracing::debug!(room = %room.id(), "our own member event was not taken in: {error}");
         }
     }
 
@@ -255,13 +266,24 @@ pub(super) async fn sent_singly(signed: Signed) -> Result<Signed> {
     Ok(signed)
 }
 
-/// Whether every server that is up to date would say the same. One that cannot authorize a
-/// restricted join says 400, and another may well be able to.
-fn is_final(failure: &Failure) -> bool {
+/// Whether a server that is in the room has said no. One that cannot authorize a restricted join says
+/// 400, and another may well be able to, but it has no longer for that than for any other second opinion.
+fn is_refusal(failure: &Failure) -> bool {
+    const CODES: [&str; 3] =
+        ["M_INCOMPATIBLE_ROOM_VERSION", "M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN"];
     let errcode = failure.refusal().and_then(|refusal| refusal.errcode.as_deref());
     matches!(failure, Failure::UnsupportedVersion(_))
         || failure.status().map(u16::from) == Some(403)
-        || errcode == Some("M_INCOMPATIBLE_ROOM_VERSION")
+        || errcode.is_some_and(|errcode| CODES.contains(&errcode))
+}
+
+/// Whether to try again later. A resident that is resyncing says 404, so only a plain no is final.
+pub(super) fn may_pass(failure: &Failure) -> bool {
+    match failure {
+        Failure::Peer(..) => !matches!(failure.status().map(u16::from), Some(400 | 403)),
+        Failure::Room(Error::Store(_)) => true,
+        _ => false,
+    }
 }
 
 /// A server that knows the room and says no tells the user more than one that is not in it.

@@ -1,8 +1,10 @@
 //! Joining a room through another server.
 
+mod announcement;
 mod confirmation;
 mod fast_join;
 mod feed;
+mod flow;
 mod later;
 mod resume;
 mod server_list;
@@ -14,15 +16,16 @@ use std::{
 };
 
 use ruma::{
-    CanonicalJsonObject, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
-    api::federation::membership::create_join_event, events::StateEventType,
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, RoomId,
+    ServerName, UserId, api::federation::membership::create_join_event, events::StateEventType,
 };
 use serde::Deserialize;
 use tokio::{task::JoinHandle, time};
 use tracing::Instrument;
-use wade_graph::{AuthEvents, Listed, Membership, RoomVersion, Slot, Verified};
+use wade_graph::{
+    AuthEvents, Draft, Listed, Membership, RoomVersion, Slot, Unauthorized, Verified,
+};
 use wade_keys::{Route, WayIn, Witnesses, verify::Awaited};
-use wade_net::Begun;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     large_answer::Spooled,
@@ -31,7 +34,7 @@ use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
 use wade_tasks::{joined, spawn};
 
-use self::{fast_join::Prefetch, resume::may_have_been_taken};
+use self::{fast_join::Prefetch, flow::Flow, resume::may_have_been_taken};
 use super::{
     Remote,
     handshake::{MembershipRequest, Signed, countersigned},
@@ -52,18 +55,23 @@ const VITAL: [StateEventType; 3] = [
 ];
 const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 
+/// How long a join waits for the room's earlier ones, which it had better follow. And how long a further
+/// user's join then waits for its ancestors, which spares us asking for the state there.
+const PATIENCE: Duration = Duration::from_millis(700);
+
 /// A join that a resident has taken.
 struct Sent {
     signed: Signed,
-    answer: Answer,
+    answer: Spooled,
     prefetch: Option<Prefetch>,
 }
 
-/// Until this much is here, another resident may be tried.
-enum Answer {
-    /// A plain resident's may have every member, and two such would share our link for minutes.
-    Begun(Begun),
-    Whole(Spooled),
+/// Why a user is joined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    Asked,
+    /// The room counts them in already.
+    Lost,
 }
 
 impl Remote {
@@ -78,41 +86,78 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
-        let span = tracing::info_span!("join", %room, %user);
-        let (room, user) = (room.to_owned(), user.to_owned());
-        let join = BegunJoin { room, user, via: via.to_vec(), content };
-        Ok(joined(spawn(self.clone().join_in_turn(join).instrument(span))).await?)
+        let join = BegunJoin { room: room.into(), user: user.into(), via: via.to_vec(), content };
+        self.join_to_the_end(join, Occasion::Asked).await
+    }
+
+    /// [`Self::join`] for a member whose join we have lost.
+    pub(super) async fn join_again(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        via: &[OwnedServerName],
+        content: CanonicalJsonObject,
+    ) -> Result<(), RemoteError> {
+        let join = BegunJoin { room: room.into(), user: user.into(), via: via.to_vec(), content };
+        self.join_to_the_end(join, Occasion::Lost).await
     }
 
     /// Waits, for a while, if `room` is about to get its first member from this server.
     pub async fn arrival_in(&self, room: &RoomId) {
-        if self.rooms.get(room).is_none_or(|room| room.status().local_members == 0) {
-            time::timeout(WAIT_TO_SHOW, self.joins.ended(room)).await.ok();
-        }
+        let are_in = || self.rooms.get(room).is_some_and(|room| room.status().local_members > 0);
+        time::timeout(WAIT_TO_SHOW, self.joins.ended(room, are_in)).await.ok();
     }
 
-    async fn join_in_turn(self, join: BegunJoin) -> Result<()> {
-        let is_second = self.joins.turns.is_taken(&join.room);
-        let _turn = self.joins.turns.take(&join.room).await;
+    async fn join_to_the_end(
+        &self,
+        join: BegunJoin,
+        occasion: Occasion,
+    ) -> Result<(), RemoteError> {
+        let span = tracing::info_span!("join", room = %join.room, user = %join.user);
+        Ok(joined(spawn(self.clone().join_in_turn(join, occasion).instrument(span))).await?)
+    }
+
+    async fn join_in_turn(self, join: BegunJoin, occasion: Occasion) -> Result<()> {
+        let is_second = self.joins.is_joining(&join.room);
+        let under_way = self.joins.begin(join.clone());
         // A client that grew impatient has asked again.
-        if let Some(room) = self.rooms.get(&join.room).filter(|_| is_second)
-            && is_joined(&room, &join.user).await?
-        {
+        let is_repeated = |earlier: &BegunJoin| {
+            earlier.user == join.user && join.via.iter().all(|it| earlier.via.contains(it))
+        };
+        under_way.after(is_repeated).await;
+        time::timeout(PATIENCE, under_way.after(|_| true)).await.ok();
+        if is_second && self.is_in(&join).await? {
             return Ok(());
         }
         let (began, was_sent) = (self.begin_join(&join).await?, AtomicBool::new(false));
+        let since = MilliSecondsSinceUnixEpoch::now();
         let outcome = self.shake_hands(&join, || was_sent.store(true, Relaxed)).await;
-        if was_sent.into_inner() && outcome.as_ref().is_err_and(may_have_been_taken) {
-            self.finish_later(join, began);
-        } else if let Err(failure) = self.end_join(&join.room, &join.user).await {
-            tracing::warn!(room = %join.room, "a join stays noted until a restart: {failure}");
+        let failure = outcome.as_ref().err().filter(|_| was_sent.into_inner());
+        let signed_since = (occasion == Occasion::Asked).then_some(since);
+        if failure.is_some_and(may_have_been_taken) {
+            self.finish_later(join, began, signed_since);
+        } else {
+            let abandoned = signed_since.filter(|_| matches!(failure, Some(Failure::Peer(..))));
+            if let Err(failure) = self.end_join(&join, began, abandoned).await {
+                tracing::warn!(room = %join.room, "a join stays noted until a restart: {failure}");
+            }
         }
         outcome
     }
 
-    /// The caller holds the room's turn.
-    pub(super) async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
+    async fn is_in(&self, join: &BegunJoin) -> Result<bool> {
+        match self.rooms.get(&join.room) {
+            Some(room) => is_joined(&room, &join.user).await,
+            None => Ok(false),
+        }
+    }
+
+    /// The caller has noted that the join is under way.
+    async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
         self.rooms.check_not_blocked(&join.room).await?;
+        if self.is_deactivated(&join.user).await? {
+            return Err(refusal("the account has been deactivated"));
+        }
         let wish =
             MembershipRequest::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;
@@ -121,17 +166,36 @@ impl Remote {
             Vec::from_iter(servers.iter().filter(|server| join.via.contains(server)).cloned());
         tracing::debug!(room = %join.room, user = %join.user, "joining");
         self.greet(&via);
-        let make = |server| self.make_join(&wish, server);
+        let (flow, wish) = (&Flow::new(), &wish);
+        let make = |server| async move {
+            flow.stalled().await;
+            self.make_join(wish, server).await
+        };
         let asked = Instant::now();
         let conclude = |sent| self.enter(sent, &via, asked);
         let send = |join| {
             on_sending();
-            self.send_join(join)
+            self.send_join(join, flow)
         };
-        self.handshake(&wish, &servers, make, send, conclude).await
+        self.handshake(wish, &servers, make, send, conclude).await?;
+        // Closing an account takes its user only out of the rooms that they are in by then.
+        if self.is_deactivated(&join.user).await?
+            && let Some(room) = self.rooms.get(&join.room)
+            && is_joined(&room, &join.user).await?
+        {
+            let leave = Draft::membership(&join.user, &join.user, Membership::Leave, [].into());
+            room.send(leave, None).await?;
+        }
+        Ok(())
     }
 
-    async fn send_join(&self, mut signed: Signed) -> Result<Sent> {
+    pub(super) async fn is_deactivated(&self, user: &UserId) -> Result<bool> {
+        let user = user.to_owned();
+        let account = self.store.read(move |store| store.account(&user)).await?;
+        Ok(account.is_some_and(|account| account.is_deactivated))
+    }
+
+    async fn send_join(&self, mut signed: Signed, flow: &Flow) -> Result<Sent> {
         tracing::debug!(resident = %signed.server, "sending the join");
         let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed));
         let (join, bulk) = (&signed.event, &self.peer_clients.bulk);
@@ -140,11 +204,8 @@ impl Remote {
         request.omit_members = true;
         let begun = bulk.begin(&signed.server, request, FIRST_BYTE).await?;
         tracing::debug!(resident = %signed.server, "the answer has begun");
-        let answer = if is_brief {
-            Answer::Whole(bulk.finish(&signed.server, begun, Spooled::read).await?)
-        } else {
-            Answer::Begun(begun)
-        };
+        let begun = if is_brief { begun } else { flow.admit(begun).await };
+        let answer = bulk.finish(&signed.server, begun, Spooled::read).await?;
         Ok(Sent { signed, answer, prefetch })
     }
 
@@ -159,16 +220,9 @@ impl Remote {
             Failure::Room(error) => Failure::bad_answer(&resident, error),
             _ => failure,
         };
-        let answer = async {
-            match answer {
-                Answer::Begun(rest) => {
-                    self.peer_clients.bulk.finish(&resident, rest, Spooled::read).await
-                }
-                Answer::Whole(answer) => Ok(answer),
-            }
-        };
-        let (room, answer) = tokio::join!(self.rooms.prepare(join.room_id(), version), answer);
-        let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
+        let id = join.room_id().to_owned();
+        let prepare = || self.rooms.prepare(&id, version);
+        let room = prepare().await.map_err(|error| blame(error.into()))?;
         tracing::debug!(%resident, events = answer.index.count(), "the answer is here");
         let join = self.authorized(version, join, &answer, &resident).await?;
         let (keys, feed) = prefetch.map(|Prefetch { keys, feed }| (keys, feed)).unzip();
@@ -185,13 +239,22 @@ impl Remote {
             };
             let state = listed.iter().map(|listed| listed.hash).collect();
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
-            Ok(room.join(JoinAnswer { join, resident, via, state, members, asked }).await?)
+            let _turn = self.entries.take(&id).await;
+            if self.rooms.get(&id).is_some() {
+                prepare().await?;
+            }
+            let participation = room.status().log_end.participation();
+            room.join(JoinAnswer { join, resident, via, state, members, asked }).await?;
+            Ok(room.status().log_end.participation() > participation)
         };
-        enter.await.map_err(blame)?;
+        let is_first = enter.await.map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
         spawn(self.peer_clients.source(&room, resident.clone()).recover_settings());
         if room.status().state.is_partial() {
             spawn(server_list::complete(self.peer_clients.clone(), room.clone(), resident.clone()));
+        }
+        if feed.is_none() && is_first {
+            spawn(announcement::ensure(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
@@ -199,9 +262,7 @@ impl Remote {
             spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
 
-        // If another of our users is in the room, the join waits for its parents like any event.
-        let shown = time::timeout(WAIT_TO_SHOW, until_joined(&room, join.sender())).await;
-        shown.unwrap_or(Err(Error::Lacks(join.id().to_owned()).into()))
+        if is_first { Ok(()) } else { until_counted(&room, &join, resident).await }
     }
 
     /// A restricted join is not an event until the authorizing server has signed it too.
@@ -310,6 +371,21 @@ fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<Listed>, Vec<Listed
         if view.has(event.hash)? { held.push(event) } else { lacking.push(event) }
     }
     Ok((held, lacking))
+}
+
+fn refusal(why: &str) -> Failure {
+    Error::from(Unauthorized(why.to_owned())).into()
+}
+
+/// If another of our users is in the room, a `join` has been received like any event.
+async fn until_counted(room: &Room, join: &Verified, resident: OwnedServerName) -> Result<()> {
+    let (id, user) = (join.id().to_owned(), join.sender());
+    time::timeout(PATIENCE, until_joined(room, user)).await.unwrap_or(Ok(()))?;
+    if room.count_join(id.clone(), resident).await? && !is_joined(room, user).await? {
+        return Err(refusal("the room has changed, and no longer lets the user in"));
+    }
+    let shown = time::timeout(WAIT_TO_SHOW, until_joined(room, user)).await;
+    shown.unwrap_or(Err(Error::Lacks(id).into()))
 }
 
 async fn is_joined(room: &Room, user: &UserId) -> Result<bool> {

@@ -1,5 +1,7 @@
 //! Knocking on a room that we are not in.
 
+use std::iter;
+
 use ruma::{
     CanonicalJsonObject, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_knock_event, prepare_knock_event},
@@ -42,18 +44,21 @@ impl Remote {
                 key_hints: None,
             })
         };
-        let send = |Signed { server, event, .. }| async move {
-            let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
+        let servers = &self.servers_for(&wish, via).await?;
+        let send = |signed: Signed| async move {
+            let Signed { server, event, .. } = &signed;
+            let (id, pdu) = (event.id().to_owned(), handshake_event::json(event).to_owned());
             let request = create_knock_event::v1::Request::new(room.into(), id, pdu);
             let answer = transport
-                .send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER))
+                .send_within(server, request, Limits::up_to(sizes::EVENT_ANSWER))
                 .await
-                .map_err(Failure::at(&server))?;
+                .map_err(Failure::at(server))?;
             let shown = stripped_state(answer.knock_room_state);
-            Ok(self.rooms.record_outside(&event, shown).await?)
+            let via = iter::once(server).chain(servers.iter().filter(|&other| other != server));
+            self.rooms.record_outside_via(event, shown, via.cloned().collect()).await?;
+            self.hand_to_room(signed).await;
+            Ok(())
         };
-        Ok(self
-            .handshake(&wish, &self.servers_for(&wish, via).await?, make, sent_singly, send)
-            .await?)
+        Ok(self.handshake(&wish, servers, make, sent_singly, send).await?)
     }
 }

@@ -30,6 +30,7 @@ use wade_resync::{
     room_locks::RoomLocks,
 };
 use wade_rooms::MembershipRecord;
+use wade_store::Store;
 use wade_tasks::spawn_worker;
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer, state_sieve::StateSieve};
@@ -76,7 +77,7 @@ impl Remote {
             let Sighting { room, at, .. } = &sighting;
             // A plain peer expects no such request sooner (ruling 10).
             time::sleep_until(*at + self.first_pause()).await;
-            if self.rooms.get(room).is_some() || self.joins.turns.is_taken(room) {
+            if self.rooms.get(room).is_some() || self.joins.is_joining(room) {
                 continue;
             }
             let mut search = Box::pin(self.clone().search_state(sighting, reminders.clone()));
@@ -126,21 +127,28 @@ impl Remote {
         }
         // The witnesses may all be gone for good, or may have been ourselves.
         witnesses.push(origin.clone());
-        let (who, id) = (user.clone(), room.clone());
-        let record = self.store.read(move |store| store.membership(&who, &id)).await;
-        let record = record.map_err(Failure::from)?;
+        let (who, id, date) = (user.clone(), room.clone(), join.origin_server_ts());
+        let look_up = move |store: &Store| -> wade_store::Result<_> {
+            let is_abandoned = store.is_abandoned_join(&id, &who, date)?;
+            Ok((store.membership(&who, &id)?, is_abandoned, store.is_suspended(&who)?))
+        };
+        let (record, is_abandoned, is_suspended) =
+            self.store.read(look_up).await.map_err(Failure::from)?;
         let is_at_the_door = (record.as_ref())
             .is_some_and(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
-        if record.is_some_and(|record| has_quit_since(&join, &record)) {
+        let has_quit = record.is_some_and(|record| has_quit_since(&join, &record));
+        if has_quit || is_abandoned || self.is_deactivated(user).await? {
             tracing::warn!(%room, %user, "the room counts in a user who has left it");
             // That would also turn down an invite, or a join under way, which are the user's affair.
-            if is_at_the_door || self.joins.turns.is_taken(room) {
+            if is_at_the_door || self.joins.is_joining(room) {
                 return Ok(());
             }
             self.leave(room, user, &witnesses, [].into()).await
+        } else if is_suspended == Some(true) {
+            Ok(())
         } else {
             tracing::warn!(%room, %user, "the room counts in a user whom we thought outside");
-            self.join(room, user, &witnesses, content_of(&join)).await
+            self.join_again(room, user, &witnesses, content_of(&join)).await
         }
     }
 

@@ -40,7 +40,7 @@ impl Remote {
         };
         // The old join's auth chain may need a key that nobody has, and a handshake does not.
         if repeat.await.is_err()
-            && let Err(error) = self.join(room.id(), user, &status.via, content).await
+            && let Err(error) = self.join_again(room.id(), user, &status.via, content).await
         {
             tracing::info!(room = %room.id(), %user, "an omitted member could not join again: {error}");
         }

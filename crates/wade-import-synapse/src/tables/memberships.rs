@@ -88,6 +88,7 @@ fn record_outside(
         pdu: pdu.json().to_owned(),
         stripped_state: unsigned.invite_room_state.into_iter().map(Raw::from_json).collect(),
         declined_at: has_declined.then(|| pdu.origin_server_ts()),
+        via: Vec::new(),
     };
     batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
     Ok(())
@@ -105,7 +106,7 @@ fn show_out(batch: &mut Batch, user: &UserId, room: &RoomId) -> Result<()> {
         "origin_server_ts": MilliSecondsSinceUnixEpoch::now(),
         "content": { "membership": "leave", "reason": reason },
     }))?;
-    let outside = Outside { pdu, stripped_state: Vec::new(), declined_at: None };
+    let outside = Outside { pdu, stripped_state: Vec::new(), declined_at: None, via: Vec::new() };
     let id = EventHash(rand::random()).event_id();
     batch.set_outside_membership(user, room, Membership::Leave, &id, outside);
     Ok(())

@@ -60,8 +60,8 @@ use self::{
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
     send::{
-        announce::Announced, departures::Departures, local::Transactions, outbox::Outbox,
-        rejoin::LastSentByUser, removals::Removals,
+        announce::Announced, departures::Departures, exits::Exits, local::Transactions,
+        outbox::Outbox, rejoin::LastSentByUser, removals::Removals,
     },
 };
 pub use self::{
@@ -144,6 +144,7 @@ pub(crate) struct Engine {
     outbox: Outbox,
     transactions: Transactions,
     last_sent: Saved<LastSentByUser>,
+    exits: Saved<Exits>,
     departures: Departures,
     removals: Removals,
 
@@ -196,6 +197,7 @@ impl Engine {
             outbox,
             transactions: Transactions::default(),
             last_sent: Saved::load(&cache, "last sent")?,
+            exits: Saved::load(&cache, "exits")?,
             departures: Departures::load(&cache)?,
             removals: Removals::load(&cache)?,
             confirmation: Saved::load(&cache, "join confirmation")?,
@@ -226,6 +228,7 @@ impl Engine {
             disowned, outlived, stand_ins, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
+            exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, shelf,
         } = self;
@@ -233,6 +236,7 @@ impl Engine {
             disowned, outlived, stand_ins, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
+            exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, shelf,
         ];

@@ -133,23 +133,76 @@ fn messages_from_a_participation_that_never_turned_full_are_followed_and_nothing
     server.assert_agrees(&model);
 }
 
-/// Her leave wins over her return, since the clock was put back between them.
-#[test]
-fn messages_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
-    let (mut server, mut model, heard) = under_full_state();
-    model.clock += 1000;
+/// Ada comes and goes after `meanwhile`, and returns through a resident that has heard of none of that.
+fn returns_behind_her_leave(meanwhile: impl FnOnce(&mut Model)) -> (Server, Model) {
+    let mut model = room();
+    let (heard, clock) = (model.heads(), model.clock);
+    meanwhile(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
     says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
-    model.clock -= 1000;
+    model.clock = model.clock.min(clock + 100);
     let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
     returns(&mut server, &mut model, &heard);
-    let second = says(&mut server, &mut model, ADA);
+    (server, model)
+}
+
+fn new_levels(model: &mut Model) {
+    model.add(model.levels(FOUNDER, json!({MALLORY: 40})));
+}
+
+#[test]
+fn a_return_outlasts_a_leave_that_cites_newer_levels_or_bears_a_later_date() {
+    for meanwhile in [new_levels, |model: &mut Model| model.clock += 1000] {
+        let (mut server, mut model) = returns_behind_her_leave(meanwhile);
+
+        let first = says(&mut server, &mut model, ADA);
+        server.resync(&model);
+        let second = says(&mut server, &mut model, ADA);
+
+        assert!(model[&first].accepted && model[&second].accepted);
+        server.assert_agrees(&model);
+    }
+}
+
+#[test]
+fn if_the_room_was_closed_before_that_leave_a_message_waits_and_is_then_refused() {
+    let (mut server, mut model) = returns_behind_her_leave(|model| {
+        model.add(member(FOUNDER, ADA, "invite"));
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    });
+
+    let first = server.send(&mut model, message(ADA, "Hello?"));
     server.resync(&model);
-    assert!(!model[&second].accepted);
+    let second = server.send(&mut model, message(ADA, "Hello?"));
 
-    let third = server.send(&mut model, message(ADA, "Hello?"));
+    assert!(matches!(first, Err(Error::PartialState)), "{first:?}");
+    assert!(matches!(second, Err(Error::Unauthorized(_))), "{second:?}");
+}
 
-    assert!(matches!(third, Err(Error::Unauthorized(_))), "{third:?}");
+#[test]
+fn a_leave_or_a_kick_that_the_next_users_resident_lacks_still_counts() {
+    for is_a_kick in [false, true] {
+        let (mut server, mut model, mut heard) = under_full_state();
+        let exit = match is_a_kick {
+            true => is_kicked(&mut server, &mut model, &heard)[0].clone(),
+            false => leaves(&mut server, &mut model, ADA),
+        };
+        for _ in 0..3 {
+            heard = vec![model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+        }
+        let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+
+        server.join(&model, &join);
+        server.restart();
+        server.resync(&model);
+
+        assert!(!server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+        let said = says(&mut server, &mut model, BOB);
+        assert!(descends(&model, &said, &exit));
+        server.assert_agrees(&model);
+    }
 }
 
 /// With the join dated so early, nothing seems to be from before it.

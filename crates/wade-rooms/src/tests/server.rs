@@ -212,8 +212,18 @@ impl Server {
         model.clock += 10;
         let sent = self.engine.send(&draft, None, MilliSecondsSinceUnixEpoch(model.clock.into()));
         self.run();
-        let event = self.view().find(&sent?)?.unwrap();
-        Ok(model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact)))
+        Ok(self.publish(model, &sent?))
+    }
+
+    /// Lets the federation have an event of ours, and those before it that the engine signed unasked.
+    fn publish(&self, model: &mut Model, id: &EventId) -> OwnedEventId {
+        let event = self.view().find(id).unwrap().unwrap();
+        for parent in event.prev_events() {
+            if !model.oracle.events.contains_key(parent) {
+                self.publish(model, parent);
+            }
+        }
+        model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact))
     }
 
     /// Does what repair does when a witness has all our heads and `head` too.

@@ -1,8 +1,8 @@
 //! Which rooms each of our own users has to do with.
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId,
-    events::AnyStrippedStateEvent, serde::Raw,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId,
+    RoomId, UserId, events::AnyStrippedStateEvent, serde::Raw,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -39,6 +39,9 @@ pub struct Outside {
     pub stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
     /// When the user last turned the room down. A later invite, which anybody can send, keeps it.
     pub declined_at: Option<MilliSecondsSinceUnixEpoch>,
+    /// The servers through which a knock can be taken back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub via: Vec<OwnedServerName>,
 }
 
 column_type!(Outside as Text:

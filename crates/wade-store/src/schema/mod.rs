@@ -50,6 +50,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("former_aliases.sql"),
     include_str!("to_device_strangers.sql"),
     include_str!("unrecorded_readers.sql"),
+    include_str!("handshakes.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -58,33 +58,6 @@ fn play(name: &str) {
     assert_eq!(output.status.code(), Some(0), "the story could not be told");
 }
 
-known_issues! { extensions:
-    a_resident_that_refused_a_join_puts_the_user_in_later
-        => "the server signed a new join for a deactivated user",
-}
-
-known_issues! { faults:
-    a_join_waits_behind_another_users_join
-        => "a join through a healthy resident got",
-    a_join_waits_for_a_resident_that_dies_in_mid_answer
-        => "the join got 200 after",
-    a_leave_is_undone_by_a_second_users_join
-        => "Dee left, and is joined again for over",
-    a_refusal_waits_for_a_silent_resident
-        => "M_UNABLE_TO_AUTHORISE_JOIN after",
-    a_returning_users_first_message_is_rejected
-        => "Alice is never shown the message, and Dee is out",
-}
-
-known_issues! { federation:
-    a_join_that_a_plain_resident_never_announced_reads_nothing
-        => "the other server was not told of Bob's join for",
-    a_knock_that_is_taken_back_stays_in_the_room
-        => "the room still has him knocking",
-    a_rejection_during_an_outage_never_reaches_the_room
-        => "the room still has him invited",
-}
-
 fixed! { disks:
     a_plain_server_that_lost_a_ban_is_not_told_again,
     a_large_room_is_not_joined_again_after_an_empty_disk,
@@ -94,9 +67,6 @@ fixed! { disks:
     a_restored_server_signs_before_it_has_its_own_events,
     three_names_keep_a_restored_server_from_signing,
     three_names_make_a_restored_server_sign_while_it_is_behind,
-}
-
-known_issues! { load:
 }
 
 known_issues! { reviews:
@@ -112,27 +82,16 @@ known_issues! { reviews:
         => "Bob's invite gives",
     a_forgery_in_a_dead_servers_name_outlasts_a_true_join
         => "the forged past stands, and Mallory stays in the room",
-    a_join_that_is_lost_with_its_only_witness_splits_the_room
-        => "the user stays joined at home to a room that never heard of it",
-    a_knock_during_partial_state_is_missing_at_home
-        => "our full state lacks our own user's knock",
     a_lone_resident_makes_our_user_leave
         => "a server without power made the room's only admin leave",
     a_members_deep_invite_hides_a_ban
         => "Bob is shown the member's invite, and not his ban",
-    a_second_users_join_waits_for_its_ancestors
-        => "a join that the resident had taken waited for its ancestors",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
         => "the state of the old disk is shown as current",
-}
-
-known_issues! { rooms:
-    a_withdrawn_invite_stays_after_the_server_has_left
-        => "Carol is still shown the invite",
 }
 
 fixed! { stand_ins:

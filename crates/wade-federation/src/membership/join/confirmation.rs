@@ -29,6 +29,8 @@ const PANEL: usize = 5;
 const ENOUGH: usize = 3;
 /// With fewer to confirm it, a join is watched for so many times our timeout.
 const WATCH: u32 = 15;
+/// If only servers that are no witnesses deny it, the witnesses are awaited for so many times our timeout.
+const WAIT_FOR_WITNESSES: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
 const FIRST_BYTE: Duration = Duration::from_secs(45);
 /// How many of our users are brought along, and how many changes to each are looked through.
@@ -98,8 +100,8 @@ impl Remote {
             let denied_for = denied_since.map(|since| since.elapsed());
             let is_confirmed =
                 confirmers >= ENOUGH || confirmers > 0 && began.elapsed() >= WATCH * timeout;
-            let outcome = if denied_for.is_some_and(|time| time >= timeout) {
-                self.join_afresh(room, event, deniers.clone()).await
+            let outcome = if let Some(time) = denied_for.filter(|&time| time >= timeout) {
+                self.join_afresh(room, event, deniers.clone(), time).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
                 tracing::debug!(room = %room.id(), "the room's servers count our join");
                 room.confirm_join(event).await.map_err(Into::into)
@@ -181,12 +183,19 @@ impl Remote {
         room: &Room,
         event: EventIndex,
         mut deniers: Vec<OwnedServerName>,
+        denied_for: Duration,
     ) -> Result<()> {
         // The new resident will be a witness, which nobody may become by their own word (ruling 9).
         let witnesses = Witnesses::of(room).await?;
         deniers.retain(|denier| witnesses.all().any(|witness| witness == denier));
         if deniers.is_empty() {
             tracing::warn!(room = %room.id(), "no witness is among those that deny our join");
+            // Nobody has even told us the state there. Whom to join through is then for the users to say.
+            if room.status().state.is_partial()
+                && denied_for >= WAIT_FOR_WITNESSES * self.rejoin_after
+            {
+                return leave_all(room, event, &our_members(room).await?).await;
+            }
             return Ok(());
         }
         tracing::warn!(room = %room.id(), ?deniers, "nobody has our join in their graph");
@@ -196,8 +205,8 @@ impl Remote {
         }
         // The user's own choice of witnesses holds for the new participation too.
         let via = [&deniers, &*room.status().via].concat();
-        let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
-        let (mut joins, mut kept_out) = (Vec::new(), Vec::new());
+        let members = our_members(room).await?;
+        let (mut joins, mut kept_out) = (Vec::new(), 0);
         for member in &members {
             match self.prospect(&deniers, room, member).await? {
                 Prospect::LetIn => joins.push(BegunJoin {
@@ -206,17 +215,12 @@ impl Remote {
                     via: via.clone(),
                     content: content_of(member),
                 }),
-                Prospect::KeptOut => kept_out.push(member),
+                Prospect::KeptOut => kept_out += 1,
                 Prospect::Unknown => {}
             }
         }
-        if kept_out.len() == members.len() {
-            room.refute_join(event).await?;
-            for member in kept_out {
-                let (user, why) = (member.sender(), [("reason".to_owned(), NOT_LET_IN.into())]);
-                let leave = Draft::membership(user, user, Membership::Leave, why.into());
-                room.replace(member.index, leave).await?;
-            }
+        if kept_out == members.len() {
+            leave_all(room, event, &members).await?;
         } else if was_confirmed {
             // To join again would replace a state that we have worked out by a witness's word.
             return Ok(());
@@ -231,10 +235,11 @@ impl Remote {
                 if room.read(move |view| view.is_joined(&user)).await? {
                     begun.push((began, join));
                 } else {
-                    remote.end_join(&join.room, &join.user).await?;
+                    remote.end_join(&join, began, None).await?;
                 }
             }
-            let resumed = join_all(begun.iter().map(|(at, join)| remote.resume(join, *at))).await;
+            let resumed =
+                join_all(begun.into_iter().map(|(at, join)| remote.resume(join, at, None))).await;
             resumed.into_iter().collect()
         };
         joined(spawn(all)).await
@@ -264,6 +269,21 @@ impl Remote {
         }
         Ok(prospect)
     }
+}
+
+async fn our_members(room: &Room) -> Result<Vec<Arc<Event>>> {
+    Ok(room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?)
+}
+
+/// Has our `members` leave, since the room will never have `event` in its graph.
+async fn leave_all(room: &Room, event: EventIndex, members: &[Arc<Event>]) -> Result<()> {
+    room.refute_join(event).await?;
+    for member in members {
+        let (user, why) = (member.sender(), [("reason".to_owned(), NOT_LET_IN.into())]);
+        room.replace(member.index, Draft::membership(user, user, Membership::Leave, why.into()))
+            .await?;
+    }
+    Ok(())
 }
 
 /// The event to ask about. A server shows that it counts a join only while that user may join, so

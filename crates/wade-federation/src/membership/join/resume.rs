@@ -3,17 +3,18 @@
 //! Once a resident has taken our join the room counts the user in, whether or not we lived to save
 //! that. So a join is noted before it is sent, and one that is still noted at a start is made again.
 //! So is one that was sent and then failed for a passing reason, though its user has been told so.
+//! One that is given up is noted as such, since its resident could bring it out at any later time.
 
 use std::time::Duration;
 
-use ruma::{RoomId, UserId};
+use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use tokio::time;
+use wade_graph::{Draft, Membership, Slot};
 use wade_resync::failure::{Failure, Result};
-use wade_rooms::Error;
 use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
 use wade_tasks::{Backoff, spawn_worker};
 
-use crate::membership::Remote;
+use crate::membership::{Remote, content_of, handshake::may_pass};
 
 /// With these pauses the attempts span about an hour.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
@@ -22,39 +23,84 @@ const ATTEMPTS: u32 = 13;
 impl Remote {
     pub(crate) async fn resume_joins(&self) -> wade_store::Result<()> {
         for (join, began) in self.store.read(Store::begun_joins).await? {
-            self.finish_later(join, began);
+            self.finish_later(join, began, Some(MilliSecondsSinceUnixEpoch(UInt::MIN)));
         }
         Ok(())
     }
 
-    pub(super) fn finish_later(&self, join: BegunJoin, began: StreamPosition) {
+    /// `asked_at` is `None` for a member's join that is only made again.
+    pub(super) fn finish_later(
+        &self,
+        join: BegunJoin,
+        began: StreamPosition,
+        asked_at: Option<MilliSecondsSinceUnixEpoch>,
+    ) {
         let remote = self.clone();
         spawn_worker("unfinished join", async move {
-            if let Err(failure) = remote.resume(&join, began).await {
+            let finish = async {
+                remote.resume(join.clone(), began, asked_at).await?;
+                if asked_at.is_some() { remote.renew_profile(&join).await } else { Ok(()) }
+            };
+            if let Err(failure) = finish.await {
                 let BegunJoin { room, user, .. } = join;
                 tracing::warn!(%room, %user, "a join could not be finished: {failure}");
             }
         });
     }
 
-    pub(super) async fn resume(&self, join: &BegunJoin, began: StreamPosition) -> Result<()> {
+    pub(super) async fn resume(
+        &self,
+        join: BegunJoin,
+        began: StreamPosition,
+        asked_at: Option<MilliSecondsSinceUnixEpoch>,
+    ) -> Result<()> {
         let mut pauses = (1..ATTEMPTS).map(|n| BACKOFF.nth(n - 1));
         loop {
-            let turn = self.joins.turns.take(&join.room).await;
+            let under_way = self.joins.begin(join.clone());
+            under_way.after(|_| true).await;
             let (user, room) = (join.user.clone(), join.room.clone());
             let record = self.store.read(move |store| store.membership(&user, &room)).await?;
             // A state that merely lacks the user is nobody's word that they are to stay out.
             let is_overtaken =
                 record.is_some_and(|it| it.position > began && it.event_id.is_some());
-            let outcome = if is_overtaken { Ok(()) } else { self.shake_hands(join, || ()).await };
+            let outcome = if is_overtaken { Ok(()) } else { self.shake_hands(&join, || ()).await };
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {
-                    drop(turn);
+                    drop(under_way);
                     time::sleep(pause).await;
                 }
-                None => return self.end_join(&join.room, &join.user).await.and(outcome),
+                None => {
+                    let abandoned = asked_at.filter(|_| matches!(outcome, Err(Failure::Peer(..))));
+                    return self.end_join(&join, began, abandoned).await.and(outcome);
+                }
             }
         }
+    }
+
+    /// A change of profile goes only to the rooms that the user is in by then.
+    async fn renew_profile(&self, join: &BegunJoin) -> Result<()> {
+        let Some(room) = self.rooms.get(&join.room) else { return Ok(()) };
+        let (user, slot) = (join.user.clone(), Slot::member(&join.user));
+        let member = room.read(move |view| view.status().state.known().event(view, slot)).await?;
+        let profile = self.store.read(move |store| store.profile(&user)).await?;
+        let member = member.filter(|it| it.membership() == Some(Membership::Join));
+        let (Some(member), Some(profile)) = (member, profile) else { return Ok(()) };
+        let fields = [
+            ("displayname", profile.displayname),
+            ("avatar_url", profile.avatar_url.map(String::from)),
+        ];
+        let content = content_of(&member);
+        if fields
+            .iter()
+            .any(|(name, text)| content.get(*name).and_then(|it| it.as_str()) != text.as_deref())
+        {
+            let content =
+                fields.into_iter().filter_map(|(name, text)| Some((name.into(), text?.into())));
+            let draft =
+                Draft::membership(&join.user, &join.user, Membership::Join, content.collect());
+            room.replace(member.index, draft).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn begin_join(&self, join: &BegunJoin) -> Result<StreamPosition> {
@@ -63,9 +109,23 @@ impl Remote {
         Ok(self.store.commit(batch).await?)
     }
 
-    pub(super) async fn end_join(&self, room: &RoomId, user: &UserId) -> Result<()> {
+    /// The joins that we have signed since `abandoned` are never to put the user in.
+    pub(super) async fn end_join(
+        &self,
+        join: &BegunJoin,
+        began: StreamPosition,
+        abandoned: Option<MilliSecondsSinceUnixEpoch>,
+    ) -> Result<()> {
         let mut batch = Batch::default();
-        batch.end_join(room, user);
+        batch.end_join(&join.room, &join.user, began);
+        if let Some(since) = abandoned
+            && !self.is_in(join).await?
+        {
+            batch.abandon_joins(&join.room, &join.user, [since, MilliSecondsSinceUnixEpoch::now()]);
+            if let Some(room) = self.rooms.get(&join.room) {
+                room.record_departure(join.user.clone()).await?;
+            }
+        }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 }
@@ -73,13 +133,4 @@ impl Remote {
 /// For a join that was sent. A resident whose answer was no good would only give it again.
 pub(super) fn may_have_been_taken(failure: &Failure) -> bool {
     may_pass(failure) && !matches!(failure, Failure::Peer(_, wade_net::Error::BadAnswer(_)))
-}
-
-/// A resident that is resyncing says 404, so only a plain no is final.
-fn may_pass(failure: &Failure) -> bool {
-    match failure {
-        Failure::Peer(..) => !matches!(failure.status().map(u16::from), Some(400 | 403)),
-        Failure::Room(Error::Store(_)) => true,
-        _ => false,
-    }
 }

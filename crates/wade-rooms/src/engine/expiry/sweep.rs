@@ -165,7 +165,7 @@ impl Engine {
             oldest_head =
                 self.buffer.meta(head)?.log_index.map_or(oldest_head, |it| it.min(oldest_head));
         }
-        events.extend(self.heads.named().chain(self.last_sent.named()));
+        events.extend(self.heads.named().chain(self.last_sent.named()).chain(self.exits.named()));
         events.extend(self.confirmation.unconfirmed());
         Ok(Named { events, oldest_head })
     }

@@ -164,6 +164,7 @@ impl Engine {
 
         self.conclude_removals()?;
         self.record_last_sent()?;
+        let (told, state) = (state, self.carry_exits_into(&join, state)?);
         self.record_end();
         let is_doubted = !self.forgeries.is_empty() || self.seals.unconfirmed().next().is_some();
         self.announced.doubted_end = is_doubted.then(|| self.mark());
@@ -192,8 +193,8 @@ impl Engine {
         self.add_to_graph(&join, Basis::firm(state), Arrival::Pushed)?;
         let listed = match members {
             Members::Included => {
-                self.list_unproven_behind(state)?;
-                self.supply_state(join.id(), state, &resident)?;
+                self.list_unproven_behind(told)?;
+                self.supply_state(join.id(), told, &resident)?;
                 self.servers_in(state)?
             }
             Members::Doubted => self.servers_in(state)?,
@@ -212,7 +213,7 @@ impl Engine {
         self.assume_state_at_last_events(state, &resident)?;
         self.announce()?;
         self.announced.doubted_end = None;
-        Ok(())
+        self.outlast_own_leave(&join)
     }
 
     pub(crate) fn has_had_full_state(&self) -> bool {
@@ -221,8 +222,13 @@ impl Engine {
 
     /// See [`crate::Room::push_own_join`].
     pub(crate) fn push_own_join(&mut self) -> Result<()> {
-        let Some(partial) = &*self.join.partial else { return Ok(()) };
-        self.push_out(&*self.buffer.event(partial.join)?)
+        let Some(first) = self.buffer.log_row(self.log.start())? else { return Ok(()) };
+        let join = self.buffer.event(first.event)?;
+        // Whatever has replaced it was pushed, and leads to it.
+        if self.current.state().get(&self.buffer, Slot::member(join.sender()))? == join.entry() {
+            self.push_out(&join)?;
+        }
+        Ok(())
     }
 
     /// Whether a join follows straight on from an unfinished resync that our last user left. A new
@@ -382,6 +388,11 @@ impl Engine {
             Basis { state: partial.assumed_state, provenance: Provenance::Assumed },
             arrival,
         )?;
+        self.seek_true_state(event, origin)
+    }
+
+    /// For an event that has been added to the graph with an assumed state.
+    pub(crate) fn seek_true_state(&mut self, event: &Event, origin: &ServerName) -> Result<()> {
         let meta = self.buffer.meta(event.index)?;
         if meta.state_before().is_some_and(|state| !state.is_partial())
             || self.parents(AuthMode::Full, event)?.is_some()

@@ -20,6 +20,23 @@ impl Engine {
         basis: Basis,
         arrival: Arrival,
     ) -> Result<AuthResult> {
+        let below_join = self.is_below_join(event)?;
+        self.add(event, basis, arrival, below_join)
+    }
+
+    /// For an event that is known to be no ancestor of our join, whatever its depth. It may be in the
+    /// graph already.
+    pub(crate) fn add_as_head(&mut self, event: &Event, basis: Basis) -> Result<AuthResult> {
+        self.add(event, basis, Arrival::Pushed, false)
+    }
+
+    fn add(
+        &mut self,
+        event: &Event,
+        basis: Basis,
+        arrival: Arrival,
+        below_join: bool,
+    ) -> Result<AuthResult> {
         let (mode, log_index) = (self.mode(), self.log.end());
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
@@ -49,7 +66,6 @@ impl Engine {
             // A change of state reaches clients without a timeline.
             self.gap_notices.owe(log_index);
         }
-        let below_join = self.is_below_join(event)?;
         if below_join && display == Display::Quiet {
             // It is history, so it makes no gap among the events since our join.
             self.order_new_row(event, Some(self.log.start()))?;

@@ -48,6 +48,7 @@ impl Engine {
     }
 
     pub(crate) fn announce(&mut self) -> Result<()> {
+        self.count_missing_exits(self.announced.state.known())?;
         let (old, new) = (self.announced.state, self.state());
         if old == new {
             return Ok(());

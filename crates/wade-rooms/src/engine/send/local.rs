@@ -198,6 +198,10 @@ impl Engine {
         if let Some(last_event) =
             self.uncited_last_event(&draft.sender, before)?.filter(|it| !parents.contains(it))
         {
+            let is_leaving = draft.stated_membership() == Some(Membership::Leave);
+            if !is_leaving && self.is_return_in_doubt(&draft.sender, before)? {
+                return Err(Error::PartialState);
+            }
             parents.truncate(MAX_PARENTS - 1);
             parents.push(last_event);
             before = self.state_after(&parents)?;
@@ -229,7 +233,7 @@ impl Engine {
         }
     }
 
-    fn sign(
+    pub(super) fn sign(
         &self,
         draft: &Draft,
         parents: &[Arc<Event>],

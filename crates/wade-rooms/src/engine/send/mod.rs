@@ -3,8 +3,11 @@
 pub(super) mod announce;
 pub(super) mod departures;
 pub(super) mod entry_times;
+pub(super) mod exits;
+pub(super) mod further_joins;
 pub(super) mod local;
 pub(super) mod merge;
 pub(super) mod outbox;
 pub(super) mod rejoin;
 pub(super) mod removals;
+pub(super) mod returning;

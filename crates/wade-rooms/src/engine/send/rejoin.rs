@@ -1,7 +1,7 @@
 //! Keeping a user's events in order when they rejoin through a resident that may not have their last
 //! event. The join does not descend from that, so their next event must (journal/lost-disks.md).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
@@ -56,10 +56,13 @@ impl Engine {
         }
         let (cache, end) = (self.cache(), self.outbox.end());
         let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.outbox.floor());
-        let mut last = BTreeMap::new();
+        let mut last = BTreeMap::<_, Arc<Event>>::new();
         for index in cache.outbox(start..end)? {
             let event = self.buffer.event(index)?;
-            if event.sender().server_name() == self.identity.server_name {
+            // A join, or an event that was lost with a disk, can be queued after its descendants.
+            if event.sender().server_name() == self.identity.server_name
+                && last.get(event.sender()).is_none_or(|it| it.depth() <= event.depth())
+            {
                 last.insert(event.sender().to_owned(), event);
             }
         }

@@ -8,12 +8,15 @@ mod fast_join;
 mod history;
 mod history_gaps;
 mod keys;
+mod leaving;
 mod lies;
 mod redacted_copies;
 mod resync;
+mod returning;
 mod routes;
 mod snapshots;
 mod transactions;
+mod unfinished;
 mod unverified;
 mod upheavals;
 

@@ -184,6 +184,31 @@ async fn a_user_who_leaves_while_a_denier_takes_its_time_is_not_joined_again() {
 
 #[tokio::test]
 async fn a_member_cannot_become_our_resident_by_denying_our_join_while_the_witnesses_are_away() {
+    let (scene, stranger) = with_only_a_member_left_to_deny_our_join(async |_| ()).await;
+
+    scene.home.server.logs("no witness is among those that deny our join").await;
+    assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
+}
+
+#[tokio::test]
+async fn if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves() {
+    let prepare = async |scene: &mut Scene| {
+        scene.other.gate.hold("/state");
+        scene.home.server.set("federation.rejoin_after_s", 1).crash_and_restart().await;
+    };
+    let (Scene { room, home, .. }, stranger) =
+        &with_only_a_member_left_to_deny_our_join(prepare).await;
+
+    has_left(&home.user, room).await;
+    assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
+
+    home.user.join(room, stranger.name()).await;
+    converge(&home.user, &stranger.user, room).await;
+}
+
+async fn with_only_a_member_left_to_deny_our_join(
+    prepare: impl AsyncFnOnce(&mut Scene),
+) -> (Scene, Member) {
     let mut scene = Scene::new(Speaks::Wade).await;
     let stranger = Member::new(&scene.world, Speaks::Wade).await;
     stranger.user.join(&scene.room, scene.hub.name()).await;
@@ -191,13 +216,11 @@ async fn a_member_cannot_become_our_resident_by_denying_our_join_while_the_witne
         converge(&member.user, &scene.hub.user, &scene.room).await;
     }
     [&scene.other, &scene.home].into_iter().for_each(|far| stranger.cut_off_from(far));
+    prepare(&mut scene).await;
     scene.join_on_a_limb().await;
-    let Scene { hub, other, home, .. } = &mut scene;
-    [hub, other].into_iter().for_each(|witness| witness.server.kill());
+    [&mut scene.hub, &mut scene.other].into_iter().for_each(|witness| witness.server.kill());
     stranger.gate.release();
-
-    home.server.logs("no witness is among those that deny our join").await;
-    assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
+    (scene, stranger)
 }
 
 #[tokio::test]
@@ -465,6 +488,31 @@ async fn a_user_whose_join_crossed_their_ban_does_not_stay_joined_at_home() {
 #[tokio::test]
 async fn nor_do_they_on_a_server_that_never_asks_anybody() {
     a_ban_crosses_the_join(Speaks::PlainMatrix).await;
+}
+
+#[tokio::test]
+async fn a_user_whose_join_lost_to_a_join_rule_is_told_before_the_turn_of_plain_peers() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    // It would find out by comparing heads, but does that ever more rarely while it hears nothing.
+    scene.home.server.set("federation.repair", false).crash_and_restart().await;
+    let Scene { room, hub, other, home, .. } = &scene;
+    other.server.logs("the feed has ended").await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    let rule =
+        hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    for _ in 0..5 {
+        other.user.say(room, "Deeper than the rule").await;
+    }
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other].into_iter().for_each(|member| member.gate.release());
+    other.gets(room, &rule).await;
+    other.user.say(room, "This merges the two").await;
+
+    let is_told =
+        tokio::time::timeout(std::time::Duration::from_secs(15), has_left(&home.user, room));
+    is_told.await.expect("the first round among plain peers is after 30 s");
 }
 
 /// A plain server gives neither events nor states to a server whose last user is out.

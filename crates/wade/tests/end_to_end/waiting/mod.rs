@@ -1,5 +1,6 @@
 //! Nobody is kept waiting: not for a refusal, not behind one slow peer, and not for a state.
 
+mod joins;
 mod moderating;
 mod much_state;
 mod refusals;

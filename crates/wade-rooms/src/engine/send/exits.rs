@@ -1,0 +1,110 @@
+//! Our users' leaves, kicks and bans that a later join's resident has not heard of.
+//!
+//! A new participation starts from the resident's state, in which such a user is still joined. But we
+//! hold their exit, and it counts: it stands in the partial state, and is a head under full state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_store::rooms::{LogIndex, Verdict};
+
+use crate::{
+    Result,
+    engine::{Engine, receive::authorize::Basis},
+};
+
+/// How far before the end of a participation an exit is kept in mind. Older ones have had time to spread.
+const ROWS: u64 = 1000;
+/// How many events of one slot are looked through.
+const REACH: usize = 32;
+
+/// The exits of earlier participations, until their users' memberships change again.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Exits(BTreeMap<Slot, EventIndex>);
+
+impl Exits {
+    /// Every event that it names.
+    pub(crate) fn named(&self) -> impl Iterator<Item = EventIndex> {
+        self.0.values().copied()
+    }
+}
+
+impl Engine {
+    /// Before a new participation begins with `join`. Gives the resident's `state` with the exits that it lacks.
+    pub(crate) fn carry_exits_into(&mut self, join: &Event, mut state: State) -> Result<State> {
+        // Nobody could add the events of such a participation to the graph.
+        if self.confirmation.is_refuted() {
+            self.exits.0.clear();
+            return Ok(state);
+        }
+        let since = Some(LogIndex(self.log.end().0.saturating_sub(ROWS)).max(self.log.start()));
+        let ours = self.current.state().entries(&self.buffer, self.local_prefix());
+        for entry in ours.collect::<Result<Vec<_>>>()? {
+            if matches!(entry.membership, Some(Membership::Leave | Membership::Ban))
+                && self.buffer.meta(entry.event)?.log_index >= since
+            {
+                self.exits.0.insert(entry.slot, entry.event);
+            }
+        }
+        self.exits.0.remove(&Slot::member(join.sender()));
+        for slot in Vec::from_iter(self.exits.0.keys().copied()) {
+            if let Some(entry) = self.exit_missing_from(state, slot)?.and_then(|exit| exit.entry())
+            {
+                state = state.with(&mut self.buffer, entry)?;
+            }
+        }
+        Ok(state)
+    }
+
+    /// Makes a head of each exit whose user the current state has gone back on, now that it is full.
+    pub(crate) fn count_missing_exits(&mut self, announced: State) -> Result<()> {
+        if self.exits.0.is_empty() || self.join.is_partial() {
+            return Ok(());
+        }
+        for change in announced.diff(&self.buffer, self.current.state(), self.local_prefix())? {
+            if let Some(exit) = self.exit_missing_from(self.current.state(), change.slot)?
+                && let Some(result) = self.buffer.meta(exit.index)?.under_full_state
+                && result.verdict == Verdict::Accepted
+            {
+                // From now on resolution decides.
+                self.exits.0.remove(&change.slot);
+                self.add_as_head(&exit, Basis::firm(result.before))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The exit in `slot`, if `state` has an event there that it has replaced.
+    fn exit_missing_from(&mut self, state: State, slot: Slot) -> Result<Option<Arc<Event>>> {
+        let (Some(&exit), Some(entry)) = (self.exits.0.get(&slot), state.get(&self.buffer, slot)?)
+        else {
+            return Ok(None);
+        };
+        if entry.event == exit || self.buffer.meta(exit)?.is_rejected() {
+            return Ok(None);
+        }
+        let exit = self.buffer.event(exit)?;
+        if self.is_or_replaces(exit.clone(), entry.event)? {
+            return Ok(Some(exit));
+        }
+        self.exits.0.remove(&slot);
+        Ok(None)
+    }
+
+    /// For a member event or power levels, each of which cites the one before it.
+    pub(super) fn is_or_replaces(
+        &self,
+        mut event: Arc<Event>,
+        earlier: EventIndex,
+    ) -> Result<bool> {
+        for _ in 0..REACH {
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            match event.slot().and_then(|slot| cited.in_slot(slot)) {
+                Some(replaced) if event.index > earlier => event = replaced.clone(),
+                _ => break,
+            }
+        }
+        Ok(event.index == earlier)
+    }
+}

@@ -1,0 +1,57 @@
+//! A further user's join that a resident has taken, in a room that we are in already.
+//!
+//! It is received like any event, and its parents are nearly always here or soon fetched. If not, its
+//! user must not wait for them.
+
+use ruma::{EventId, ServerName};
+use wade_graph::{Graph, Slot};
+use wade_store::rooms::Verdict;
+
+use crate::{
+    Result,
+    engine::{Engine, receive::authorize::Basis},
+};
+
+impl Engine {
+    /// See [`crate::Room::count_join`].
+    pub(crate) fn count_join(&mut self, id: &EventId, resident: &ServerName) -> Result<bool> {
+        let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };
+        let (join, mode, current) = (self.buffer.event(index)?, self.mode(), self.current.state());
+        let has_its_place = current.get(&self.buffer, Slot::member(join.sender()))? == join.entry();
+        let added = match mode.auth_result(&meta) {
+            _ if has_its_place => None,
+            // A resident that lags behind makes a shallow join, which is no ancestor of our first one.
+            Some((result, _)) if meta.below_join && result.verdict == Verdict::Accepted => {
+                let result = self.add_as_head(&join, Basis::firm(result.before))?;
+                if self.has_assumed_state(index) {
+                    self.seek_true_state(&join, resident)?;
+                }
+                Some(result)
+            }
+            Some(_) => None,
+            None if self.join.is_partial()
+                && self.check_at(mode, &join, &join.auth, current)?.is_ok() =>
+            {
+                self.bridge(&join);
+                let result = self.add_as_head(&join, Basis::firm(current))?;
+                self.seek_true_state(&join, resident)?;
+                self.seek_holes(&join, resident)?;
+                Some(result)
+            }
+            None => {
+                if !self.join.is_partial() && self.pending.get(id).is_some() {
+                    self.pending.boundary_events.insert(id.to_owned(), resident.to_owned());
+                }
+                return Ok(false);
+            }
+        };
+        if let Some(result) = added.filter(|result| result.verdict == Verdict::Accepted) {
+            self.push_out_if_lost(&join, result)?;
+            self.confirm_member(join.sender(), Some(id))?;
+        }
+        self.outlast_own_leave(&join)?;
+        self.refresh_current()?;
+        self.announce()?;
+        Ok(!self.current.is_interim())
+    }
+}

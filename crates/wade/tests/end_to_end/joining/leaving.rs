@@ -1,0 +1,116 @@
+//! The end of an invite or a knock reaches both the room and the user's own server.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{converge, has_membership, public_room};
+use crate::harness::{Speaks, User, World, escape, eventually};
+
+async fn knock(user: &User, room: &str, via: &str) {
+    user.post(&format!("/knock/{}?via={via}", escape(room)), json!({})).await.ok();
+}
+
+async fn is_no_longer(user: &User, section: &str, room: &str) {
+    let has_ended =
+        async || user.sync(None).await["rooms"][section].get(room).is_none().then_some(());
+    let ended = timeout(Duration::from_secs(15), eventually("it has ended", has_ended)).await;
+    assert!(ended.is_ok(), "the {section} stays");
+}
+
+#[tokio::test]
+async fn a_knock_is_taken_back_through_the_server_that_took_it() {
+    let world = World::new();
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    knock(&bob, &room, hub.name()).await;
+    home.crash_and_restart().await;
+
+    bob.leave(&room).await;
+
+    let member = ada.content(&room, &format!("m.room.member/{}", bob.id)).await.ok();
+    assert_eq!(member["membership"], "leave");
+}
+
+#[tokio::test]
+async fn a_rejection_reaches_the_room_after_its_outage_and_our_crash() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.shut_out(home.name());
+
+    bob.leave(&room).await;
+    home.crash_and_restart().await;
+    gate.release();
+
+    has_membership(&ada, &room, &bob, "leave").await;
+}
+
+#[tokio::test]
+async fn such_a_rejection_does_not_end_a_later_invite() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, room) = public_room(&hub).await;
+    let (bob, cleo) = (home.user("bob").await, home.user("cleo").await);
+    for user in [&bob, &cleo] {
+        ada.act(&room, "invite", user).await.ok();
+    }
+    gate.shut_out(home.name());
+    bob.leave(&room).await;
+    ada.act(&room, "kick", &bob).await.ok();
+    ada.act(&room, "invite", &bob).await.ok();
+    cleo.leave(&room).await;
+
+    gate.release();
+
+    has_membership(&ada, &room, &cleo, "leave").await;
+    has_membership(&ada, &room, &bob, "invite").await;
+    assert!(bob.sync(None).await["rooms"]["invite"].get(&room).is_some());
+}
+
+#[tokio::test]
+async fn an_invite_or_a_knock_ends_though_our_last_member_has_left_since_it_came() {
+    let world = World::new();
+    let (hub, home) = tokio::join!(world.wade(), world.wade());
+    let (ada, room) = public_room(&hub).await;
+    let (bob, cleo, dan) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("dan"));
+    bob.join(&room, hub.name()).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    ada.act(&room, "invite", &cleo).await.ok();
+    converge(&bob, &ada, &room).await;
+    knock(&dan, &room, hub.name()).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    ada.say(&room, "Bob has gone").await;
+
+    for (user, section) in [(&cleo, "invite"), (&dan, "knock")] {
+        ada.act(&room, "kick", user).await.ok();
+        is_no_longer(user, section, &room).await;
+    }
+}
+
+#[tokio::test]
+async fn a_knock_and_a_rejection_during_partial_state_are_in_our_own_full_state() {
+    let world = World::new();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+    let (ada, room) = public_room(&hub).await;
+    let (bob, cleo, dan) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("dan"));
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    for user in [&cleo, &bob] {
+        ada.act(&room, "invite", user).await.ok();
+    }
+    // Synapse does not send a server its own events.
+    home_gate.hold("/v1/send/");
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+
+    cleo.leave(&room).await;
+    knock(&dan, &room, hub.name()).await;
+    gate.release();
+
+    converge(&bob, &ada, &room).await;
+}

@@ -1,0 +1,103 @@
+//! Joining a room again, through a resident that has not heard how our users went.
+
+use serde_json::json;
+
+use super::{converge, has_membership, public_room};
+use crate::harness::{Speaks, User, World};
+
+async fn is_joined(user: &User) -> bool {
+    user.get("/joined_rooms").await.ok()["joined_rooms"] != json!([])
+}
+
+#[tokio::test]
+async fn a_returning_users_first_message_counts_though_their_leave_cited_newer_power_levels() {
+    let world = World::new();
+    let ((hub, hub_gate), (lagging, lagging_gate), (home, home_gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), world.gated_wade());
+    let ((ada, room), bob, dee) =
+        tokio::join!(public_room(&hub), lagging.user("bob"), home.user("dee"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    lagging.logs("the feed has ended").await;
+    hub_gate.shut_out(lagging.name());
+    home_gate.shut_out(lagging.name());
+    lagging_gate.shut_out(hub.name());
+    lagging_gate.hold("/v1/send/");
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["kick"] = 40.into();
+    ada.set_state(&room, "m.room.power_levels", levels).await;
+    dee.join(&room, hub.name()).await;
+    dee.state(&room).await;
+    dee.leave(&room).await;
+    has_membership(&ada, &room, &dee, "leave").await;
+    ada.say(&room, "Dee has gone").await;
+
+    home_gate.shut_out_nobody();
+    home_gate.hold("/federation/");
+    dee.join(&room, lagging.name()).await;
+    let said = dee.say(&room, "I am back").await;
+    [&hub_gate, &lagging_gate, &home_gate].into_iter().for_each(|gate| gate.release());
+
+    ada.sees(&room, &said).await;
+    bob.sees(&room, &ada.say(&room, "Welcome").await).await;
+    converge(&dee, &ada, &room).await;
+    assert!(is_joined(&dee).await);
+}
+
+#[tokio::test]
+async fn a_leave_is_not_undone_by_another_users_join() {
+    for speaks in [Speaks::Wade, Speaks::PlainMatrix] {
+        let world = World::new();
+        let ((hub, gate), (home, home_gate)) =
+            tokio::join!(world.gated(speaks), world.gated_wade());
+        let ((ada, room), dee, bob) =
+            tokio::join!(public_room(&hub), home.user("dee"), home.user("bob"));
+        dee.join(&room, hub.name()).await;
+        converge(&dee, &ada, &room).await;
+        gate.hold("/v1/send/");
+        home_gate.hold("/federation/");
+        dee.leave(&room).await;
+        let token = dee.token_now().await;
+        // The join is then deeper than the leave.
+        for _ in 0..3 {
+            ada.say(&room, "Hello?").await;
+        }
+
+        gate.hold("/state");
+        bob.join(&room, hub.name()).await;
+        assert!(!is_joined(&dee).await, "during partial state");
+        gate.stop_holding("/state");
+        bob.state(&room).await;
+        let said = bob.say(&room, "Dee has gone").await;
+
+        assert!(!is_joined(&dee).await, "under full state");
+        assert_ne!(dee.event(&room, &said).await.status, 200);
+        let sync = dee.get(&format!("/sync?since={token}")).await.ok();
+        assert!(!sync["rooms"].to_string().contains(&room), "{sync}");
+        [&gate, &home_gate].into_iter().for_each(|gate| gate.release());
+        converge(&bob, &ada, &room).await;
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_was_banned_during_partial_state_can_join_after_the_unban() {
+    let world = World::new();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    gate.forbid(&["/state"]);
+    bob.join(&room, hub.name()).await;
+    ada.act(&room, "ban", &bob).await.ok();
+    bob.sync_until("Bob is out", |sync| sync["rooms"]["join"].get(&room).is_none().then_some(()))
+        .await;
+    bob.try_join(&room, hub.name()).await.refused(403, "M_FORBIDDEN");
+    home_gate.hold("/v1/send/");
+    ada.act(&room, "unban", &bob).await.ok();
+
+    bob.join(&room, hub.name()).await;
+
+    gate.forbid(&[]);
+    home_gate.release();
+    ada.sees(&room, &bob.say(&room, "Thanks").await).await;
+    converge(&bob, &ada, &room).await;
+}
