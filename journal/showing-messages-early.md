@@ -51,6 +51,20 @@ The first rule was "a message waits a second, for whatever reason". It had to be
 - **A message whose state nobody ever supplies** used to be withdrawn when the room turned full. It now stays, on the same
   terms. Otherwise it would be withdrawn, and shown again 700 ms later.
 
+## A ban that has not reached us
+
+A missing ancestor may be a reader's ban, or a stricter setting. Until it comes, the room looks exactly like one in which it is a harmless message
+(`nor_to_a_user_whose_ban_is_missing`, and the same story with a message in the ban's place). So a server that cannot reach whoever has it must either show
+too much in the first room or stop the timeline in the second, and ruling 4 chooses. No rule keeps both promises. These would only move the line, and were not built:
+
+| | why not |
+|---|---|
+| Pass nothing in a room that is closed, or whose history is not shared | Any late event would stop such a room for up to a minute, and a hostile member could for eight. A kick from a public room would still be missed. |
+| Take the state from a peer at once, and not after a minute | Every backlog would be bridged on a peer's word at dozens of places, and a wrong state is the worse bug. |
+| Ask the pusher which member events its state has, and use that only to hold messages back | It takes a whole `/state_ids` for each missing parent, and an ID that we lack may be a ban or an older membership. Without an answer the choice is the same. |
+
+A member who invents a parent can also have a false state told for it, which then decides who reads its descendants. That member could as well pass those messages on.
+
 ## Whether it still stands
 
 Yes. It has two prices. A state change that its sender's own later message has passed is left out of the sync timeline,

@@ -119,7 +119,13 @@ pub(super) fn walk_back(
     while events.len() < limit {
         let reached = events.last().map_or(from, |event| event.prev_events());
         for id in reached.iter().filter(|&id| seen.insert(id.clone())) {
-            frontier.extend(view.find(id)?.map(|event| ((event.depth(), event.index), event)));
+            let Some(event) = view.find(id)? else { continue };
+            // One that claims too small a depth would come pages after its ancestors.
+            let mut depth = event.depth();
+            for parent in event.prev_events() {
+                depth = depth.max(view.find(parent)?.map_or(0, |parent| parent.depth() + 1));
+            }
+            frontier.insert((depth, event.index), event);
         }
         let Some((_, deepest)) = frontier.pop_last() else { break };
         events.push(deepest);

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use wade_graph::{Event, HistoryVisibility, RoomState, State};
 use wade_store::{
     Batch,
-    rooms::{Display, LogIndex},
+    rooms::{Display, EventMeta, LogIndex},
 };
 
 use super::{
-    Engine,
+    Engine, may_predate_its_setting,
     saved::{Part, Saved},
 };
 use crate::{Result, cache::ReadCache, full_state::full};
@@ -89,6 +89,21 @@ impl Engine {
                 was.shows_to(new) && !was.shows_to(old)
             });
         if is_opened
+            && let Some(row) = self.row_of(event.index)?
+            && row.display != Display::Hidden
+        {
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+
+    /// `event` is about to get its first full state. It had `meta` until now.
+    pub(crate) fn owe_notice_if_held_back(
+        &mut self,
+        event: &Event,
+        meta: &EventMeta,
+    ) -> Result<()> {
+        if may_predate_its_setting(&self.buffer, event, meta)?
             && let Some(row) = self.row_of(event.index)?
             && row.display != Display::Hidden
         {

@@ -72,7 +72,10 @@ pub use self::{
     send::{merge::is_dummy, removals::Removal},
 };
 pub(crate) use self::{
-    backfill::{history::gap_field, states::may_be_secret_below},
+    backfill::{
+        history::gap_field,
+        states::{may_be_secret_below, may_predate_its_setting},
+    },
     buffer::{Demand, stored_counts},
     copying::Copier,
     loader::Loader,

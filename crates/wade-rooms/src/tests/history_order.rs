@@ -253,12 +253,12 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
     seen
 }
 
-fn everything(server: &Server) -> Scroll {
+pub(super) fn everything(server: &Server) -> Scroll {
     let (as_of, end) = (server.view().store().position(), server.engine.status().log_end);
     Scroll { rows: LogIndex::MIN..end, synced_until: LogIndex::MIN, synced_from: end, as_of }
 }
 
-fn read(server: &Server, scroll: Scroll, direction: Direction) -> Vec<OwnedEventId> {
+pub(super) fn read(server: &Server, scroll: Scroll, direction: Direction) -> Vec<OwnedEventId> {
     let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
     read_within(server, &scroll, all, direction)
 }

@@ -5,8 +5,10 @@ use serde_json::json;
 use wade_graph::Draft;
 
 use super::{
+    cases::Case,
     latecomers::{MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
+    returns::returns,
     server::Server,
     visibility::seen_by_ada,
 };
@@ -20,7 +22,7 @@ pub(super) fn visibility(to: &str) -> Draft {
 
 /// Takes in a page of history from a peer that tells every state but those before the `denied`.
 /// Gives how many it was asked for.
-fn read_page(
+pub(super) fn read_page(
     server: &mut Server,
     model: &Model,
     page: &[OwnedEventId],
@@ -63,9 +65,9 @@ fn what_was_said_under_a_setting_that_lost_in_resolution_stays_secret() {
     assert!(!seen.contains(&secret));
 }
 
-/// The room's first setting still stands, so the state at our join gives no sign of Mallory's.
-#[test]
-fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
+/// The room's first setting still stands, so the state at our join gives no sign of Mallory's. Gives her
+/// secret, and an open message after it.
+pub(super) fn a_join_after_a_demoted_moderators_secret() -> (Server, Model, [OwnedEventId; 2]) {
     let mut model = room();
     chatter(&mut model);
     let fork = model.heads();
@@ -77,6 +79,12 @@ fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
     let open = model.add(message(FOUNDER, "Hello, world"));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
+    (server, model, [secret, open])
+}
+
+#[test]
+fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
+    let (mut server, model, [secret, open]) = a_join_after_a_demoted_moderators_secret();
     let events = vec![open.clone(), secret.clone()];
     server.store_outliers(&model, events.clone());
 
@@ -211,4 +219,51 @@ fn history_goes_on_in_order_past_events_that_cannot_be_stored() {
 
     let shown = server.shown(Display::Quiet);
     assert!(shown[0] == first && shown.contains(&cited));
+}
+
+#[test]
+fn messages_with_false_depths_keep_their_places_in_history() {
+    let mut model = room();
+    for _ in 0..3 {
+        chatter(&mut model);
+        let honest = model.heads();
+        model.add_at_depth(message(MALLORY, "Psst"), 0);
+        model.add_after(message(FOUNDER, "Beside"), &honest, &[]);
+    }
+    chatter(&mut model);
+    let all = model.order.clone();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    read_page(&mut server, &model, &all, &[]);
+
+    let shown = server.shown(Display::Quiet);
+    for (nth, id) in shown.iter().enumerate() {
+        assert!(model[id].event.prev_events().iter().all(|parent| shown[..nth].contains(parent)));
+    }
+}
+
+/// Her join is beside ours, so only the current state leads to it.
+#[test]
+fn a_join_that_the_current_state_has_replaced_did_not_lose() {
+    let mut model = room();
+    chatter(&mut model);
+    let fork = model.heads();
+    chatter(&mut model);
+    let heard = model.heads();
+    let join = model.add_after(member(CAROL, CAROL, "join"), &fork, &[]);
+    let aside = model.add_after(message(FOUNDER, "Welcome"), &[join], &[]);
+    let said = model.add_after(message(CAROL, "Hello"), &[aside], &[]);
+    let leave = model.add_after(member(CAROL, CAROL, "leave"), std::slice::from_ref(&said), &[]);
+    let reply = model.add_after(message(FOUNDER, "Goodbye"), &[leave], &[]);
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    let merge = model.add(message(FOUNDER, "Merged"));
+    [&reply, &merge].into_iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+
+    read_page(&mut server, &model, &model.order[model.number(&said)..model.number(&reply)], &[]);
+
+    assert!(server.shown(Display::Quiet).contains(&said));
 }

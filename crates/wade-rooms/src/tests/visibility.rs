@@ -6,6 +6,7 @@ use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 
 use super::{
+    cases::Case,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
@@ -94,7 +95,36 @@ fn a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it() {
     }
 }
 
-/// Ada sees a secret under partial state, leaves and joins again. Gives the secret, and a reply to it
+#[test]
+fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
+    let mut model = room();
+    let ([_, secret], open) = an_opening_beside_secrets(&mut model);
+    let heard = [open];
+    let beside = model.add_after(message(FOUNDER, "for all"), &heard, &[]);
+    let join = model.add_after(member(ADA, ADA, "join"), &heard, &[]);
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join);
+    let reply = model.add_after(
+        message(FOUNDER, "as I said"),
+        &[join, beside.clone(), secret.clone()],
+        &[],
+    );
+    server.push(&model, &reply);
+    server.fetch_all(&model);
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&reply) && !seen.contains(&secret));
+    server.wait_for(Duration::from_secs(10));
+    let since = server.engine.status().position;
+
+    server.resync(&model);
+    server.wait_for(Duration::from_secs(10));
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&beside) && !seen.contains(&secret));
+    assert!(server.view().noticed_from(since).unwrap().is_some());
+}
+
+/// Ada's server gets a secret under partial state. She leaves and joins again. Gives the secret, and a reply to it
 /// that she may read.
 fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, OwnedEventId) {
     let ([_, secret], _) = an_opening_beside_secrets(model);
@@ -106,7 +136,7 @@ fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, Own
     );
     server.push(model, &reply);
     server.fetch_all(model);
-    assert!(seen_by_ada(&server).contains(&secret), "partial state takes it to be shared");
+    assert!(server.shown(Display::Quiet).contains(&secret));
     server.send(model, member(ADA, ADA, "leave")).unwrap();
     chatter(model);
     let join = model.add(member(ADA, ADA, "join"));
@@ -237,6 +267,19 @@ fn nor_to_a_user_whose_ban_is_waiting_too() {
     server.push(&model, &ban);
 
     let secret = pass_a_gap(&mut server, &mut model, &[ban]);
+
+    assert!(!may_read(&server, ADA, &secret));
+}
+
+#[test]
+fn though_a_false_depth_makes_the_message_seem_older_than_the_ban() {
+    let (mut server, mut model) = among_members();
+    model.add(message(FOUNDER, "slow"));
+    let ban = model.add(member(FOUNDER, ADA, "ban"));
+    server.push(&model, &ban);
+    let lie = model.add_at_depth(message(MALLORY, "psst"), model[&ban].event.depth() - 3);
+
+    let secret = pass_a_gap(&mut server, &mut model, &[lie]);
 
     assert!(!may_read(&server, ADA, &secret));
 }

@@ -13,7 +13,7 @@ use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 
 use crate::{
     LogEntry, Result, View,
-    engine::{Readers, is_dummy, may_be_secret_below, readers_field},
+    engine::{Readers, is_dummy, may_be_secret_below, may_predate_its_setting, readers_field},
     seal::Seal,
 };
 
@@ -230,6 +230,12 @@ impl View {
             && let Some(state) = self.meta(join.event)?.state_before()
             && let Some(setting) = state.event(self, StateEventType::RoomHistoryVisibility)?
             && entry.event.depth() < may_be_secret_below(&setting)
+        {
+            return Ok(HistoryVisibility::Joined);
+        }
+        if before.is_partial()
+            && !entry.is_backfilled()
+            && may_predate_its_setting(self, &entry.event, &self.meta(entry.event.index)?)?
         {
             return Ok(HistoryVisibility::Joined);
         }

@@ -148,11 +148,16 @@ impl Engine {
         Ok(BackfillVerdict::Good)
     }
 
-    /// Whether our full state has `event`, or a peer-supplied one does. It may come from a branch
+    /// Whether our full state has `event` or has replaced it, or a peer-supplied one has it. It may come from a branch
     /// that our join did not cite.
     fn is_in_a_full_state(&mut self, event: &Event) -> Result<bool> {
         let Some(slot) = event.slot() else { return Ok(false) };
-        let mut states = Vec::from_iter((!self.join.is_partial()).then(|| self.current.state()));
+        if !self.join.is_partial()
+            && Lineage::of(self.current.state(), NOT_FAR).includes(&self.buffer, event)?
+        {
+            return Ok(true);
+        }
+        let mut states = Vec::new();
         for &at in self.supplied.at().iter().rev().take(MAX_SUPPLIED_STATES) {
             states.extend(self.buffer.meta(at)?.supplied_state);
         }

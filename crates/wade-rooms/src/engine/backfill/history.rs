@@ -234,9 +234,13 @@ impl Engine {
         let derived = self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
         let varies_below = self.visibility_varies_below(&mut backfill_auth, &page)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
+        let mut depths = HashMap::new();
+        for event in &page {
+            depths.insert(event.index, self.plausible_depth(event)?);
+        }
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
-            given.max_by_key(|event| (event.depth(), event.origin_server_ts())).cloned()
+            given.max_by_key(|event| (depths[&event.index], event.origin_server_ts())).cloned()
         };
         let mut unusable = history.unusable.clone();
         while let Some(event) = {
@@ -326,6 +330,17 @@ impl Engine {
         // A user is waiting to read the page, so its order is not left to later turns.
         self.move_rows(MOST_UNASKED as usize)?;
         Ok(outcome)
+    }
+
+    /// The depth of `event`, unless its parents show that to be too small.
+    fn plausible_depth(&mut self, event: &Event) -> Result<u64> {
+        let mut depth = event.depth();
+        for parent in event.prev_events() {
+            if let Some(parent) = self.buffer.find(parent)? {
+                depth = depth.max(self.buffer.event(parent)?.depth() + 1);
+            }
+        }
+        Ok(depth)
     }
 
     /// An event that cannot be stored is missing alone (ruling 4), so its parents take their turn with

@@ -74,7 +74,7 @@ impl Engine {
             let event = self.buffer.event(index)?;
             if !self.is_pending_or_shelved(&event) {
                 self.early.readers.restrictions.remove(&index);
-            } else if event.depth() < message.depth() {
+            } else if may_precede(&event, message) {
                 removals.extend(event.target().map(|_| index));
                 is_being_restricted |= event.target().is_none();
             }
@@ -128,7 +128,7 @@ impl Engine {
             let removal = self.buffer.event(index)?;
             let Some(slot) = removal.slot() else { continue };
             let member = self.current.state().event(&self.buffer, slot)?;
-            if member.is_some_and(|member| member.depth() < removal.depth())
+            if member.is_some_and(|member| may_precede(&member, &removal))
                 && self.passes_current_state(&removal)?
             {
                 counting.push(index);
@@ -222,4 +222,9 @@ impl Engine {
         }
         Ok(())
     }
+}
+
+/// Any member can pull depths down, and any clock can be wrong, so either will do.
+fn may_precede(one: &Event, other: &Event) -> bool {
+    one.depth() < other.depth() || one.origin_server_ts() < other.origin_server_ts()
 }

@@ -1,6 +1,7 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail in one particular way.
 //! Once it passes, move it among the ordinary tests and delete the README's line.
 
+mod history;
 mod loss;
 mod privacy;
 mod state;

@@ -1,0 +1,12 @@
+# An assumed state opened messages from under an older setting
+
+**How it showed.** Just after a join, a user's sync had a late message that had been sent under `joined`, a few events before history was made shared. It took no attacker.
+
+**The cause.** Under partial state the state before a boundary event is assumed to be that at our join, and its setting decided who could read.
+
+**The fix.** If the setting has changed within 2,000 generations of such a message, or is `invited`, only users whom its provisional state has joined may read it. The others get a `limited` sync when its state is known.
+And a waiting ban or stricter setting now counts against an early message if it is shallower or dated earlier, since anybody can pull a depth down.
+
+**The tests.** `an_assumed_state_opens_nothing_that_may_be_older_than_its_setting` and `though_a_false_depth_makes_the_message_seem_older_than_the_ban`.
+
+**The cost.** In such a room a newcomer reads what crossed their join only under full state. What follows the join is not affected.
