@@ -233,6 +233,9 @@ pub struct SpotCheck {
 pub struct Untold {
     pub server: String,
     pub events: Vec<Id>,
+    /// Why `/messages` could not be read from that token, if it could not.
+    #[serde(default)]
+    pub failure: Option<String>,
 }
 
 /// What a real server holds once all is quiet, asked afresh: nothing here comes from earlier syncs.

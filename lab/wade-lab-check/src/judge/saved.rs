@@ -146,6 +146,11 @@ fn judge_showing(
         let mut due = Vec::from_iter(honest.iter().filter(|it| is_due(it)).map(|it| it.0));
         findings.judged(Saved, due.len(), "honest messages that must be shown");
         let untold = case.history.untold.iter().filter(|it| it.server == server);
+        let failure = untold.clone().find_map(|it| it.failure.as_ref());
+        if let Some(failure) = failure.filter(|_| !due.is_empty()) {
+            let complaint = format!("{server} does not serve what follows its last gap: {failure}");
+            findings.violation(Saved, complaint);
+        }
         let untold = untold.flat_map(|it| &it.events).filter_map(|&id| graph.find(id));
         let untold: HashSet<Ix> =
             untold.filter(|&ix| sightings.first(server, ix).is_none()).collect();

@@ -158,8 +158,17 @@ fn an_honest_message_that_is_held_and_hidden_is_caught() {
 #[test]
 fn a_message_that_is_only_in_history_and_behind_no_gap_is_caught() {
     let mut story = Story::honest();
-    story.more.push(Untold { server: "newcomer".into(), events: vec![story.id("second")] }.into());
+    let events = vec![story.id("second")];
+    story.more.push(Untold { server: "newcomer".into(), events, failure: None }.into());
     story.assert_kept();
     story.sync(NEWCOMER, "second").1.timeline.clear();
     story.assert_breaks(Saved, "neither a timeline nor a gap");
+}
+
+#[test]
+fn a_history_that_cannot_be_read_after_the_last_gap_is_caught() {
+    let mut story = Story::honest();
+    let failure = Some("500 M_UNKNOWN".to_owned());
+    story.more.push(Untold { server: "newcomer".into(), events: Vec::new(), failure }.into());
+    story.assert_breaks(Saved, "does not serve what follows its last gap");
 }
