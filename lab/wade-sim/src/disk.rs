@@ -10,7 +10,6 @@ use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
 
 use crate::{
     kernel::{Process, now},
-    network::{Host, host_of},
     pdu::Pdu,
 };
 
@@ -71,17 +70,6 @@ impl Disk {
             events.stored.push(Pdu::parse(event.id().as_str(), event.json())?);
         }
         Ok(events)
-    }
-
-    /// The servers whose keys it has from themselves, and so can show to others (ruling 9).
-    pub(crate) fn first_hand_keys(&self) -> anyhow::Result<Vec<Host>> {
-        let commits = self.state.lock().commits.clone();
-        let mut hosts = Vec::new();
-        for (server, held) in Store::new(replay(&commits)?)?.server_keys()? {
-            let held: serde_json::Value = serde_json::from_str(&held)?;
-            hosts.extend(host_of(server.as_str()).filter(|_| !held["entries"][0].is_null()));
-        }
-        Ok(hosts)
     }
 
     pub(crate) fn afflict(&self, ailment: Ailment, length: Duration) {

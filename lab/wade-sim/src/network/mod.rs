@@ -101,8 +101,8 @@ struct Links {
     listeners: BTreeMap<Host, (&'static Process, Doorbell)>,
     trace: DefaultHasher,
     extensions_used: BTreeSet<String>,
-    /// The event of each `send_join`, with the server that sent it.
-    joins_sent: BTreeSet<(Host, Id)>,
+    /// The event of each `send_join`, with the server that sent it, and when it first did.
+    joins_sent: BTreeMap<(Host, Id), Duration>,
 }
 
 impl Network {
@@ -114,7 +114,7 @@ impl Network {
             listeners: BTreeMap::new(),
             trace: DefaultHasher::new(),
             extensions_used: BTreeSet::new(),
-            joins_sent: BTreeSet::new(),
+            joins_sent: BTreeMap::new(),
         })))
     }
 
@@ -128,9 +128,10 @@ impl Network {
         self.0.lock().extensions_used.clone()
     }
 
-    /// The joins that `host` has tried to make through a resident.
-    pub(crate) fn joins_sent_by(&self, host: Host) -> Vec<Id> {
-        self.0.lock().joins_sent.iter().filter(|join| join.0 == host).map(|join| join.1).collect()
+    /// The joins that `host` has tried to make through a resident, each with its time.
+    pub(crate) fn joins_sent_by(&self, host: Host) -> Vec<(Id, Duration)> {
+        let joins = &self.0.lock().joins_sent;
+        joins.iter().filter(|(join, _)| join.0 == host).map(|(join, &at)| (join.1, at)).collect()
     }
 
     pub(crate) fn afflict(&self, from: Host, to: Host, trouble: Trouble, length: Duration) {
@@ -174,7 +175,7 @@ impl Network {
         (now(), route, bytes).hash(&mut links.trace);
         links.extensions_used.extend(extension(bytes));
         if let (Route::Link { from, .. }, Some(join)) = (route, join_sent(bytes)) {
-            links.joins_sent.insert((from, join));
+            links.joins_sent.entry((from, join)).or_insert_with(now);
         }
         let at = links.arrival(route).max(links.withheld_until(route, bytes));
         if !links.has_mishap(route, bytes) {

@@ -48,8 +48,8 @@ pub(super) struct Picture {
     since: String,
     /// Also what it was shown before it lost a token.
     ever_shown: BTreeSet<Id>,
-    /// The number of each sender's latest message.
-    latest: BTreeMap<String, u64>,
+    /// Each sender's messages, by their numbers.
+    messages: BTreeMap<String, BTreeSet<(u64, Id)>>,
 }
 
 /// Ends only at a broken promise.
@@ -117,11 +117,6 @@ impl Picture {
         if joined.is_some() && !self.is_joined {
             self.state.clear();
         }
-        // It may have left and come back unseen, and no server knows yet what became of the members.
-        let may_be_back = me.was_unsettled.get() && entry["timeline"]["limited"] == true;
-        if self.is_lazy && may_be_back && entry[PARTIAL] == true {
-            self.state.retain(|(kind, _), _| kind != "m.room.member");
-        }
         (self.is_joined, self.is_partial) = (joined.is_some(), entry[PARTIAL] == true);
         if self.is_partial {
             world.count("syncs with partial state");
@@ -162,6 +157,7 @@ impl Picture {
     }
 
     fn show(&mut self, world: &World, me: &Person, event: &Value) -> Result<()> {
+        let overtakings = &me.overtakings;
         let (me, id, sender) = (&me.client.id, text(&event["event_id"]), text(&event["sender"]));
         ensure!(self.ever_shown.insert(Id::of(&id)), "order: {me} was shown {id} twice");
         self.shown.insert(Id::of(&id));
@@ -171,12 +167,16 @@ impl Picture {
         let Some(number) = event["content"]["number"].as_u64() else { return Ok(()) };
         let home = home_of(&sender);
         // A server's later events need not descend from those that it lost with a disk (limit 7).
-        let is_excused = home.is_some_and(|home| !world.servers[home].losses.borrow().is_empty());
-        let before = self.latest.insert(sender.clone(), number);
-        ensure!(
-            is_excused || before < Some(number),
-            "order: {me} was shown message {number} of {sender}, {id}, after {before:?}"
-        );
+        let has_lost = home.is_some_and(|home| !world.servers[home].losses.borrow().is_empty());
+        let earlier = self.messages.entry(sender.clone()).or_default();
+        for &(before, overtaker) in earlier.iter().rev().take_while(|it| it.0 >= number) {
+            ensure!(
+                has_lost,
+                "order: {me} was shown message {number} of {sender}, {id}, after {before}"
+            );
+            overtakings.borrow_mut().push([overtaker, Id::of(&id)]);
+        }
+        earlier.insert((number, Id::of(&id)));
         Ok(())
     }
 }

@@ -74,11 +74,11 @@ async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Res
     tracing::info!("all is healed");
 
     sleep(RESYNC).await;
-    audit::rooms_are_full(world)?;
+    let not_shown = audit::rooms_are_full(world)?;
     people::regain_accounts(world).await?;
     sleep(SILENCE - RESYNC).await;
     tracing::info!("the audit begins");
-    audit::all(world).await
+    audit::all(world, &not_shown).await
 }
 
 /// A time up to `longest`, and often far shorter: races need things to happen close together.

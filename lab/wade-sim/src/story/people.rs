@@ -45,6 +45,8 @@ pub(super) struct Person {
     /// Whether they, or anyone, ever tried to get them out of the room.
     pub was_unsettled: Cell<bool>,
     pub picture: RefCell<Picture>,
+    /// Pairs of one sender's messages that their sync had in this order, which is not the order sent.
+    pub overtakings: RefCell<Vec<[Id; 2]>>,
     /// The number of their latest message that was given an ID, and that ID.
     last_message: Cell<Option<(u64, Id)>>,
 }
@@ -52,8 +54,8 @@ pub(super) struct Person {
 impl Person {
     pub(super) fn new(client: Client, role: Role) -> Self {
         let joins = Vec::from_iter((role == Role::Creator).then(now)).into();
-        let (was_unsettled, picture, last_message) = Default::default();
-        Self { client, role, joins, was_unsettled, picture, last_message }
+        let (was_unsettled, picture, overtakings, last_message) = Default::default();
+        Self { client, role, joins, was_unsettled, picture, overtakings, last_message }
     }
 
     /// The time since which they have been in the room beyond doubt, and their server has known it.

@@ -161,7 +161,7 @@ impl World {
     /// Sends requests that are signed with `host`'s key, over a link on which nothing goes wrong.
     pub(super) fn as_peer(&self, host: Host) -> Result<Transport> {
         let network = Some(self.network.access(None, Process::new("auditor")));
-        let identity = Arc::new(self.servers[host].identity()?);
+        let identity = Arc::new(self.servers.get(host).unwrap_or(&self.latecomer).identity()?);
         Ok(Transport::new(identity, wade_net::Settings { network, ..Default::default() })?)
     }
 

@@ -33,6 +33,8 @@ enum AtHome {
 pub(super) struct Room<'a> {
     pub state: NamedState,
     pub members: Vec<&'a Person>,
+    /// Those whom it counts in, and who cannot log in.
+    pub locked_out: Vec<&'a Person>,
 }
 
 impl<'a> Room<'a> {
@@ -41,11 +43,14 @@ impl<'a> Room<'a> {
         for person in world.living() {
             answers.push((person, at_home(world, &person.client).await?));
         }
-        let mut room = Self { state: final_state(world, record, &answers)?, members: Vec::new() };
-        let is_counted =
-            |person: &Person| record.membership(&room.state, &person.client.id) == "join";
-        let members = answers.iter().filter(|(_, answer)| matches!(answer, AtHome::Joined(_)));
-        room.members = members.map(|&(person, _)| person).filter(|it| is_counted(it)).collect();
+        let state = final_state(world, record, &answers)?;
+        let counted = |is_wanted: fn(&AtHome) -> bool| {
+            let people = answers.iter().filter(|(_, answer)| is_wanted(answer)).map(|it| it.0);
+            Vec::from_iter(people.filter(|it| record.membership(&state, &it.client.id) == "join"))
+        };
+        let members = counted(|answer| matches!(answer, AtHome::Joined(_)));
+        let locked_out = counted(|answer| matches!(answer, AtHome::LockedOut));
+        let room = Self { state, members, locked_out };
         for (person, answer) in &answers {
             room.check_membership(world, record, person, answer).await?;
         }
@@ -68,23 +73,10 @@ impl<'a> Room<'a> {
         let event = record.event_in(&self.state, MEMBER, id);
         match (membership == "join", answer) {
             (true, AtHome::Joined(_)) => return Ok(()),
-            // Another homeserver may obey a removal that it was given and passes on to nobody (limit 4).
-            (true, AtHome::Out)
-                if world.home_of(person).manner == Manner::Passive
-                    && event.is_some_and(|join| record.holds_lost_removal(*host, join)) =>
-            {
-                world.count("removals that only a passive server holds");
-            }
-            // The same goes for events that make a join lose in resolution.
-            (true, AtHome::Out)
-                if world.home_of(person).manner == Manner::Passive
-                    && record.is_out_by_lost_heads(*host, id)? =>
-            {
-                world.count("joins that lose to heads that only a passive server holds");
-            }
             (true, AtHome::Out) => {
                 bail!("saved: the room counts {id} in, and their own server does not")
             }
+            // A new user of their server will ask in their place.
             (true, AtHome::LockedOut) => {
                 let is_in = self.is_resident(world, *host).await?;
                 ensure!(is_in, "saved: the room counts {id} in, and their server is not in it");

@@ -1,5 +1,6 @@
 //! What must be so once the faults have passed. "Limit N" is one of the promises' limits in the design.
 
+mod disclosed;
 mod members;
 mod record;
 mod saved;
@@ -7,7 +8,7 @@ mod shown;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
@@ -19,32 +20,34 @@ use self::{
     shown::{Reader, Timeline},
 };
 use super::{SILENCE, Twist, people::Person, world::World};
-use crate::{client::Client, kernel::now, pdu::MEMBER, server::Manner};
+use crate::{client::Client, kernel::now, network::Host, pdu::MEMBER, server::Manner};
 
 const JOIN_LIMIT: Duration = Duration::from_secs(3);
 /// Long enough for a server to fetch the state at an old event.
 const FETCHING: Duration = Duration::from_mins(2);
 
-pub(super) fn rooms_are_full(world: &World) -> Result<()> {
-    for person in world.living() {
+/// Returns those who joined and are not shown the room. That is right only if their join has lost
+/// in resolution, to a change of the join rule that it crossed.
+pub(super) fn rooms_are_full(world: &World) -> Result<Vec<&Person>> {
+    let mut not_shown = Vec::new();
+    for person in world.living().filter(|person| person.settled_since(world).is_some()) {
         let (picture, id) = (person.picture.borrow(), &person.client.id);
-        if person.settled_since(world).is_some() {
-            // A join loses in resolution to a change of the join rule that it crossed.
-            let is_in = picture.is_joined || world.has(Twist::JoinRules);
-            ensure!(is_in, "join: {id} joined, and is not shown the room");
-            ensure!(
-                !(picture.is_joined && picture.is_partial),
-                "join: {id} still has partial state"
-            );
-        }
+        ensure!(!(picture.is_joined && picture.is_partial), "join: {id} still has partial state");
+        not_shown.extend((!picture.is_joined).then_some(person));
     }
-    Ok(())
+    Ok(not_shown)
 }
 
-pub(super) async fn all(world: &World) -> Result<()> {
+/// `not_shown` is from [`rooms_are_full`].
+pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     let record = &Record::read(world)?;
     saved::check_receipts(world, record)?;
     let room = &Room::survey(world, record).await?;
+    for Person { client: Client { id, .. }, .. } in not_shown {
+        let is_out = record.membership(&room.state, id) != "join";
+        ensure!(is_out, "join: {id} joined, and is not shown the room after ten minutes");
+    }
+    shown::check_overtaking(world, record)?;
     let honest = &shown::honest_messages(world, record, &room.state)?;
     let (active, passive): (Vec<&Person>, Vec<&Person>) =
         room.members.iter().partition(|person| world.home_of(person).manner != Manner::Passive);
@@ -62,6 +65,9 @@ pub(super) async fn all(world: &World) -> Result<()> {
             reader.check_told().await?;
         }
     }
+    for &person in &room.locked_out {
+        saved::check_held(world, record, room, person, &BTreeSet::new()).await?;
+    }
     for &person in &active {
         if world.has(Twist::ScrollBack) {
             let timeline = Timeline::scrolled_back(world, &person.client).await?;
@@ -72,29 +78,40 @@ pub(super) async fn all(world: &World) -> Result<()> {
         }
     }
 
+    disclosed::check_disks(world, record)?;
+    disclosed::check_answers(world, record).await?;
+
     let speaker = active.iter().find(|person| world.home_of(person).manner == Manner::Wade);
     let speaker = &speaker.context("saved: no Wade server is left in the room")?.client;
     // Other homeservers are promised no more than that our next event cites what counts (ruling 3).
-    if !passive.is_empty() {
+    let is_passive = |person: &&Person| world.home_of(person).manner == Manner::Passive;
+    if !passive.is_empty() || room.locked_out.iter().any(is_passive) {
         speaker.put(&world.path("send/m.room.message/last"), json!({ "body": "Well" })).await?;
         sleep(SILENCE).await;
         for person in passive {
             room.check_state(world, record, person).await?;
         }
     }
-    a_latecomer_joins(world, record, room, speaker).await?;
+    for host in BTreeSet::from_iter(room.locked_out.iter().map(|person| person.client.host)) {
+        a_latecomer_joins(world, record, room, host, speaker).await?;
+        world.count("states compared for a user who is locked out");
+    }
+    world.latecomer.start().await?;
+    disclosed::check_stranger(world, record).await?;
+    a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
+    disclosed::check_latecomer(world, record).await?;
     a_removed_user_is_not_heard(world, &active).await
 }
 
-/// A new server gets its answer within 3 s, be that a refusal (limit 6), and then the final state.
+/// A new user of `host` gets an answer within 3 s, be that a refusal (limit 6), and then the final state.
 async fn a_latecomer_joins(
     world: &World,
     record: &Record,
     room: &Room<'_>,
+    host: Host,
     member: &Client,
 ) -> Result<()> {
-    world.latecomer.start().await?;
-    let zoe = Client::new("zoe", world.latecomer.host, &world.network);
+    let zoe = Client::new("zoe", host, &world.network);
     zoe.register().await?;
     let join = async || {
         let (path, asked) = (format!("/join/{}?via=s{}", world.room, member.host), now());
@@ -112,7 +129,7 @@ async fn a_latecomer_joins(
     join().await?.context("join: a latecomer is refused")?;
 
     let mut state = state_for(world, &zoe).await?;
-    state.remove(&(MEMBER.to_owned(), zoe.id));
+    state.retain(|(kind, user), _| kind != MEMBER || !user.starts_with("@zoe:"));
     agree(record, &state, &room.state).context("converge: a latecomer and the oracle differ")
 }
 

@@ -1,6 +1,6 @@
 //! Every event that was ever made, who still holds it, and what an independent resolution makes of it.
 //!
-//! The events are read from the disks, those that were lost included. So is whose keys each has.
+//! The events are read from the disks, those that were lost included.
 //! Verdicts and states come from the lab's oracle, which shares no code with the server.
 
 use std::{
@@ -15,8 +15,7 @@ use wade_lab_check::{NamedState, Verdict, WholeRoom, history::Id};
 use crate::{
     disk::Events,
     network::Host,
-    pdu::{MEMBER, Pdu},
-    server::{Manner, Server},
+    pdu::{MEMBER, Pdu, home_of},
     story::world::World,
 };
 
@@ -35,9 +34,8 @@ pub(super) enum Fate {
     Sound,
     /// It must spread, but an ancestor is lost, so it need not be shown or counted (limit 1).
     CutOff,
-    /// Nothing is demanded, because every copy is destroyed (limit 1), or only other homeservers
-    /// have one (limit 4), or nobody can check its signature any more (ruling 4), or its server
-    /// signed it for a handshake that was never finished.
+    /// Nothing is demanded, because every copy is destroyed (limit 1), or only the hostile server
+    /// has one, or its server signed it for a handshake that was never finished.
     Lost,
 }
 
@@ -60,14 +58,15 @@ pub(super) struct Record {
 impl Record {
     pub(super) fn read(world: &World) -> Result<Self> {
         let (pdus, copies) = gather(world)?;
-        Self::new(&world.version, pdus, copies, &Hosts::of(world)?)
+        let rogue = world.rogue.as_ref().map(|rogue| rogue.host);
+        Self::new(&world.version, pdus, copies, rogue)
     }
 
     pub(super) fn new(
         version: &str,
         mut pdus: BTreeMap<Id, Pdu>,
         mut copies: Copies,
-        hosts: &Hosts,
+        rogue: Option<Host>,
     ) -> Result<Self> {
         let oracle = WholeRoom::new(version, pdus.values().map(|pdu| pdu.json.clone()))?;
         let cited: BTreeSet<Id> = pdus.values().flat_map(Pdu::cited).collect();
@@ -78,15 +77,12 @@ impl Record {
             let copies = copies.remove(&id).unwrap_or_default();
             let holders = BTreeMap::from_iter(copies.iter().map(|copy| (copy.host, copy.holding)));
             let is_origin = |host| pdu.origin() == Some(host);
-            let passes_it_on = |&host: &Host| {
-                !hosts.passive.contains(&host) || is_origin(host) && hosts.rogue != Some(host)
-            };
-            let is_unfinished = pdu.kind == MEMBER
+            let passes_it_on = |&host: &Host| rogue != Some(host);
+            let is_unfinished = pdu.membership().is_some_and(|(user, _)| user == pdu.sender)
                 && !cited.contains(&id)
-                && holders.keys().all(|&host| is_origin(host));
-            let is_unverifiable = pdu.origin().is_some_and(|it| hosts.is_key_destroyed(it))
-                && hosts.members.iter().any(|it| holders.get(it) != Some(&Holding::Stored));
-            let fate = if is_unfinished || is_unverifiable || !holders.keys().any(passes_it_on) {
+                && holders.keys().all(|&host| is_origin(host))
+                && !was_in(&oracle.state_after(pdu.prev_events.iter().copied())?, &pdu, &entries);
+            let fate = if is_unfinished || !holders.keys().any(passes_it_on) {
                 Fate::Lost
             } else if pdu.cited().all(|id| entries[&id].fate == Fate::Sound) {
                 Fate::Sound
@@ -157,32 +153,32 @@ impl Record {
         Ok(false)
     }
 
-    /// Whether `host` has a removal that cannot spread, of the user of `join` and not from before it.
-    pub(super) fn holds_lost_removal(&self, host: Host, join: &Pdu) -> bool {
-        let earlier = self.ancestry([join.id()]);
-        self.entries().any(|Entry { pdu, verdict, fate, holders, .. }| {
-            (*verdict, *fate) == (Verdict::Accepted, Fate::Lost)
-                && pdu.state_key == join.state_key
-                && matches!(pdu.membership(), Some((_, "leave" | "ban")))
-                && holders.contains_key(&host)
-                && !earlier.contains(&pdu.id())
-        })
+    /// Whether `host` has a user in `state` whose membership is one of `memberships`.
+    pub(super) fn has_user(&self, state: &NamedState, host: Host, memberships: &[&str]) -> bool {
+        let mut members = state.values().filter_map(|&id| self.get(id)?.pdu.membership());
+        members.any(|(user, how)| home_of(user) == Some(host) && memberships.contains(&how))
     }
 
-    /// Whether `user` would be out on `host` even if it had every sound event, because of the heads
-    /// that it has and that cannot spread.
-    pub(super) fn is_out_by_lost_heads(&self, host: Host, user: &str) -> Result<bool> {
-        let is_its =
-            |it: &&Entry| it.fate == Fate::Lost && it.holders.get(&host) == Some(&Holding::Stored);
-        let lost = Vec::from_iter(self.entries().filter(is_its).map(|it| it.pdu.id()));
-        Ok(!lost.is_empty() && self.membership(&self.resolve(lost, false)?, user) != "join")
+    /// The history visibility in `state`.
+    pub(super) fn visibility<'a>(&'a self, state: &NamedState) -> &'a str {
+        let setting = self.event_in(state, "m.room.history_visibility", "");
+        setting.and_then(|it| it.content["history_visibility"].as_str()).unwrap_or("shared")
     }
 
-    /// What comes before all of `leaves` that some server still has. A message beside any one of
-    /// them may be soft-failed. `None` if no server has one.
-    pub(super) fn before_all(&self, leaves: &[&Pdu]) -> Option<BTreeSet<Id>> {
-        let held = leaves.iter().filter(|leave| !self[leave.id()].holders.is_empty());
-        held.map(|leave| self.ancestry([leave.id()])).reduce(|these, those| &these & &those)
+    /// Those of a user's own `leaves` that follow their `message`. `None` if some server has one
+    /// that crosses it, since the message may then be soft-failed.
+    pub(super) fn leaves_after<'a>(
+        &self,
+        message: &Pdu,
+        leaves: &[&'a Pdu],
+    ) -> Option<Vec<&'a Pdu>> {
+        let earlier =
+            if leaves.is_empty() { BTreeSet::new() } else { self.ancestry([message.id()]) };
+        let (after, beside): (Vec<&Pdu>, Vec<&Pdu>) = leaves
+            .iter()
+            .filter(|leave| !earlier.contains(&leave.id()))
+            .partition(|leave| self.ancestry([leave.id()]).contains(&message.id()));
+        beside.iter().all(|leave| self[leave.id()].holders.is_empty()).then_some(after)
     }
 
     /// Whether the room had put the sender of `message` out before they sent their own `leaves`,
@@ -281,45 +277,10 @@ impl Index<Id> for Record {
     }
 }
 
-/// What it depends on, beside its copies, whether an event can spread.
-#[derive(Default)]
-pub(super) struct Hosts {
-    pub passive: BTreeSet<Host>,
-    pub rogue: Option<Host>,
-    /// The living servers whose users are shown the room.
-    pub members: BTreeSet<Host>,
-    /// The dead servers whose key was on a disk that is lost.
-    pub keys_lost: BTreeSet<Host>,
-    /// The servers whose key is on a disk that is still in use.
-    pub keys_kept: BTreeSet<Host>,
-}
-
-impl Hosts {
-    fn of(world: &World) -> Result<Self> {
-        let passive = world.servers.iter().filter(|server| server.manner == Manner::Passive);
-        let members = world.living().filter(|person| person.picture.borrow().is_joined);
-        let mut hosts = Self {
-            passive: passive.map(|server| server.host).collect(),
-            rogue: world.rogue.as_ref().map(|rogue| rogue.host),
-            members: members.map(|person| person.client.host).collect(),
-            ..Self::default()
-        };
-        if world.servers.iter().any(Server::is_destroyed) {
-            for server in &world.servers {
-                hosts.keys_kept.extend(server.disk().first_hand_keys()?);
-                for disk in server.lost_disks() {
-                    hosts.keys_lost.extend(disk.first_hand_keys()?);
-                }
-            }
-            hosts.keys_lost.retain(|&it| world.servers.get(it).is_some_and(Server::is_destroyed));
-        }
-        Ok(hosts)
-    }
-
-    /// It takes a lost disk. A key that servers merely failed to save excuses nothing.
-    fn is_key_destroyed(&self, host: Host) -> bool {
-        self.keys_lost.contains(&host) && !self.keys_kept.contains(&host)
-    }
+/// Whether the sender's server has a joined user in `state`, and so needs no handshake to send `pdu`.
+fn was_in(state: &NamedState, pdu: &Pdu, entries: &BTreeMap<Id, Entry>) -> bool {
+    let mut members = state.values().filter_map(|id| entries.get(id)?.pdu.membership());
+    members.any(|(user, how)| how == "join" && home_of(user) == pdu.origin())
 }
 
 /// An event on a disk that is still in use.

@@ -1,6 +1,6 @@
 //! Whether every event is on every server that it is owed to.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
@@ -20,9 +20,9 @@ use crate::{
     },
 };
 
-/// A branch that forked more than this many generations before a join forked "long before" it.
-/// It is as far as a server is expected to look back for a new event's missing ancestors.
-const LONG_BEFORE: u64 = 10;
+/// A branch forked "long before" a join if it did so more than this many generations earlier, which is
+/// as far as a server is expected to look back for a new event's missing ancestors, and more than this time.
+const LONG_BEFORE: (u64, Duration) = (10, Duration::from_secs(3));
 
 /// An event whose ID was returned is still on its own server, unless that lost its disk.
 pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
@@ -43,7 +43,7 @@ pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
 
 /// The events that `person`'s server must have without being asked for them.
 ///
-/// By the graph, those are all that are not ancestors of a join that it made through a resident,
+/// By the graph, those are all that are not ancestors of a join by which it entered the room,
 /// except for the messages of a branch that forked long before such a join (limit 2). By the clock,
 /// they are also all that were sent once `person` was in for good.
 pub(super) fn owed_to<'a>(
@@ -51,11 +51,14 @@ pub(super) fn owed_to<'a>(
     record: &'a Record,
     person: &Person,
 ) -> Result<Vec<&'a Entry>> {
-    let joins = world.network.joins_sent_by(person.client.host);
-    let joins = Vec::from_iter(joins.into_iter().filter_map(|id| record.get(id)));
-    let mut excused = record.ancestry(joins.iter().map(|join| join.pdu.id()));
-    for join in joins {
-        excused.extend(on_old_branches(record, &join.pdu));
+    let (host, mut excused) = (person.client.host, BTreeSet::new());
+    for (join, sent) in world.network.joins_sent_by(host) {
+        let Some(Entry { pdu: join, .. }) = record.get(join) else { continue };
+        let was_in = record.has_user(&record.state_before(join)?, host, &["join"]);
+        if !was_in || world.servers[host].has_lost(Duration::ZERO, sent) {
+            excused.extend(record.ancestry([join.id()]));
+            excused.extend(on_old_branches(world, record, join, sent));
+        }
     }
     if let Some(mut since) = person.settled_since(world) {
         if record.had_to_join_again(&person.client.id)? {
@@ -69,10 +72,12 @@ pub(super) fn owed_to<'a>(
     Ok(record.entries().filter(is_owed).collect())
 }
 
-/// The messages that descend from nothing within [`LONG_BEFORE`] generations of `join`.
-fn on_old_branches(record: &Record, join: &Pdu) -> Vec<Id> {
+/// The messages that descend only from what came [`LONG_BEFORE`] `join`, which was `sent` at that time.
+fn on_old_branches(world: &World, record: &Record, join: &Pdu, sent: Duration) -> Vec<Id> {
+    let (receipts, (generations, time)) = (world.receipts.borrow(), LONG_BEFORE);
+    let is_fresh = |id| receipts.iter().any(|it| it.event == id && it.asked + time >= sent);
     let mut recent = record.ancestry([join.id()]);
-    recent.retain(|&id| record[id].pdu.depth + LONG_BEFORE >= join.depth);
+    recent.retain(|&id| record[id].pdu.depth + generations >= join.depth || is_fresh(id));
     let mut old = Vec::new();
     for Entry { pdu, .. } in record.entries() {
         if pdu.prev_events.iter().any(|parent| recent.contains(parent)) {

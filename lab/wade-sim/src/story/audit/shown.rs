@@ -158,14 +158,26 @@ impl Reader<'_> {
     /// The client-server API's "Room History Visibility", for a user who is joined now.
     fn may_see(&self, pdu: &Pdu) -> Result<bool> {
         let state = self.record.state_before(pdu)?;
-        let setting = self.record.event_in(&state, "m.room.history_visibility", "");
         let membership = self.record.membership(&state, &self.person.client.id);
-        Ok(match setting.and_then(|it| it.content["history_visibility"].as_str()) {
-            Some("joined") => membership == "join",
-            Some("invited") => ["join", "invite"].contains(&membership),
+        Ok(match self.record.visibility(&state) {
+            "joined" => membership == "join",
+            "invited" => ["join", "invite"].contains(&membership),
             _ => true,
         })
     }
+}
+
+/// A message may overtake its sender's earlier one only if it does not descend from that (limit 7).
+pub(super) fn check_overtaking(world: &World, record: &Record) -> Result<()> {
+    for Person { client, overtakings, .. } in &world.people {
+        for pair in &*overtakings.borrow() {
+            if let Some((early, late)) = record.first_before_an_ancestor(pair) {
+                bail!("order: {} was shown {early} before its ancestor {late}", client.id);
+            }
+            world.count("messages that overtook one that a disk had lost");
+        }
+    }
+    Ok(())
 }
 
 /// The messages that must be shown: those that survive, of people whom nobody removed (limit 3).
@@ -186,28 +198,21 @@ pub(super) fn honest_messages(
         if departures.iter().any(|pdu| pdu.sender != user) {
             continue;
         }
-        // One who left may have done so before a message or beside it, and is then not entitled.
-        let first_leave = departures.first().map(|leave| record.ancestry([leave.id()]));
-        if first_leave.is_none() && record.membership(state, user) != "join" {
-            continue;
-        }
-        let before_all = record.before_all(&departures);
+        let is_in = record.membership(state, user) == "join";
         let mut numbers = BTreeSet::new();
         for Entry { pdu, verdict, fate, has_content, .. } in record.entries() {
-            let is_while_in = first_leave.as_ref().is_none_or(|it| it.contains(&pdu.id()));
-            if pdu.sender != user || pdu.kind != MESSAGE || *fate != Fate::Sound || !is_while_in {
+            if pdu.sender != user || pdu.kind != MESSAGE || *fate != Fate::Sound {
                 continue;
             }
             let is_new = numbers.insert(pdu.content["number"].as_u64());
             let has_forgotten = !world.home_of(person).losses.borrow().is_empty();
             ensure!(is_new || has_forgotten, "order: one transaction made {pdu} and another");
-            if record.membership(&record.state_before(pdu)?, user) == "join" {
+            let leaves = record.leaves_after(pdu, &departures);
+            let is_while_in = leaves.as_ref().is_none_or(|leaves| is_in || !leaves.is_empty());
+            if is_while_in && record.membership(&record.state_before(pdu)?, user) == "join" {
                 ensure!(*verdict == Verdict::Accepted, "saved: the honest {pdu} is {verdict:?}");
-                let is_before_all = before_all.as_ref().is_none_or(|it| it.contains(&pdu.id()));
-                if *has_content
-                    && is_before_all
-                    && !record.was_out_before_leaving(pdu, &departures)?
-                {
+                let Some(leaves) = leaves.filter(|_| *has_content) else { continue };
+                if !record.was_out_before_leaving(pdu, &leaves)? {
                     honest.insert(pdu.id());
                 }
             }

@@ -6,7 +6,10 @@ use ruma::{room_version_rules::RoomVersionRules, signatures::reference_hash};
 use serde_json::{Value, json, value::to_raw_value};
 use wade_lab_check::history::Id;
 
-use super::record::{Fate, Holding, Hosts, Record, Surviving};
+use super::{
+    disclosed::may_read,
+    record::{Fate, Holding, Record, Surviving},
+};
 use crate::pdu::{MEMBER, MESSAGE, Pdu};
 
 const FOUNDER: &str = "@ada:s0";
@@ -78,7 +81,7 @@ impl Room {
         pdu
     }
 
-    fn record(&self, hosts: &Hosts) -> Record {
+    fn record(&self) -> Record {
         let copy = |pdu: &Pdu| Surviving {
             host: 0,
             holding: Holding::Stored,
@@ -87,7 +90,7 @@ impl Room {
         let kept = self.events.iter().filter(|pdu| !self.destroyed.contains(&pdu.id()));
         let copies = BTreeMap::from_iter(kept.map(|it| (it.id(), vec![copy(it)])));
         let pdus = self.events.iter().map(|pdu| (pdu.id(), pdu.clone())).collect();
-        Record::new("11", pdus, copies, hosts).unwrap()
+        Record::new("11", pdus, copies, None).unwrap()
     }
 }
 
@@ -96,12 +99,12 @@ fn a_second_join_restarts_the_clock_only_if_the_first_had_lost() {
     let (mut room, join) = Room::found();
     let (founder, public) = (room.events[1].clone(), room.events[2].clone());
     room.member(BOB, BOB, "join", &[&join], &[&public, &join]);
-    assert!(!room.record(&Hosts::default()).had_to_join_again(BOB).unwrap());
+    assert!(!room.record().had_to_join_again(BOB).unwrap());
 
     let closed = room.join_rule("invite", &public);
     let invite = room.member(FOUNDER, BOB, "invite", &[&closed, &join], &[&founder]);
     room.member(BOB, BOB, "join", &[&invite], &[&closed, &invite]);
-    assert!(room.record(&Hosts::default()).had_to_join_again(BOB).unwrap());
+    assert!(room.record().had_to_join_again(BOB).unwrap());
 }
 
 #[test]
@@ -111,11 +114,22 @@ fn a_message_is_owed_before_every_leave_and_not_beside_one() {
     let beside = room.message(&before, &join);
     let one = room.member(BOB, BOB, "leave", &[&beside], &[&join]);
     let other = room.member(BOB, BOB, "leave", &[&before], &[&join]);
-    let record = room.record(&Hosts::default());
+    let record = room.record();
 
-    assert!(record.before_all(&[&one]).unwrap().contains(&beside.id()));
-    let owed = record.before_all(&[&one, &other]).unwrap();
-    assert!(owed.contains(&before.id()) && !owed.contains(&beside.id()));
+    let count = |message, leaves: &[&Pdu]| record.leaves_after(message, leaves).map(|it| it.len());
+    assert_eq!(count(&beside, &[&one]), Some(1));
+    assert_eq!(count(&before, &[&one, &other]), Some(2));
+    assert_eq!(count(&beside, &[&one, &other]), None);
+}
+
+#[test]
+fn a_message_is_owed_after_its_sender_has_come_back() {
+    let (mut room, join) = Room::found();
+    let public = room.events[2].clone();
+    let leave = room.member(BOB, BOB, "leave", &[&join], &[&join]);
+    let again = room.member(BOB, BOB, "join", &[&leave], &[&public, &leave]);
+    let message = room.message(&again, &again);
+    assert!(room.record().leaves_after(&message, &[&leave]).is_some_and(|it| it.is_empty()));
 }
 
 #[test]
@@ -124,9 +138,8 @@ fn a_leavers_message_is_owed_unless_their_join_had_lost_for_good() {
     let public = room.events[2].clone();
     let message = room.message(&join, &join);
     let leave = room.member(BOB, BOB, "leave", &[&message], &[&join]);
-    let is_excused = |room: &Room| {
-        room.record(&Hosts::default()).was_out_before_leaving(&message, &[&leave]).unwrap()
-    };
+    let is_excused =
+        |room: &Room| room.record().was_out_before_leaving(&message, &[&leave]).unwrap();
     assert!(!is_excused(&room));
 
     let closed = room.join_rule("invite", &join);
@@ -140,49 +153,39 @@ fn a_leavers_message_is_owed_unless_their_join_had_lost_for_good() {
 }
 
 #[test]
-fn a_dead_servers_events_are_lost_only_with_the_last_disk_that_had_its_key() {
+fn only_a_server_outside_the_room_can_have_left_a_handshake_unfinished() {
     let (mut room, join) = Room::found();
-    let message = room.message(&join, &join);
-    let fate = |lost: &[usize], kept: &[usize], members: &[usize]| {
-        let [keys_lost, keys_kept, members] =
-            [lost, kept, members].map(|hosts| hosts.iter().copied().collect());
-        room.record(&Hosts { keys_lost, keys_kept, members, ..Hosts::default() })[message.id()].fate
-    };
-    assert_eq!(fate(&[1], &[], &[0, 2]), Fate::Lost);
-    assert_eq!(fate(&[1], &[1], &[0, 2]), Fate::Sound, "somebody can still serve the key");
-    assert_eq!(fate(&[], &[], &[0, 2]), Fate::Sound, "nobody had saved the key");
-    assert_eq!(fate(&[1], &[], &[0]), Fate::Sound, "every member has the event");
-}
+    let founder = room.events[1].clone();
+    let ban = room.member(FOUNDER, BOB, "ban", &[&join], &[&founder, &join]);
+    let leave = room.member(FOUNDER, FOUNDER, "leave", &[&join], &[&founder]);
+    let record = room.record();
+    assert_eq!([&ban, &leave].map(|it| record[it.id()].fate), [Fate::Sound; 2]);
 
-#[test]
-fn a_removal_excuses_only_the_server_that_holds_it_and_only_if_it_cannot_spread() {
-    let (mut room, join) = Room::found();
-    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
-    let kick = room.member(FOUNDER, BOB, "leave", &[&join], &[&founder, &join]);
-    let again = room.member(BOB, BOB, "join", &[&kick], &[&public, &kick]);
-    assert!(!room.record(&Hosts::default()).holds_lost_removal(0, &join));
-
-    let record = room.record(&Hosts { passive: [0].into(), rogue: Some(0), ..Hosts::default() });
-    assert!(record.holds_lost_removal(0, &join));
-    assert!(!record.holds_lost_removal(1, &join) && !record.holds_lost_removal(0, &again));
-}
-
-#[test]
-fn a_head_that_cannot_spread_excuses_its_holder_only_if_it_undoes_the_join() {
-    const CAROL: &str = "@carol:s0";
-    // Bob's join is that head, if `s0` passes on only its own users' events.
-    let (mut room, _) = Room::found();
-    let (passive, active) = (Hosts { passive: [0].into(), ..Hosts::default() }, Hosts::default());
-    let is_excused =
-        |room: &Room, host, hosts| room.record(hosts).is_out_by_lost_heads(host, CAROL).unwrap();
     let public = room.events[2].clone();
-    let join = room.member(CAROL, CAROL, "join", &[&public], &[&public]);
-    assert!(!is_excused(&room, 0, &passive), "the room is still public");
+    let again = room.member(FOUNDER, FOUNDER, "join", &[&leave], &[&public, &leave]);
+    assert_eq!(room.record()[again.id()].fate, Fate::Lost);
+}
 
-    room.join_rule("invite", &join);
-    assert!(is_excused(&room, 0, &passive));
-    assert!(!is_excused(&room, 1, &passive), "another server has the head");
-    assert!(!is_excused(&room, 0, &active), "the head can spread");
+#[test]
+fn a_server_may_read_shared_history_and_other_history_only_while_it_is_in() {
+    const CAROL: &str = "@carol:s2";
+    for (setting, is_past_open) in [("shared", true), ("invited", false), ("joined", false)] {
+        let (mut room, join) = Room::found();
+        let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+        let (kind, content) =
+            ("m.room.history_visibility", json!({ "history_visibility": setting }));
+        let setting = room.add(FOUNDER, (kind, Some("")), content, &[&join], &[&founder]);
+        let before = room.message(&setting, &join);
+        let entry = room.member(CAROL, CAROL, "join", &[&before], &[&public]);
+        let during = room.message(&entry, &join);
+        let leave = room.member(CAROL, CAROL, "leave", &[&during], &[&entry]);
+        let after = room.message(&leave, &join);
+        let record = room.record();
+        let open_to =
+            |host| [&before, &during, &after].map(|it| may_read(&record, host, it).unwrap());
+        assert_eq!(open_to(2), [is_past_open, true, is_past_open]);
+        assert_eq!(open_to(3), [false; 3]);
+    }
 }
 
 #[test]
@@ -190,7 +193,7 @@ fn history_may_order_branches_either_way_and_no_event_before_its_ancestor() {
     let (mut room, join) = Room::found();
     let [one, other] = [(); 2].map(|()| room.message(&join, &join));
     let child = room.message(&one, &join);
-    let record = room.record(&Hosts::default());
+    let record = room.record();
     let is_in_order =
         |events: [&Pdu; 3]| record.first_before_an_ancestor(&events.map(Pdu::id)).is_none();
 
@@ -213,7 +216,7 @@ fn only_what_a_state_shuts_out_may_be_set_aside_to_reach_it() {
             room.message(&leave, &join);
             room.member(BOB, BOB, "join", &[&leave, &after], &[&public, &join]);
         }
-        let record = room.record(&Hosts::default());
+        let record = room.record();
         record.is_left_by_setting_aside(&record.state_before(&after).unwrap()).unwrap()
     };
     assert!(is_allowed("@mallory:s2", false));
@@ -229,7 +232,7 @@ fn no_order_is_demanded_across_an_event_whose_every_copy_is_destroyed() {
     let last = room.message(&lost, &join);
     let is_in_order =
         |record: Record| record.first_before_an_ancestor(&[last.id(), first.id()]).is_none();
-    assert!(!is_in_order(room.record(&Hosts::default())));
+    assert!(!is_in_order(room.record()));
     room.destroyed.push(lost.id());
-    assert!(is_in_order(room.record(&Hosts::default())));
+    assert!(is_in_order(room.record()));
 }
