@@ -9,10 +9,10 @@ from signedjson.sign import sign_json
 from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
 from synapse.crypto.event_signing import add_hashes_and_signatures
 
-from cluster import CouldNotRun
 from links import PEER_PORT, address
 from oracle import identify
 from people import escape, numbers
+from processes import CouldNotRun
 
 
 class Scripted:
