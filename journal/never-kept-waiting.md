@@ -79,4 +79,5 @@ Every failure that remains is on a server that has lost its disk and joined agai
 - **A user who is not a member waits for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone.
 - **So did a ban of an omitted member.** A Wade resident is now [asked for that one member](../docs/extensions.md). A ban that cited no member event would be valid
   too, and would need no resident. But resolution could then order an earlier kick of the same user after it, which would undo it.
+  An invite that cited none would reach a user who may be banned, and nothing could take it back once full state had rejected it. So through a plain resident both still wait.
 - **A join over a link of 400 ms** took 3.8 s (112). It needs nine round trips.

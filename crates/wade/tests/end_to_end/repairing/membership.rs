@@ -206,6 +206,23 @@ async fn if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves
     converge(&home.user, &stranger.user, room).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a user with full state stays joined only at home")]
+async fn so_is_a_user_whose_resident_lived_long_enough_to_give_us_the_state() {
+    let prepare = async |scene: &mut Scene| {
+        scene.home.server.set("federation.rejoin_after_s", 1).crash_and_restart().await;
+        scene.join_on_a_limb().await;
+        converge(&scene.home.user, &scene.other.user, &scene.room).await;
+    };
+    let (Scene { room, home, .. }, _stranger) =
+        &with_only_a_member_left_to_deny_our_join(prepare).await;
+    home.server.logs("no witness is among those that deny our join").await;
+
+    let is_out =
+        tokio::time::timeout(std::time::Duration::from_secs(11), has_left(&home.user, room));
+    is_out.await.expect("known issue: a user with full state stays joined only at home");
+}
+
 async fn with_only_a_member_left_to_deny_our_join(
     prepare: impl AsyncFnOnce(&mut Scene),
 ) -> (Scene, Member) {

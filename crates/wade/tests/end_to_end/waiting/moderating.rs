@@ -1,7 +1,9 @@
 //! A newcomer's user does not wait for full state to invite or remove somebody.
 
+use std::time::Duration;
+
 use crate::{
-    harness::World,
+    harness::{Speaks, World},
     joining::{converge, has_membership, is_partial, promote, public_room},
 };
 
@@ -40,4 +42,21 @@ async fn members_who_were_omitted_or_joined_later_are_banned_and_kicked_during_p
     gate.release();
     converge(&bob, &ada, &room).await;
     has_membership(&bob, &room, &spammer, "ban").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: through a plain resident a ban waits for full state")]
+async fn an_omitted_member_is_banned_at_once_through_a_plain_resident_too() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, spammer) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), hub.user("sam"));
+    spammer.join(&room, hub.name()).await;
+    promote(&ada, &room, &bob.id).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+
+    let ban = tokio::time::timeout(Duration::from_secs(6), bob.act(&room, "ban", &spammer)).await;
+
+    ban.expect("known issue: through a plain resident a ban waits for full state").ok();
 }
