@@ -63,13 +63,15 @@ impl Limits {
     }
 }
 
-/// What an answer that is written to a file may cost. It may take any time while it keeps coming.
+/// What an answer that is written to a file may cost.
 #[derive(Clone, Copy, Debug)]
 pub struct SpoolLimits {
     /// From the call to the answer's headers.
     pub first_byte: Duration,
     /// For each further 256 KiB.
     pub stall: Duration,
+    /// For the whole body, or a peer could drip it for hours.
+    pub body: Duration,
     /// Both as it arrives and after decompression.
     pub max_bytes: u64,
 }
@@ -156,7 +158,8 @@ impl Begun {
     pub async fn pour<W: Write + Send + 'static>(self, sink: W) -> Result<W, Error> {
         let Self { transport, exchange: Exchange { response, connection, turn }, limits, on_bytes } =
             self;
-        let sink = body::pour(response, sink, limits.max_bytes, limits.stall, &*on_bytes).await?;
+        let poured = body::pour(response, sink, limits.max_bytes, limits.stall, &*on_bytes);
+        let sink = time::timeout(limits.body, poured).await.or(Err(Error::TimedOut))??;
         transport.keep(turn, connection);
         Ok(sink)
     }

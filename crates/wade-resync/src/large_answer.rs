@@ -87,7 +87,9 @@ impl LargeAnswers {
         request: impl FederationRequest,
         first_byte: Duration,
     ) -> Result<Begun> {
-        let limits = SpoolLimits { first_byte, stall: STALL, max_bytes: MAX_BYTES };
+        // A search allows more time after each timeout, so a slow link gets there in the end.
+        let body = (2 * first_byte).max(2 * STALL);
+        let limits = SpoolLimits { first_byte, body, stall: STALL, max_bytes: MAX_BYTES };
         self.transport.begin(server, request, limits).await.map_err(Failure::at(server))
     }
 

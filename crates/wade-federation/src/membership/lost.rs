@@ -40,8 +40,12 @@ use super::{Remote, content_of, membership_at_peer::MembershipAtPeer, state_siev
 const TURN: Duration = Duration::from_secs(20);
 const SLOW_STATES: usize = 2;
 const SLOWEST_STATE: Duration = Duration::from_mins(10);
-const STATE_LIMITS: SpoolLimits =
-    SpoolLimits { first_byte: SLOWEST_STATE, stall: Duration::from_secs(30), max_bytes: 1 << 30 };
+const STATE_LIMITS: SpoolLimits = SpoolLimits {
+    first_byte: SLOWEST_STATE,
+    body: SLOWEST_STATE,
+    stall: Duration::from_secs(30),
+    max_bytes: 1 << 30,
+};
 const BETWEEN_STATES: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -28,6 +28,7 @@ use super::world::{World, host_header};
 use crate::{Error, Limits, SpoolLimits, Transport};
 
 const GENEROUS: SpoolLimits = SpoolLimits {
+    body: Duration::from_mins(10),
     first_byte: Duration::from_mins(1),
     stall: Duration::from_mins(1),
     max_bytes: 4 << 20,
@@ -155,6 +156,20 @@ async fn a_spooled_answer_that_stalls_times_out() {
     };
     let (transport, name) = peer(any(stalling)).await;
     let limits = SpoolLimits { stall: Duration::from_millis(50), ..GENEROUS };
+    let begun = transport.begin(&name, Version::new(), limits).await.unwrap();
+    let answer = begun.spool(tempfile::tempfile().unwrap());
+    assert!(matches!(answer.await, Err(Error::TimedOut)));
+}
+
+#[tokio::test]
+async fn a_spooled_answer_that_drips_times_out_though_it_never_stalls() {
+    let drip = async |_| {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        Ok::<_, Infallible>(" ")
+    };
+    let dripping = move || async move { Body::from_stream(stream::iter(0..200).then(drip)) };
+    let (transport, name) = peer(any(dripping)).await;
+    let limits = SpoolLimits { body: Duration::from_millis(200), ..GENEROUS };
     let begun = transport.begin(&name, Version::new(), limits).await.unwrap();
     let answer = begun.spool(tempfile::tempfile().unwrap());
     assert!(matches!(answer.await, Err(Error::TimedOut)));

@@ -113,9 +113,9 @@ impl Search {
 
     /// The pause after an attempt that has come to nothing.
     pub(super) fn pause(&mut self, now: Instant, lane: Lane, servers: usize) -> Duration {
-        let longest = (LONGEST_PAUSE / servers.max(1) as u32).max(2 * SHORTEST_PAUSE);
+        let longest = LONGEST_PAUSE / servers.max(1) as u32;
         let first_failed = *self.attempts[lane as usize].first_failed.get_or_insert(now);
-        ((now - first_failed) / 4).clamp(SHORTEST_PAUSE, longest)
+        ((now - first_failed) / 4).max(SHORTEST_PAUSE).min(longest)
     }
 
     pub(super) fn record(

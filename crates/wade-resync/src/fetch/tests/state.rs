@@ -116,9 +116,11 @@ fn a_resync_goes_round_every_server_and_never_gives_up() {
 
 #[test]
 fn each_of_many_servers_is_asked_for_the_first_state_within_minutes_even_after_an_outage() {
-    let names = Vec::from_iter((0..100).map(|number| format!("s{number}")));
-    let names = Vec::from_iter(names.iter().map(String::as_str));
-    for outage in [Duration::ZERO, Duration::from_hours(1)] {
+    for (count, outage) in
+        [(100, Duration::ZERO), (100, Duration::from_hours(1)), (2400, Duration::ZERO)]
+    {
+        let names = Vec::from_iter((0..count).map(|number| format!("s{number}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
         let mut story = Story::joined_through(&["resident"], &names);
         story.boundary_event("parent", "resident");
         story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
