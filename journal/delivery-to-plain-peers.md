@@ -190,7 +190,7 @@ replaced after 3 s at most. One that takes delegations and does not report is re
 that it reached nobody is passed over for a while too. Whatever is not reported as taken, the origin pushes.
 
 A delegate can remove an event's content, and Synapse keeps the first copy. So the origin pushes all state other than
-members itself (`7aa13b8`). Messages stay exposed.
+members itself (`7aa13b8`). Messages stay exposed, so [only witnesses are delegates now](bugs/any-member-could-be-a-delegate.md).
 
 ## What failed
 
@@ -214,5 +214,5 @@ the cores.
 
 ## Whether it still stands
 
-Yes. The figures are from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
+Yes, but with a room's witnesses as its only delegates. The figures are from before that, from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
 once there are too few detours (15), and one's key holds up another's message.

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::sync::mpsc;
 use wade_graph::Membership;
+use wade_keys::Witnesses;
 use wade_net::Transport;
 use wade_protocol::delegation::Task;
 use wade_rooms::{LogIndex, Room, Status};
@@ -84,7 +85,7 @@ struct Distribution {
     room: Room,
     payload: Payload,
     lane: Lane,
-    /// The Wade servers that may see them.
+    /// The Wade witnesses that may see them.
     entitled: Servers,
 }
 
@@ -138,7 +139,7 @@ impl Delegates {
             stretch.readers.contains(server)
                 && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
-        let entitled = only(&roster.wade, is_entitled);
+        let entitled = witnesses_among(room, &roster.wade, is_entitled).await;
         let coordinator = self.coordinator(room, &roster, &entitled, peers.len());
 
         let mut runs = Vec::new();
@@ -299,8 +300,13 @@ impl Delegates {
     }
 }
 
-/// Costs little when nearly all are kept.
-fn only(servers: &Servers, is_kept: impl Fn(&ServerName) -> bool) -> Servers {
-    let dropped = servers.iter().filter(|server| !is_kept(server));
-    dropped.fold(servers.clone(), |rest, server| rest.without(server))
+/// Only a witness may be a delegate. Any other member could join in order to take the content out of
+/// our events, or to sit on them.
+async fn witnesses_among(
+    room: &Room,
+    servers: &Servers,
+    is_entitled: impl Fn(&ServerName) -> bool,
+) -> Servers {
+    let Ok(witnesses) = Witnesses::of(room).await else { return Servers::new() };
+    witnesses.all().filter(|&it| servers.contains(it) && is_entitled(it)).cloned().collect()
 }

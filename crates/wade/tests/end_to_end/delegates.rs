@@ -9,7 +9,7 @@ use wade_protocol::delegation::{Delegation, Request, Task};
 
 use crate::{
     harness::{Answer, Puppet, Server, Speaks, World, eventually},
-    joining::{Pen, converge, push},
+    joining::{Pen, converge, promote, push},
     repairing::Member,
 };
 
@@ -56,7 +56,15 @@ fn saying(text: &str) -> impl Fn(&Value) -> bool {
 }
 
 impl Scene {
+    /// The delegate has a moderator, and so is a witness.
     async fn new() -> Self {
+        let scene = Self::with_a_mere_member().await;
+        promote(&scene.hub.user, &scene.room, &scene.delegate.user.id).await;
+        converge(&scene.delegate.user, &scene.hub.user, &scene.room).await;
+        scene
+    }
+
+    async fn with_a_mere_member() -> Self {
         let world = World::new();
         let (hub, delegate) =
             tokio::join!(wade_in_large_rooms(&world), wade_in_large_rooms(&world));
@@ -131,6 +139,15 @@ async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_dele
         pushers.extend(puppet.pushers_of(saying("19")));
     }
     assert!(pushers.iter().any(|pusher| pusher == scene.delegate.name()));
+}
+
+/// It could take the content out, and a plain peer keeps the first copy. Or it could sit on the event.
+#[tokio::test]
+async fn a_member_that_is_no_witness_is_given_nothing_to_carry() {
+    let scene = Scene::with_a_mere_member().await;
+    scene.nothing_is_lost().await;
+
+    assert!(scene.delegate.gate.requests().iter().all(|line| !line.contains(DELEGATIONS)));
 }
 
 #[tokio::test]

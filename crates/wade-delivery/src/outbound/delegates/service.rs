@@ -23,8 +23,8 @@ use wade_tasks::spawn_worker;
 use super::{
     ATTEMPTS, Delegates, Distribution, Fate,
     job::{Job, Role},
-    only,
     quotas::{DISTRUST, QueuePlace, Quotas},
+    witnesses_among,
 };
 use crate::{
     inbound::Inbox,
@@ -108,8 +108,8 @@ impl DelegateService {
                     Reception::Bad | Reception::Undecided => HashSet::new(),
                 };
                 peers.retain(|peer| entitled.contains(peer));
-                let entitled =
-                    only(&self.delegates.rosters.of(&room).wade, |it| entitled.contains(it));
+                let wade = self.delegates.rosters.of(&room).wade;
+                let entitled = witnesses_among(&room, &wade, |it| entitled.contains(it)).await;
                 let lane = self.delegates.lane(&room, &sender);
                 let job = Distribution { room: room.clone(), payload, lane, entitled };
                 let fates = self.delegates.share_out(job, peers.clone(), ATTEMPTS).await;

@@ -1,7 +1,7 @@
 """A message reaches every server with its content (`saved`).
 
-Like Synapse, the plain servers keep the first copy that they are pushed. Alice's server has a member push for it, and
-that member takes the content out. The signature still holds.
+Like Synapse, the plain servers keep the first copy that they are pushed. Alice's server has a witness push for it, and
+that witness takes the content out. The signature still holds.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ async def story(world):
     home = await world.server(top="limits.rate_limits = false", federation="relay_above = 0\npush_to_all_up_to = 0")
     alice, delegate = await home.user("alice"), world.peer("delegate.evil.test", ["heads", "express", "relay"])
     crowd = {peer.name: peer for peer in (world.peer(f"p{n}.good.test") for n in range(30))}
-    room = await alice.create_room("public_chat")
+    room = await alice.create_room("public_chat", power_level_content_override={"users": {delegate.user: 50}})
 
     def keep_first(peer, events):
         for event in events:

@@ -1,4 +1,4 @@
-"""Nobody waits over 3 s for a message (`join`), even if the member that was to push it for us does nothing."""
+"""Nobody waits over 3 s for a message (`join`), even if the witness that was to push it for us does nothing."""
 
 import asyncio
 import time
@@ -12,7 +12,7 @@ async def story(world):
     home = await world.server(top="limits.rate_limits = false", federation="relay_above = 0\npush_to_all_up_to = 0")
     alice, delegate = await home.user("alice"), world.peer("delegate.evil.test", ["heads", "express", "relay"])
     crowd = {peer.name: peer for peer in (world.peer(f"p{n}.good.test") for n in range(30))}
-    room = await alice.create_room("public_chat")
+    room = await alice.create_room("public_chat", power_level_content_override={"users": {delegate.user: 50}})
 
     def keep(peer, events):
         for event in events:
