@@ -54,6 +54,7 @@ is the machine's load average.
 
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
+- [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)
 - [One way out for events](one-way-out.md)
 - [One set of budgets](budgets.md)

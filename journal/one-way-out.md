@@ -58,5 +58,5 @@ that would keep from it the withdrawal of a later invite, so news about a server
 
 Yes. It costs an honest server that joins a private room while we have partial state: it hears from us only when our state is full.
 
-During partial state no server is struck off the list, since we cannot know that it has no other member. So one whose last user is banned in those
-minutes goes on reading until the resync ends, unless the ACL shuts it out. The table test does not reach repair's pushes to plain peers, nor delegates.
+During partial state no server is struck off the list, since we cannot know that it has no other member. But one whose known members are all out
+[is given only what is public](bugs/a-banned-server-read-on-under-partial-state.md). The table test does not reach repair's pushes to plain peers, nor delegates.

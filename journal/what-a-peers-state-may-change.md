@@ -18,7 +18,8 @@ asked. A witness is believed beyond a stranger only about the states at our join
    [another parent turns up](../crates/wade-rooms/src/engine/partial_state/known_parents.rs).
 2. They are also replayed onto our current state. If resolving the first result with our current state gives just that, the peer's word
    is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md).
-3. For an event from before our join, the word of the resident or of a moderator's server stands. Another's is refused unless it is harmless.
+3. For an event from before our join, the word of the resident stands, and so does that of the room's most powerful member. A lesser moderator's stands
+   if [it could have made the difference openly](bugs/a-moderator-rewrote-the-past.md). Another's is refused unless it is harmless.
 
 ## Where this departs from the ruling, and why
 

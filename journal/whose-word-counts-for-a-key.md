@@ -104,6 +104,21 @@ These are fresh seeds with the twist `deaths`, and their failures of every kind.
 
 Two of those four are a dead moderator's use of power.
 
+## A witness's word that outlives it
+
+Three cures were weighed for a dead server whose key no living witness has.
+
+| | |
+|---|---|
+| Ask the moderators of whom our state has no member event | Built. The power levels trust them already, and their joins may lie behind the dead server's events. |
+| Let members carry a moderator's signature | Built. Whoever answers a key query signs the documents. In its rounds of repair a server asks each moderator's for those of the servers with power, and of all in a room of up to 128. It passes them on, and they count as that witness's word, under the same rules. |
+| Bind the key into the join, or into the power levels | Not built. A forged join would carry a forged key. No rule protects a field of the power levels from a lesser moderator, redaction removes it, and Synapse would not write it. |
+
+**What cannot be cured.** Suppose that no witness saw the key, or that none who did has left a signature with the member that brings the events. That is so if a server joins through
+an ordinary member, and dies while the moderators are away. Then two worlds give us the same bytes. In one, the dead server signed and the member passes it on. In the other,
+the member made a key and signed everything itself, in whatever name it likes. Any rule that takes the first takes the second, and more members prove nothing, since names are free.
+So the member counts that join and we do not, unless a notary has the key.
+
 ## Whether it still stands
 
 The first half does. Members' word for a server that is beyond proof [has been removed](bugs/anybody-speaks-in-a-dead-servers-name.md): the name that it gave away

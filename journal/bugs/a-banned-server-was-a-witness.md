@@ -11,3 +11,7 @@ decision](../what-a-peers-state-may-change.md).
 **The test.** `a_banned_server_that_a_link_names_cannot_list_itself_back_in`.
 
 **The cost.** A named server that has left no longer gives keys.
+
+**Under partial state too.** In a public room any named server then counted as being in the room. Now the resident must have listed it, or it must have
+joined since. One that the resident hides is still heard on the state, and becomes a witness once its member's join has passed.
+Test: `a_server_that_only_a_link_names_is_no_witness_under_partial_state`.

@@ -11,5 +11,4 @@ any member could then undo a room whose founder is dead, by inviting one of our 
 
 **Test.** `a_true_join_overturns_a_false_one_that_came_first`.
 
-**What is left.** If the forgeries are in the name of a server whose key nobody has, the two answers are one word against another, and the first stands.
-Before room version 12 the create event can be forged too, and then the true room cannot be joined until the operator deletes the false one.
+**What is left.** If the forgeries are in the name of a server whose key nobody has, the two answers are one word against another, and [the first stands](../two-pasts.md).

@@ -18,6 +18,6 @@ After a rejoin of a private room, what we held is sealed until the new state is 
 **Cost.** Until a rejoin is confirmed, its new members are not shown older history that we fetch either. A user
 who left under partial state is refused `/state` if that participation never turned full.
 
-**Still open.** An event with one true and one made-up parent merges the two states, which shows the made-up
-members the name, topic and members as we left them, though no message
-(`a_made_up_state_learns_nothing_by_a_merge_with_the_true_one`).
+**A fifth way.** An event with one true and one made-up parent merged the two states, which showed the made-up members the name, topic
+and members as we left them. Until the seal is lifted, no state is now derived from a sealed one, and no sealed event is a head. The state
+before such an event is asked of a peer, as across a gap. Test: `a_made_up_state_learns_nothing_by_a_merge_with_the_true_one`.

@@ -10,4 +10,4 @@ never shown. And a member's invite of a great depth was shown in place of the us
 against the user's own leave.
 
 **The tests.** `an_invite_that_overtakes_a_kick_and_its_own_senders_join_is_shown` and
-`a_deep_invite_hides_no_leave_of_the_users_own_and_an_outsiders_hides_no_ban`.
+`a_deep_invite_hides_neither_a_leave_of_the_users_own_nor_a_ban`.

@@ -19,3 +19,7 @@ Drawing by address was not built. We do not know the addresses of servers that w
 
 **The cost.** In a quiet large room a message is pushed to up to 512 Wade servers, where it was three. Witnesses answer half of a large
 room's comparisons. What is left of the attack is in [the threat model](../../docs/threat-model.md).
+
+**What was weighed for the rest.** With over 512 names ahead of it, an honest server in a silent room hears only at its next round with a witness.
+Pushing to more servers only raises the number of names that it takes. To bound the delay at 5 s, every server must ask a witness that often, which in a
+room of 2,400 is 480 requests a second, for ever, on a few small servers. Neither was built.

@@ -36,6 +36,8 @@ use wade_store::Store;
 pub use self::backfill::Backfill;
 use self::{backfill::RecentFailures, stuck_gaps::StuckGaps};
 
+pub(crate) use self::join::is_contested;
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Remote {

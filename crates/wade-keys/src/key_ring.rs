@@ -8,11 +8,13 @@
 //!   lists it. Witnesses are never counted, so one honest witness outweighs any number of liars.
 //! - A second-hand key verifies a new event only while its owner cannot be reached, and never if we
 //!   know the owner's keys first-hand and it is not among them.
-//! - An ordinary member's word counts for no key, and nobody's counts for our own.
+//! - An ordinary member's word counts for no key, though it may carry a witness's. Nobody's counts
+//!   for our own.
 
 mod bulk_query;
 mod disputes;
 mod document;
+mod endorsements;
 mod first_hand;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;

@@ -103,6 +103,10 @@ impl Verifier {
         }
     }
 
+    pub fn keys(&self) -> &KeyRing {
+        &self.keys
+    }
+
     /// The one way in. It uses the keys at hand and never waits. The outcomes are in order.
     pub fn check(&self, way: &WayIn, mut events: Vec<Unverified>) -> Vec<Outcome> {
         let flaws = Vec::from_iter(events.iter_mut().map(|event| {

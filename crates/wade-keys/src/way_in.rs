@@ -102,6 +102,7 @@ pub struct WayIn {
     pub(crate) origin: OwnedServerName,
     /// When its events stop waiting for keys.
     pub(crate) deadline: Instant,
+    heeds_acl: bool,
 }
 
 impl WayIn {
@@ -113,7 +114,8 @@ impl WayIn {
     /// For a room that we are not in, which has no ACL and no witnesses that we know of.
     pub fn outside(route: Route, room: &RoomId, origin: &ServerName) -> Self {
         let (room_id, origin) = (room.to_owned(), origin.to_owned());
-        Self { route, room_id, room: None, origin, deadline: Instant::now() + route.key_timeout() }
+        let deadline = Instant::now() + route.key_timeout();
+        Self { route, room_id, room: None, origin, deadline, heeds_acl: true }
     }
 
     /// For a room that we may or may not be in.
@@ -136,13 +138,18 @@ impl WayIn {
         Self { deadline: Instant::now(), ..self }
     }
 
+    /// The same, for events that may show the room's state to be made up, and so its ACL too.
+    pub fn despite_the_acl(self) -> Self {
+        Self { heeds_acl: false, ..self }
+    }
+
     /// Whether the room's ACL denies the server that gives us the events (Server-Server API,
     /// "Server Access Control Lists"). An ACL that we saw before we left may long have been lifted.
     pub(crate) fn is_banned(&self) -> bool {
         self.room.as_ref().is_some_and(|room| {
             let status = room.watch();
             let status = status.borrow();
-            status.is_live() && !status.acl.allows(&self.origin)
+            self.heeds_acl && status.is_live() && !status.acl.allows(&self.origin)
         })
     }
 
@@ -167,7 +174,9 @@ impl WayIn {
     /// Failing to read them costs only the keys of dead servers, and only this time.
     pub(crate) async fn witnesses(&self) -> Witnesses {
         match &self.room {
-            Some(room) if let Ok(witnesses) = Witnesses::of(room).await => witnesses,
+            Some(room) if let Ok(witnesses) = Witnesses::for_keys(room, &self.origin).await => {
+                witnesses
+            }
             _ => Witnesses::none(&self.room_id),
         }
     }

@@ -7,9 +7,7 @@
 use std::collections::HashSet;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use wade_rooms::{MAX_MODERATORS, Result, Room, View};
-
-const MAX_CHOSEN: usize = 6;
+use wade_rooms::{MAX_CHOSEN, MAX_MODERATORS, Result, Room, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Witnesses {
@@ -17,6 +15,7 @@ pub struct Witnesses {
     /// The resident, and the rest of the join's `via`.
     chosen: Vec<OwnedServerName>,
     moderators: Vec<OwnedServerName>,
+    bearer: Option<OwnedServerName>,
 }
 
 impl Witnesses {
@@ -29,7 +28,7 @@ impl Witnesses {
         let mut is_new = |server: &OwnedServerName| seen.insert(server.clone());
         let chosen = via.into_iter().filter(&mut is_new).take(MAX_CHOSEN).collect();
         let moderators = moderators.into_iter().filter(is_new).take(MAX_MODERATORS).collect();
-        Self { room: room.to_owned(), chosen, moderators }
+        Self { room: room.to_owned(), chosen, moderators, bearer: None }
     }
 
     /// For a room that we are not in.
@@ -50,6 +49,25 @@ impl Witnesses {
             Ok(Self::new(view.id(), keep(&view.status().via)?, keep(&moderators)?))
         };
         room.read(witnesses).await
+    }
+
+    /// Those whose word counts for the keys of events that `origin` brings.
+    pub(crate) async fn for_keys(room: &Room, origin: &ServerName) -> Result<Self> {
+        let Self { chosen, mut moderators, .. } = Self::of(room).await?;
+        if !room.status().state.is_partial() {
+            moderators.extend(room.read(View::unseen_moderators_servers).await?);
+        }
+        Ok(Self::new(room.id(), chosen, moderators).carried_by(origin))
+    }
+
+    pub(crate) fn carried_by(self, member: &ServerName) -> Self {
+        let is_of_use = self.all().next().is_some() && !self.includes(member);
+        Self { bearer: is_of_use.then(|| member.to_owned()), ..self }
+    }
+
+    /// A member that is no witness, and that may hold what the witnesses have signed.
+    pub(crate) fn bearer(&self) -> Option<&OwnedServerName> {
+        self.bearer.as_ref()
     }
 
     /// The servers that would be witnesses if they were in the room. They are worth asking, since a

@@ -75,10 +75,15 @@ pub const AWAITING_KEYS: Quota =
     Quota { name: "awaiting_keys", each: 500, light: 50, total: 10_000 };
 pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING_KEYS };
 
-/// Servers whose keys we begin to keep for good, each in up to 25 KiB of memory. A member can name
+/// Servers whose keys we begin to keep for good, each in up to 40 KiB of memory. A member can name
 /// any number of them as signers. Beyond this their keys are only cached, as strangers' are, until
 /// they are used again. There is room for all the servers of a very large room at once.
 pub const KEPT_KEYS: Rate = Rate::each("kept_keys", 4096, Duration::from_hours(24));
+
+/// Bytes of memory for all the keys that are kept, by server. An honest server's are light, and
+/// those of some 40,000 fit.
+pub const KEPT_KEY_BYTES: Quota =
+    Quota { name: "kept_key_bytes", each: usize::MAX, light: 8 * KIB, total: 96 * MIB };
 
 /// Bytes of memory for what one room's witnesses have said of other servers' keys, which is kept for
 /// good. The witnesses of a room of 10,000 servers need a third of it.

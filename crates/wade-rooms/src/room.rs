@@ -495,8 +495,17 @@ impl Room {
 
     /// Rejects `events`, which [`View::contradicted_by`] gave, and has the next [join](Self::join)
     /// begin a new participation.
-    pub async fn overturn_join(&self, events: Vec<EventIndex>) -> Result<()> {
-        self.writer.call(move |engine| engine.overturn_join(&events)).await
+    pub async fn overturn_join(
+        &self,
+        events: Vec<EventIndex>,
+        proven_create: Option<EventIndex>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
+    }
+
+    /// Has the `resident` of a later join heard as a witness on the states that we were supplied.
+    pub async fn add_witness(&self, resident: OwnedServerName) -> Result<()> {
+        self.update(move |engine| engine.add_witness(resident)).await
     }
 
     /// `state` less the events that were found to be forged, and all that rests on them.

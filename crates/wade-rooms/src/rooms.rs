@@ -209,8 +209,13 @@ impl Rooms {
         let outside = Outside { pdu: pdu.json().to_owned(), stripped_state, declined_at, via };
         let mut batch = Batch::default();
         batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
-        let is_in = |room: Room| room.status().destinations.contains(pdu.sender().server_name());
-        if !self.get(pdu.room_id()).is_some_and(is_in) {
+        // Depth is only a claim, so it takes the word of a server that could lift a ban.
+        let sender = pdu.sender().server_name().to_owned();
+        let is_moderators = match self.get(pdu.room_id()) {
+            Some(room) => room.read(move |view| view.has_moderator_on(&sender)).await?,
+            None => false,
+        };
+        if !is_moderators {
             batch.disregard_depth_of_early_invite(user, pdu.room_id());
         }
         Ok(self.0.store.commit(batch).await.map(drop)?)

@@ -109,6 +109,11 @@ impl Memberships {
         });
         let invite_is_ahead = is_invited && self.remote.is_invite_ahead(id, user).await?;
         if let Some(room) = &room {
+            if is_invited && self.remote.is_invited_to_a_rival(room, user, &via).await? {
+                return Err(MatrixError::forbidden(
+                    "The server that invited you tells another past of this room than the one known here",
+                ));
+            }
             via = self.remote.residents_among(room, via).await?;
         }
         if let Some(room) = room.filter(|room| is_resident(room) && !invite_is_ahead) {

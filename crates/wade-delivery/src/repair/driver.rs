@@ -14,7 +14,7 @@ use wade_graph::EventHash;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{LogIndex, MAX_MODERATORS, Result, Room, Status, View};
-use wade_tasks::spawn_worker;
+use wade_tasks::{spawn, spawn_worker};
 
 use super::{
     Claim, Shared,
@@ -26,6 +26,9 @@ use crate::transaction::MAX_PDUS;
 
 /// About so many of a room's servers tell one that it is out, without waiting for its turn.
 const TELLERS: usize = 16;
+
+/// In a room of more servers, a moderator is asked to sign only for those with power.
+const MAX_ENDORSED: usize = 128;
 
 pub(super) struct Driver {
     room: Room,
@@ -142,9 +145,12 @@ impl Driver {
         let status = self.room.status();
         // Neither a plain peer nor one that counts us out will ask us for them.
         if matches!(kind, RoundKind::PushToPlain(_)) || status.local_members == 0 {
-            let (all, pushed) = (status.tips, self.pushed_tips.get(&peer));
+            let (all, pushed) = (&status.tips, self.pushed_tips.get(&peer));
             let due = all.iter().filter(|tip| pushed.is_none_or(|pushed| !pushed.contains(tip)));
             tips.extend(due.take(MAX_PDUS as usize));
+        }
+        if !matches!(kind, RoundKind::Follow(_)) && status.is_comparable() {
+            spawn(collect_endorsements(self.room.clone(), self.shared.clone(), peer.clone()));
         }
         let round = Round { room: self.room.clone(), peer, shared: self.shared.clone() };
         self.rounds.spawn(async move {
@@ -179,6 +185,25 @@ impl Driver {
 /// All in a status that peers may need to hear of.
 fn news_in(status: &Status) -> impl PartialEq + use<> {
     (status.log_end, status.state.is_partial(), status.tips.clone(), status.removed.clone())
+}
+
+/// If `peer` has a moderator, has it sign for the keys of the room's servers. Both may be gone by the
+/// time that another member needs those keys.
+async fn collect_endorsements(room: Room, shared: Arc<Shared>, peer: OwnedServerName) {
+    let moderator = peer.clone();
+    let list = move |view: &View| -> Result<_> {
+        let mut servers = Vec::new();
+        if view.has_moderator_on(&moderator)? {
+            let members = || view.status().destinations.servers();
+            servers.extend(view.privileged_servers()?.into_iter().take(MAX_ENDORSED));
+            if members().nth(MAX_ENDORSED).is_none() {
+                servers.extend(members().cloned());
+            }
+        }
+        Ok(servers)
+    };
+    let servers = room.read(list).await.unwrap_or_default();
+    shared.peer_clients.keys.collect_endorsements(peer, servers).await;
 }
 
 /// A server whose keys we have never needed counts as plain.

@@ -165,3 +165,18 @@ fn no_number_of_names_keeps_us_from_comparing_with_a_witness() {
     let rounds = bench.busy_for(30);
     assert_eq!(rounds.iter().filter(|(peer, _)| *peer == witness).count(), rounds.len() / 2);
 }
+
+/// Over 512 names that joined first take all the direct pushes, and may be all our neighbours.
+#[test]
+#[should_panic(expected = "known issue: many names delay a message in a silent room by minutes")]
+fn in_a_silent_room_of_many_names_a_witness_is_soon_asked_for_news() {
+    let mut bench = Bench::new(600, 0, 0.0);
+    let witness = bench.peers.wade[599].clone();
+    bench.peers.witnesses = vec![witness.clone()];
+    bench.pass(Duration::from_hours(1), Some(Outcome::Level));
+
+    let rounds = bench.pass(5 * SECOND, Some(Outcome::Level));
+
+    let is_asked = rounds.iter().any(|(peer, _)| *peer == witness);
+    assert!(is_asked, "known issue: many names delay a message in a silent room by minutes");
+}

@@ -22,8 +22,7 @@ use super::{
     offer::Offer,
     peer::Peer,
 };
-use crate::handshake_event;
-use crate::preview::stripped_state;
+use crate::{handshake_event, membership::is_contested, preview::stripped_state};
 
 pub(crate) async fn invite(
     (Resident { identity, verifier, rooms, .. }, store, rates, appservices): (
@@ -42,8 +41,15 @@ pub(crate) async fn invite(
     })?;
     let (room, id) = (&*request.room_id, &*request.event_id);
     // An ACL that we saw before we left may long have been lifted.
-    if let Some(room) = rooms.get(room).filter(|room| room.status().is_live()) {
-        apply_acl(&room, &origin)?;
+    let mut way = WayIn::among(Route::Handshake, &rooms, room, &origin);
+    if let Some(room) = rooms.get(room).filter(|room| room.status().is_live())
+        && let Err(denial) = apply_acl(&room, &origin)
+    {
+        // The ACL of a made-up state must not keep the true room out.
+        if !is_contested(verifier.keys(), &room).await.unwrap_or(false) {
+            return Err(denial.into());
+        }
+        way = way.despite_the_acl();
     }
     let offer = Offer { origin: &origin, room, id, membership: Membership::Invite };
     let event = offer.parse(version, &request.event)?;
@@ -51,7 +57,6 @@ pub(crate) async fn invite(
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
     appservices.provision(Payer::Stranger(address), &event.target).await?;
-    let way = WayIn::among(Route::Handshake, &rooms, room, &origin);
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());
     let size = size_of(&request.event, &preview);

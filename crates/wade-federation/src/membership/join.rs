@@ -34,6 +34,7 @@ use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
 use wade_tasks::{joined, spawn};
 
+pub(crate) use self::later::is_contested;
 use self::{fast_join::Prefetch, flow::Flow, resume::may_have_been_taken};
 use super::{
     Remote,
@@ -227,7 +228,12 @@ impl Remote {
         let join = self.authorized(version, join, &answer, &resident).await?;
         let (keys, feed) = prefetch.map(|Prefetch { keys, feed }| (keys, feed)).unzip();
         let enter = async {
-            let way = way_in(&room, &resident, &answer, keys).await;
+            let mut way = way_in(&room, &resident, &answer, keys).await;
+            if !room.status().acl.allows(&resident)
+                && is_contested(&self.peer_clients.keys, &room).await?
+            {
+                way = way.despite_the_acl();
+            }
             let (listed, members) = self.take_in(&room, &join, &answer, &resident, &way).await?;
             self.peer_clients.source(&room, resident.clone()).hold_auth_chain_of(&join).await?;
             tracing::debug!(%resident, "the answer is held");
@@ -262,7 +268,11 @@ impl Remote {
             spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
 
-        if is_first { Ok(()) } else { until_counted(&room, &join, resident).await }
+        if !is_first {
+            until_counted(&room, &join, resident.clone()).await?;
+            room.add_witness(resident).await?;
+        }
+        Ok(())
     }
 
     /// A restricted join is not an event until the authorizing server has signed it too.
@@ -300,7 +310,10 @@ impl Remote {
         if self.overturn_false_join(room, join, &listed, resident).await? {
             // Only now does the room take those of its events that are unproven.
             self.peer_clients.bulk.load(room, answer, way, Awaited::ByAUser).await?;
+        } else if room.status().is_live() && !room.status().acl.allows(resident) {
+            return Err(Failure::bad_answer(resident, "the room's ACL denies it"));
         }
+        self.check_version(room, join, &listed, resident).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {

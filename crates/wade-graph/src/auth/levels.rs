@@ -62,6 +62,28 @@ impl AuthEvents {
         self.reaches(version, user, Level::Invite)
     }
 
+    /// Whether `user` may kick or ban `target`.
+    pub fn may_remove(&self, version: RoomVersion, user: &UserId, target: &UserId) -> bool {
+        [Level::Kick, Level::Ban].into_iter().any(|level| self.reaches(version, user, level))
+            && self.power_of(version, user) > self.power_of(version, target)
+    }
+
+    /// Whether `user` has the power to put whatever they like in the slot of `event`. Nobody has that
+    /// over the power levels.
+    pub fn may_overrule(&self, version: RoomVersion, user: &UserId, event: &Pdu) -> bool {
+        let rules = &version.rules().authorization;
+        match event.kind() {
+            TimelineEventType::RoomCreate | TimelineEventType::RoomPowerLevels => false,
+            TimelineEventType::RoomMember => event
+                .target()
+                .is_some_and(|target| target == user || self.may_remove(version, user, target)),
+            kind => self.power_levels().is_none_or(|levels| {
+                let needed = levels.event_power_level(kind, event.state_key(), rules);
+                needed.is_ok_and(|needed| self.power_of(version, user) >= needed)
+            }),
+        }
+    }
+
     /// The creators and listed users who may ban, the most powerful first.
     pub fn moderators(&self, version: RoomVersion) -> Vec<OwnedUserId> {
         let rules = &version.rules().authorization;

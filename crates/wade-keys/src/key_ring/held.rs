@@ -6,7 +6,9 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedRoomId, RoomId, ServerName, UInt};
+use ruma::{
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedRoomId, OwnedServerName, RoomId, ServerName, UInt,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wade_graph::{Identity, VerifyKey};
@@ -21,6 +23,8 @@ use super::{
 /// The documents that are kept to be passed on. An honest one takes a few hundred bytes.
 const MAX_DOCUMENTS: usize = 4;
 const MAX_DOCUMENTS_BYTES: usize = 8 * 1024;
+const MAX_ENDORSEMENTS: usize = 3;
+const MAX_ENDORSEMENT_BYTES: usize = 2 * 1024;
 
 /// Whose word we have for a key, from the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,7 +62,10 @@ pub(super) struct HeldKeys {
     pub(super) disputed: BTreeMap<OwnedRoomId, u32>,
     /// The owner's last document for each set of keys that it has used, the newest first.
     documents: Vec<(Vec<String>, Arc<RawValue>)>,
-    /// The same with our signature, made once since anybody may ask for them.
+    /// Such documents as other servers have [signed too](super::endorsements), the newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    endorsements: Vec<(OwnedServerName, Arc<RawValue>)>,
+    /// Both kinds with our signature, made once since anybody may ask for them.
     #[serde(skip)]
     countersigned: OnceLock<Arc<[Box<RawValue>]>>,
     /// Those that the newest document lists.
@@ -121,6 +128,12 @@ impl HeldKeys {
         self.owners_keys().next().map(|_| &self.extensions)
     }
 
+    /// Whether these are our own keys, or witnesses have spoken of them.
+    pub(super) fn must_be_kept(&self) -> bool {
+        let is_ours = self.owners_keys().any(|key| key.validity.end() == Timestamp(UInt::MAX));
+        is_ours || !self.testimony.is_empty() || !self.disputed.is_empty()
+    }
+
     pub(super) fn is_only_second_hand(&self) -> bool {
         self.entries.is_empty() && !self.testimony.is_empty()
     }
@@ -134,14 +147,44 @@ impl HeldKeys {
         &self,
         countersign: impl Fn(&RawValue) -> Option<Box<RawValue>>,
     ) -> Arc<[Box<RawValue>]> {
-        let sign = || self.documents.iter().filter_map(|(_, json)| countersign(json)).collect();
+        let sign = || self.all_documents().filter_map(countersign).collect();
         self.countersigned.get_or_init(sign).clone()
+    }
+
+    fn all_documents(&self) -> impl Iterator<Item = &RawValue> {
+        let endorsed = self.endorsements.iter().map(|(_, json)| &**json);
+        self.documents.iter().map(|(_, json)| &**json).chain(endorsed)
+    }
+
+    pub(super) fn wants_endorsement_by(&self, server: &ServerName) -> bool {
+        self.is_kept
+            && !self.documents.is_empty()
+            && self.endorsements.iter().all(|(by, _)| by != server)
+    }
+
+    /// We shall sign `document` too, so it may have no key that its owner has not given us.
+    pub(super) fn add_endorsement(&mut self, by: &ServerName, document: Document) {
+        let is_known = |key| self.owners_keys().any(|own| own.is(key));
+        if self.wants_endorsement_by(by)
+            && document.json.get().len() <= MAX_ENDORSEMENT_BYTES
+            && document.keys.iter().all(is_known)
+        {
+            self.endorsements.insert(0, (by.to_owned(), document.json));
+            self.endorsements.truncate(MAX_ENDORSEMENTS);
+            self.countersigned = OnceLock::new();
+        }
+    }
+
+    /// A first-hand key that its owner has not retired, however long ago it last said so.
+    pub(super) fn unretired(&self, id: &str) -> Option<VerifyKey> {
+        let (_, key) = self.entries.iter().find(|(_, key)| key.id == id)?;
+        (!key.validity.is_retired()).then_some(key.key)
     }
 
     /// About how much memory it takes, counting the signed copies of its documents.
     pub(super) fn weight(&self) -> usize {
         let keys = self.entries.iter().map(|(_, key)| size_of::<Key>() + 2 * key.id.len());
-        let documents = self.documents.iter().map(|(_, json)| 2 * json.get().len());
+        let documents = self.all_documents().map(|json| 2 * json.get().len());
         4 * size_of::<Self>() + keys.chain(documents).sum::<usize>()
     }
 
@@ -173,6 +216,12 @@ impl HeldKeys {
             > MAX_DOCUMENTS_BYTES
         {
             self.documents.pop();
+        }
+        if !self.is_current(Timestamp::now())
+            || document.keys.iter().any(|key| !self.owners_keys().any(|own| own.is(key)))
+        {
+            // They have expired or lack a key, and are collected anew.
+            self.endorsements.clear();
         }
         (self.countersigned, self.extensions) = (OnceLock::new(), document.extensions);
 

@@ -2,7 +2,7 @@
 //!
 //! Those that our rooms have use for are *kept*, and copied to the store as they change. Anybody
 //! can make us fetch the keys of any name, so the rest are only cached, in a fixed amount of memory.
-//! A member can give our rooms use for any name too, so the kept ones grow only at a fixed rate.
+//! A member can give our rooms use for any name too, so the kept ones grow at a fixed rate, up to a total.
 //! What witnesses say cannot be forgotten piecemeal, so each room has a fixed amount of memory for it.
 
 use std::{
@@ -21,7 +21,7 @@ use tokio::{
 };
 use wade_limits::{
     RateLimiter, RateLimits,
-    members::{KEPT_KEYS, TESTIMONY_BYTES},
+    members::{KEPT_KEY_BYTES, KEPT_KEYS, TESTIMONY_BYTES},
     strangers::CACHED_KEY_BYTES,
 };
 use wade_store::{Batch, Error, Result, Store};
@@ -53,6 +53,7 @@ struct Servers {
     /// Each time that a stranger's keys grew, and by how much, the oldest first.
     cached: VecDeque<(OwnedServerName, usize)>,
     cached_bytes: usize,
+    kept_bytes: usize,
 }
 
 impl Ring {
@@ -74,7 +75,8 @@ impl Ring {
         for (room, bytes) in keys.values().flat_map(HeldKeys::testimony_weights) {
             *testimony_bytes.entry(room.clone()).or_default() += bytes;
         }
-        let servers = Servers { keys, ..Servers::default() }.into();
+        let kept_bytes = keys.values().map(HeldKeys::weight).sum();
+        let servers = Servers { keys, kept_bytes, ..Servers::default() }.into();
         let (unsaved, contradicted) = Default::default();
         Ok(Arc::new(Self {
             servers,
@@ -153,9 +155,19 @@ impl Ring {
         change: impl FnOnce(&mut HeldKeys),
     ) {
         let mut servers = self.servers.write();
-        let weight_before = servers.keys.get(server).map_or(0, HeldKeys::weight);
-        let held = servers.keys.entry(server.to_owned()).or_default();
+        let Servers { keys, kept_bytes, .. } = &mut *servers;
+        let before = keys.get(server).map(|held| (held.is_kept, held.weight()));
+        let (was_kept, weight_before) = before.unwrap_or_default();
+        let (kept_before, cached_before) =
+            if was_kept { (weight_before, 0) } else { (0, weight_before) };
+        let held = keys.entry(server.to_owned()).or_default();
         change(held);
+        // What outgrows the total is only cached. Any copy in the store stays as it was.
+        let (weight, others) = (held.weight(), *kept_bytes - kept_before);
+        held.is_kept &= weight <= kept_before
+            || held.must_be_kept()
+            || KEPT_KEY_BYTES.check(weight, others + weight).is_ok();
+        *kept_bytes = others + if held.is_kept { weight } else { 0 };
         if !held.disputed.is_empty() {
             self.contradicted.notify_one();
         }
@@ -167,7 +179,7 @@ impl Ring {
         if held.is_kept {
             drop(servers);
             self.save_soon(server);
-        } else if let growth @ 1.. = held.weight().saturating_sub(weight_before) {
+        } else if let growth @ 1.. = weight.saturating_sub(cached_before) {
             servers.cached.push_back((server.to_owned(), growth));
             servers.cached_bytes += growth;
             self.evict(&mut servers);

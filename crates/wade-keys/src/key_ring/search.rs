@@ -13,7 +13,7 @@ use std::{
 use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
-use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{
     sync::watch,
     time::{self, Instant},
@@ -86,6 +86,17 @@ impl Fruitless {
     fn includes(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) -> bool {
         let name = self.name(need, witnesses, key_use);
         self.until.lock().get(&name).is_some_and(|&until| Instant::now() < until)
+    }
+
+    /// Says so once in ten minutes.
+    pub(super) fn is_endorsement_due(&self, by: &ServerName, of: &ServerName) -> bool {
+        let (name, now, mut until) =
+            (self.hasher.hash_one((by, of)), Instant::now(), self.until.lock());
+        let is_due = until.get(&name).is_none_or(|&until| until <= now);
+        if is_due {
+            until.insert(name, now + Duration::from_mins(10));
+        }
+        is_due
     }
 
     fn name(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) -> u64 {
@@ -223,6 +234,9 @@ impl Search {
             self.report();
         }
 
+        if self.key_use == KeyUse::NewEvents {
+            self.keys.hear_endorsements(&self.witnesses, needs.clone()).await;
+        }
         for need in &needs {
             if self.keys.0.ring.read(&need.server, |held| Some(held.is_kept)) == Some(true) {
                 self.keys.0.ring.update(&need.server, |held| held.close_hearing(room));

@@ -6,7 +6,7 @@ use wade_graph::{Body, RoomVersion, Verified};
 use wade_store::{Limits, Sqlite, Store, rooms::ClientTransaction};
 
 use super::{
-    latecomers::{ADA, MALLORY, ada_joins, room},
+    latecomers::{ADA, MALLORY, ada_joins, follow, room},
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
@@ -19,11 +19,15 @@ pub(super) fn partial_room() -> (Model, Server) {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
+    joined_partially(model)
+}
+
+fn joined_partially(mut model: Model) -> (Model, Server) {
     let join = model.add(member(ADA, ADA, "join"));
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
     let mut server = Server::new(&store, "newcomer", &model);
     let mut state = model[&join].before.clone();
-    state.retain(|(kind, _), _| kind.to_string() != "m.room.member");
+    state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || key == ADA);
     let state = server.make_state(&model, &state);
     let members = Members::Omitted {
         servers_in_room: vec![owned_server_name!("rogue")],
@@ -31,7 +35,8 @@ pub(super) fn partial_room() -> (Model, Server) {
         has_only_settings: false,
     };
     let join = model[&join].event.clone();
-    server.engine.join(join, owned_server_name!("hub"), Vec::new(), state, members).unwrap();
+    let via = vec![owned_server_name!("linked")];
+    server.engine.join(join, owned_server_name!("hub"), via, state, members).unwrap();
     server.run();
     (model, server)
 }
@@ -75,6 +80,39 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
         server.resync(&model);
         assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
     }
+}
+
+#[test]
+fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
+    let mut private = room();
+    private.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    private.add(member(FOUNDER, ADA, "invite"));
+    for (mut model, mut server) in [partial_room(), joined_partially(private)] {
+        let start = model.order.len();
+        let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+        follow(&mut server, &model, start);
+
+        let secret = ada_says(&mut model, &mut server);
+
+        let view = server.view();
+        let news = view.news(view.find(&secret).unwrap().unwrap()).unwrap();
+        assert!(view.news_for(server_name!("rogue"), &news).unwrap().is_none());
+        assert!(!server.serves("rogue", &secret) && server.serves("rogue", &ban));
+        assert!(server.serves("hub", &secret));
+        let beside =
+            model.add_after(message(FOUNDER, "Beside"), &[model.order[start - 1].clone()], &[]);
+        server.push(&model, &beside);
+        assert!(!server.serves("rogue", &beside));
+        server.resync(&model);
+        assert!(!server.serves("rogue", &secret));
+    }
+}
+
+#[test]
+fn a_server_that_only_a_link_names_is_no_witness_under_partial_state() {
+    let (_, server) = partial_room();
+
+    assert!(!server.view().is_witness(server_name!("linked")).unwrap());
 }
 
 #[test]

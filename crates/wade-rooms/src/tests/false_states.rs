@@ -406,3 +406,47 @@ fn an_event_that_has_failed_a_turn_stays_pending_and_the_room_goes_on() {
     assert_eq!(scene.server.engine.status().pending, 1);
     scene.server.send(&mut scene.model, message(ADA, "hello")).unwrap();
 }
+
+/// A moderator makes an event that seems older than our join, and tells the state before it.
+#[test]
+fn a_moderators_word_on_the_past_changes_only_what_it_could_change_openly() {
+    const ADMIN: &str = "@admin:gone";
+    for version in VERSIONS {
+        let mut model = Model::new(version, 1);
+        model.add(member(MALLORY, MALLORY, "join"));
+        model.add(member(ADMIN, ADMIN, "join"));
+        let old = [model.add(model.levels(FOUNDER, json!({MALLORY: 50, ADMIN: 90})))];
+        let stale = model.current();
+        let acl = json!({"allow": ["*"]});
+        model.add(draft(ADMIN, "m.room.server_acl", Some(""), acl));
+        model.add(member(ADMIN, ADMIN, "leave"));
+        let events = json!({"m.room.server_acl": 90});
+        let levels = json!({"users": {MALLORY: 50}, "events": events});
+        let mut levels = draft(FOUNDER, "m.room.power_levels", Some(""), levels);
+        if version == RoomVersion::V11 {
+            let users = serde_json::from_value(json!({FOUNDER: 100, MALLORY: 50})).unwrap();
+            levels.content.insert("users".to_owned(), users);
+        }
+        model.add(levels);
+        (0..5).for_each(|n| drop(model.add(message(FOUNDER, &n.to_string()))));
+        let join = model.add(member(ADA, ADA, "join"));
+        let mut server =
+            Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "home", &model);
+        server.join(&model, &join);
+        server.resync(&model);
+        let mut scene = Scene { server, model, early: stale };
+        let (truth, head) = (scene.state(), scene.model.heads());
+        let withheld = scene.model.add_after(message(MALLORY, "withheld"), &old, &[]);
+        let event = scene.model.sign_after(message(MALLORY, "hi"), &[withheld], &[]);
+        let event = scene.model.adopt(reissued(version, &event, "origin_server_ts", json!(1)));
+        let merge = [head[0].clone(), event.clone()];
+        let merge = scene.model.add_after(message(MALLORY, "both"), &merge, &[]);
+        [&merge, &event].into_iter().for_each(|id| scene.server.push(&scene.model, id));
+        let mut lie = truth.clone();
+        lie.retain(|(kind, key), _| kind.to_string() != "m.room.server_acl" && key != ADA);
+
+        scene.server.is_told_state(&scene.model, &event, &lie, "rogue");
+
+        assert_eq!(scene.state(), truth);
+    }
+}

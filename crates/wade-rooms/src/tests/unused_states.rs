@@ -78,6 +78,25 @@ fn so_is_one_that_rejects_a_state_event() {
 }
 
 #[test]
+fn so_is_one_that_rejects_a_message_or_has_other_settings() {
+    for rejects in [true, false] {
+        let (mut server, mut model, heads) = a_join_beside_branches(1);
+        let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
+        let mut lie = model[&said].before.clone();
+        match rejects {
+            true => lie.retain(|(_, key), _| key != MALLORY),
+            false => lie.extend(model.oracle.state_of([model.order[2].clone()])),
+        }
+        server.push(&model, &said);
+        server.store_outliers(&model, [said.clone()]);
+
+        server.supply_state_as(&model, &said, &lie);
+
+        assert_eq!(unchecked(&server), BTreeSet::from([said]));
+    }
+}
+
+#[test]
 fn one_event_stands_for_any_number_of_supplied_states() {
     let (mut server, mut model, heads) = a_join_beside_branches(100);
     let mut latest = model.heads();

@@ -5,11 +5,13 @@
 //! onto our own state, and what it omits removes nothing.
 
 use ruma::{ServerName, api::Direction};
-use wade_graph::{Edits, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden};
+use wade_graph::{
+    Change, Edits, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden,
+};
 use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
-    Result, View,
+    Error, Result, View,
     join_boundary::{own_state_after, seems_newer},
     scratch::Scratch,
 };
@@ -28,7 +30,10 @@ impl View {
         });
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
         let ours = self.latest_full_state()?;
-        if is_in_resync || (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)? {
+        let is_vouched = (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)?;
+        let is_final =
+            || Ok::<_, Error>(self.is_resident(source) || self.is_outranked_by_none(source)?);
+        if is_in_resync || is_vouched && (ours.is_none() || is_final()?) {
             return Ok(Some(Edits::new()));
         }
         let Some(ours) = ours else { return Ok(None) };
@@ -56,6 +61,14 @@ impl View {
         let safe = filled(scratch, version, ours, theirs)?;
         let (as_told, theirs) =
             (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
+        if is_vouched {
+            let merged = resolve(scratch, version, &[ours, told])?.write(scratch)?;
+            let mut at_stake = safe.diff(scratch, merged, Prefix::ALL)?;
+            at_stake.extend(theirs.diff(scratch, told, Prefix::ALL)?);
+            if self.could_have_made(source, &at_stake)? {
+                return Ok(Some(Edits::new()));
+            }
+        }
         let digest = safe.digest(scratch)?;
         let is_harmless = theirs.digest(scratch)? == digest
             || resolve(scratch, version, &[ours, theirs])?.write(scratch)?.digest(scratch)?
@@ -70,6 +83,19 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Whether a moderator on `server` has the power to make all these `changes` openly, so that a lie
+    /// about them would gain it nothing.
+    fn could_have_made(&self, server: &ServerName, changes: &[Change]) -> Result<bool> {
+        let (levels, moderators) = (self.confirmed_levels()?, self.moderators_on(server)?);
+        for entry in changes.iter().filter_map(|change| change.new.or(change.old)) {
+            let event = self.event(entry.event)?;
+            if !moderators.iter().any(|user| levels.may_overrule(self.version(), user, &event)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether `event` would win against what has replaced it in `ours`, if `before` were the state

@@ -17,8 +17,8 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{
-    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl,
-    Slot,
+    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
+    ServerAcl, Slot,
 };
 use wade_store::rooms::Display;
 
@@ -167,6 +167,9 @@ impl View {
     pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
         let before = self.meta(event.index)?.state_before();
         let visibility = before.map(|state| self.visibility_in(state)).transpose()?;
+        // Partial state strikes no server off, so in a closed room each is looked at by itself.
+        let is_closed = self.status.state.is_partial() && !self.is_public()?;
+        let visibility = visibility.filter(|_| !is_closed);
         self.outgoing(event, visibility.unwrap_or(HistoryVisibility::Joined))
     }
 
@@ -361,6 +364,11 @@ impl View {
             (None, None) => return self.may_see_without_state(server, event),
         };
         let (visibility, members) = (visibility_in(state)?, state.known_on(self, server)?);
+        // It may have other members, but only full state can show that.
+        if state.is_partial() && self.seems_out_by(server, event, state)? {
+            return Ok(visibility == HistoryVisibility::WorldReadable
+                || visibility == HistoryVisibility::Shared && self.is_public()?);
+        }
         // A partial state may omit the server's members, so our own users' events go to all who were on
         // the list when we signed them. Both times are by our own clock.
         let is_presumed_in = state.is_partial()
@@ -372,6 +380,27 @@ impl View {
             || members.joined > 0
             || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))
             || is_presumed_in)
+    }
+
+    /// Whether all the members that we know of on `server` were out by the time of `event`: in the
+    /// state `before` it, or on another branch that we had by then.
+    fn seems_out_by(&self, server: &ServerName, event: &Event, before: RoomState) -> Result<bool> {
+        let are_all_out = |state: RoomState| -> Result<_> {
+            let members = state.known_on(self, server)?;
+            Ok(members.entries > 0 && members.joined + members.invited == 0)
+        };
+        let now = self.status.state;
+        if are_all_out(before)? {
+            return Ok(true);
+        } else if !now.is_partial() || !are_all_out(now)? {
+            return Ok(false);
+        }
+        for exit in now.known().entries(self, Prefix::server(server)) {
+            if exit?.event >= event.index {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {

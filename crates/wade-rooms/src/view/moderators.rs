@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, OwnedUserId, events::StateEventType};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId, events::StateEventType};
 use wade_graph::{AuthEvents, Membership, Slot};
 
 use crate::{
-    Result, View,
+    MAX_MODERATORS, Result, View,
     engine::{is_public_in, moderators_in},
 };
 
@@ -14,6 +14,63 @@ impl View {
     /// Whether one of our own users may ban.
     pub fn has_local_moderator(&self) -> Result<bool> {
         Ok(self.moderators()?.iter().any(|user| user.server_name() == self.status.us))
+    }
+
+    /// The moderators on `server` who are in the room, or whom partial state has omitted.
+    pub(super) fn moderators_on(&self, server: &ServerName) -> Result<Vec<OwnedUserId>> {
+        let mut joined = Vec::new();
+        for user in self.moderators()?.into_iter().filter(|user| user.server_name() == server) {
+            joined.extend(self.may_be_in(&user)?.then_some(user));
+        }
+        Ok(joined)
+    }
+
+    /// The servers of moderators of whom our state has no member event. Their joins may lie behind
+    /// events that only their own word on a key can verify.
+    pub fn unseen_moderators_servers(&self) -> Result<Vec<OwnedServerName>> {
+        let mut servers = Vec::new();
+        for user in self.moderators()? {
+            let server = user.server_name();
+            if servers.len() < MAX_MODERATORS
+                && server != self.status.us
+                && self.status.acl.allows(server)
+                && self.status.state.known_on(self, server)?.entries == 0
+            {
+                servers.push(server.to_owned());
+            }
+        }
+        Ok(servers)
+    }
+
+    /// Whether a member on `server` may ban.
+    pub fn has_moderator_on(&self, server: &ServerName) -> Result<bool> {
+        Ok(!self.moderators_on(server)?.is_empty())
+    }
+
+    /// Whether no member of the room has more power than one on `server`.
+    pub(super) fn is_outranked_by_none(&self, server: &ServerName) -> Result<bool> {
+        let (levels, version) = (self.confirmed_levels()?, self.version());
+        let Some(theirs) = self.moderators_on(server)?.into_iter().next() else { return Ok(false) };
+        let power = levels.power_of(version, &theirs);
+        for user in self.moderators()? {
+            if levels.power_of(version, &user) <= power {
+                break;
+            } else if self.may_be_in(&user)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn may_be_in(&self, user: &UserId) -> Result<bool> {
+        let membership = self.status.state.known_membership(self, user)?;
+        Ok(membership.map_or(self.status.state.is_partial(), |it| it == Membership::Join))
+    }
+
+    /// Whether a member on `server` could put `user` out of the room.
+    pub fn could_remove(&self, server: &ServerName, user: &UserId) -> Result<bool> {
+        let levels = self.confirmed_levels()?;
+        Ok(self.moderators_on(server)?.iter().any(|it| levels.may_remove(self.version(), it, user)))
     }
 
     fn moderators(&self) -> Result<Vec<OwnedUserId>> {

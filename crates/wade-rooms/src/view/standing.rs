@@ -18,12 +18,12 @@ const RECENT_EVENTS: usize = 200;
 
 impl View {
     /// Whether `server` has a member in the room. Partial state cannot tell, so then it is enough
-    /// that the resident has listed it, or that anybody may join.
+    /// that the resident has listed it.
     pub fn is_in_room(&self, server: &ServerName) -> Result<bool> {
         Ok(self.status.acl.allows(server)
             && match self.status.state.full() {
                 Some(state) => self.has_member_in(state.state(), server)?,
-                None => self.status.destinations.contains(server) || self.is_public()?,
+                None => self.status.destinations.contains(server),
             })
     }
 
@@ -31,7 +31,7 @@ impl View {
         Ok(state.tally(self, Prefix::server(server))?.joined > 0)
     }
 
-    fn is_resident(&self, server: &ServerName) -> bool {
+    pub(super) fn is_resident(&self, server: &ServerName) -> bool {
         self.status.via.first().is_some_and(|resident| resident == server)
     }
 

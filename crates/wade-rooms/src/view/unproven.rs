@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::OwnedEventId;
-use wade_graph::{Event, EventIndex, Graph, State};
+use ruma::{OwnedEventId, events::StateEventType};
+use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_store::rooms::LogIndex;
 
 use crate::{Lacking, Result, View};
@@ -46,7 +46,18 @@ impl View {
         Ok(events)
     }
 
-    /// Those of them that the `answer` to a later join speaks against: it does not rest on them, and
+    /// Whether the creator's server is out of the room, by an event that was not made up.
+    pub fn has_creator_provably_gone(&self) -> Result<bool> {
+        let state = self.status.state;
+        let Some(create) = state.event(self, StateEventType::RoomCreate)? else { return Ok(false) };
+        let Some(exit) = state.known().get(self, Slot::member(create.sender()))? else {
+            return Ok(false);
+        };
+        Ok(!self.status.unproven.contains(exit.event)
+            && state.known_on(self, create.sender().server_name())?.joined == 0)
+    }
+
+    /// Those of the events [under our join](Self::unproven_under_join) that the `answer` to a later join speaks against: it does not rest on them, and
     /// all that it has of their supposed server is proven. Mere absence is not enough, or any member
     /// could undo a dead server's events.
     pub fn contradicted_by(&self, answer: &[OwnedEventId]) -> Result<Vec<Arc<Event>>> {

@@ -78,14 +78,8 @@ known_issues! { reviews:
         => "plain servers keep the message without its content",
     a_device_that_was_lost_with_a_disk_stays_with_peers
         => "Bob goes on encrypting for a device that no longer exists",
-    a_false_joins_acl_keeps_out_the_true_room
-        => "Bob's invite gives",
     a_forgery_in_a_dead_servers_name_outlasts_a_true_join
         => "the forged past stands, and Mallory stays in the room",
-    a_lone_resident_makes_our_user_leave
-        => "a server without power made the room's only admin leave",
-    a_members_deep_invite_hides_a_ban
-        => "Bob is shown the member's invite, and not his ban",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state

@@ -253,6 +253,13 @@ impl Remote {
     ) -> Result<Prospect> {
         let mut prospect = Prospect::Unknown;
         for server in deniers {
+            // Once the room has counted the join, a server's word ends it only if its kick would.
+            let (denier, user) = (server.clone(), member.sender().to_owned());
+            if room.status().was_confirmed
+                && !room.read(move |view| view.could_remove(&denier, &user)).await?
+            {
+                continue;
+            }
             match self.regard(server, room.id(), member.sender()).await {
                 MembershipAtPeer::Welcome(terms) => {
                     let member = member.clone();
@@ -312,6 +319,10 @@ fn panel(view: &View, event: EventIndex, witnesses: &Witnesses) -> Result<Vec<Ow
         }
     }
     panel.retain(|server| *server != status.us);
+    if status.was_confirmed {
+        let user = view.event(event)?.sender().to_owned();
+        panel.sort_by_cached_key(|server| !view.could_remove(server, &user).unwrap_or(false));
+    }
     panel.truncate(PANEL);
     Ok(panel)
 }

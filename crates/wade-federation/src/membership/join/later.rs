@@ -5,13 +5,20 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
-use ruma::{OwnedServerName, RoomId, ServerName, UserId, events::StateEventType};
+use ruma::{
+    OwnedServerName, RoomId, ServerName, UserId,
+    api::federation::membership::prepare_join_event::v1 as make_join, events::StateEventType,
+};
+use tokio::time;
 use wade_delivery::outside::outside_event;
-use wade_graph::{Event, Graph, Listed, Verified};
+use wade_graph::{Event, EventIndex, Graph, Listed, Slot, Verified};
+use wade_keys::KeyRing;
+use wade_net::Limits;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
-    peer_client::Sighting,
+    peer_client::{Sighting, TEMPLATE_LIMITS},
 };
 use wade_rooms::{Room, View};
 
@@ -21,6 +28,15 @@ use crate::membership::Remote;
 const MAX_ASKED_ABOUT: usize = 16;
 const EARLIER_SERVERS_ASKED: usize = 3;
 const FIRST_BYTE: Duration = Duration::from_secs(10);
+/// How long a server that may know another room of this ID can hold up a join.
+const RIVALS_TIME: Duration = Duration::from_secs(2);
+
+/// Whether our join rests on an unproven event in the name of a server whose keys we know. That
+/// server has lost a key, or the event is a forgery.
+pub(crate) async fn is_contested(keys: &KeyRing, room: &Room) -> Result<bool> {
+    let unproven = room.read(View::unproven_under_join).await?;
+    Ok(unproven.iter().any(|it| keys.has_met(it.sender().server_name())))
+}
 
 impl Remote {
     /// Those of the servers that a user names that may be joined through.
@@ -30,7 +46,7 @@ impl Remote {
         mut via: Vec<OwnedServerName>,
     ) -> Result<Vec<OwnedServerName>, RemoteError> {
         let status = room.status();
-        if status.is_comparable() && !self.is_contested(room).await? {
+        if status.is_comparable() && !is_contested(&self.peer_clients.keys, room).await? {
             via.retain(|server| status.destinations.contains(server));
         }
         Ok(via)
@@ -47,17 +63,38 @@ impl Remote {
     pub(crate) async fn has_a_say(&self, room: &RoomId, server: &ServerName) -> Result<bool> {
         match self.rooms.get(room).filter(|room| room.status().local_members > 0) {
             Some(room) if !room.status().destinations.contains(server) => {
-                self.is_contested(&room).await
+                is_contested(&self.peer_clients.keys, &room).await
             }
             _ => Ok(true),
         }
     }
 
-    /// Whether our join rests on an unproven event in the name of a server whose keys we know. That
-    /// server has lost a key, or the event is a forgery.
-    async fn is_contested(&self, room: &Room) -> Result<bool> {
-        let unproven = room.read(View::unproven_under_join).await?;
-        Ok(unproven.iter().any(|it| self.peer_clients.keys.has_met(it.sender().server_name())))
+    /// Whether `user` has been invited to another room of this ID than ours, and nothing shows which is
+    /// the true one: the inviter denies unproven events that our join rests on, and nobody has their
+    /// key. A user who names one of our room's servers in `via` has chosen ours.
+    pub async fn is_invited_to_a_rival(
+        &self,
+        room: &Room,
+        user: &UserId,
+        via: &[OwnedServerName],
+    ) -> Result<bool, RemoteError> {
+        let outside = outside_event(&self.store, user, room.id()).await.map_err(Failure::from)?;
+        let Some((_, invite)) = outside else { return Ok(false) };
+        let (inviter, status) = (invite.sender().server_name(), room.status());
+        if via.iter().any(|server| status.destinations.contains(server))
+            || self.has_a_say(room.id(), inviter).await?
+        {
+            return Ok(false);
+        }
+        let unproven = room.read(View::unproven_under_join).await.map_err(Failure::from)?;
+        let inviter = self.peer_clients.source(room, inviter.to_owned());
+        let asked = unproven.iter().take(MAX_ASKED_ABOUT).map(|event| inviter.sighting(event.id()));
+        let sightings = time::timeout(RIVALS_TIME, join_all(asked)).await.unwrap_or_default();
+        let is_rival = sightings.iter().any(|it| matches!(it, Sighting::Denied));
+        if is_rival {
+            tracing::warn!(room = %room.id(), inviter = %inviter.server, "two servers tell different pasts of this room, and no key shows which is true");
+        }
+        Ok(is_rival)
     }
 
     /// Asks a few servers of our earlier states whether the state at our latest join is theirs too.
@@ -81,6 +118,33 @@ impl Remote {
         Ok(())
     }
 
+    /// Refuses a `state` whose create event is unproven, if the server that the room's ID names knows the
+    /// room in another version. A later join could not put that right, since a room keeps its version.
+    pub(super) async fn check_version(
+        &self,
+        room: &Room,
+        join: &Verified,
+        state: &[Listed],
+        resident: &ServerName,
+    ) -> Result<()> {
+        let is_doubtful = !room.status().is_established()
+            && create_in(room, state).await?.is_some_and(|it| room.status().unproven.contains(it));
+        let Some(creator) = room.id().server_name().filter(|_| is_doubtful) else { return Ok(()) };
+        if creator == self.identity.server_name || !self.peer_clients.keys.has_met(creator) {
+            return Ok(());
+        }
+        let mut request = make_join::Request::new(room.id().to_owned(), join.sender().to_owned());
+        request.ver = vec![room.version().id()];
+        let limits = Limits { timeout: RIVALS_TIME, ..TEMPLATE_LIMITS };
+        let error = self.peer_clients.transport.send_within(creator, request, limits).await.err();
+        match error.as_ref().and_then(|error| error.refusal()?.errcode.as_deref()) {
+            Some("M_INCOMPATIBLE_ROOM_VERSION") => {
+                Err(Failure::bad_answer(resident, "the room's creator knows it in another version"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Overturns our last join if the `resident`'s answer to this `join`, which has been taken in,
     /// shows it to rest on forgeries. Says whether it did.
     pub(super) async fn overturn_false_join(
@@ -99,6 +163,7 @@ impl Remote {
         let create = |view: &View| view.status().state.event(view, StateEventType::RoomCreate);
         let Some(create) = room.read(create).await? else { return Ok(false) };
         let (creator, mut forged) = (create.sender().server_name(), Vec::new());
+        let has_creator_gone = room.read(View::has_creator_provably_gone).await?;
         let denies = async |server: &ServerName, event: &Event| {
             let source = self.peer_clients.source(room, server.to_owned());
             server != room.status().us
@@ -106,10 +171,11 @@ impl Remote {
         };
         // An answer omits members and whatever has been replaced, which its resident still holds.
         // And a former member could drop its key and disown its own events, so the server at the
-        // root of both states has a say.
+        // root of both states has a say. But once that has left, it denies later events honestly.
         for event in doubtful.iter().take(MAX_ASKED_ABOUT) {
             if denies(resident, event).await
-                && (event.sender().server_name() == creator || denies(creator, event).await)
+                && (event.sender().server_name() == creator
+                    || !has_creator_gone && denies(creator, event).await)
             {
                 forged.push(event.index);
             }
@@ -118,7 +184,17 @@ impl Remote {
             return Ok(false);
         }
         tracing::warn!(room = %room.id(), %resident, "our last join was to a made-up state, so we begin afresh");
-        room.overturn_join(forged).await?;
+        let theirs = create_in(room, state).await?;
+        room.overturn_join(forged, theirs.filter(|&it| !room.status().unproven.contains(it)))
+            .await?;
         Ok(true)
     }
+}
+
+/// The create event of `state`, if it is stored.
+async fn create_in(room: &Room, state: &[Listed]) -> Result<Option<EventIndex>> {
+    let create = state.iter().find(|it| it.slot == Slot::of(StateEventType::RoomCreate));
+    let id = create.map(|listed| listed.hash.event_id());
+    let found = room.read(move |view| id.map(|id| view.find(&id)).transpose()).await?;
+    Ok(found.flatten().map(|event| event.index))
 }

@@ -161,3 +161,25 @@ async fn the_one_witness_that_knows_a_server_is_believed_when_all_have_been_hear
     assert!(world.ring().await.proves_new(&dead, &all).await);
     assert!(asked.iter().all(|times| times.load(SeqCst) == 1));
 }
+
+#[tokio::test]
+async fn a_member_can_carry_a_moderators_word_on_a_key_and_cannot_make_it_up() {
+    let (moderator, dead) = (identity("moderator", "1", 1), identity("dead", "1", 2));
+    let signers = [
+        (identity("member", "1", 3), false),
+        (identity("moderator", "1", 9), false),
+        (identity("moderator", "1", 1), true),
+    ];
+    for (signer, counts) in signers {
+        let mut world = World::new();
+        world.owner(&moderator).await;
+        let carried = super::countersign(&super::document(&dead), &signer);
+        world.answering("member", serde_json::json!({ "server_keys": [carried] })).await;
+        let ring = world.ring().await;
+        assert!(ring.proves_new(&moderator, &via(&[])).await);
+
+        let witnesses = via(&["moderator"]).carried_by(&name("member"));
+
+        assert_eq!(ring.proves_new(&dead, &witnesses).await, counts);
+    }
+}

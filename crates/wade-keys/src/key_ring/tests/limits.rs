@@ -89,3 +89,21 @@ async fn a_notarys_answer_has_a_bounded_size() {
     let bytes = answer.iter().map(|document| document.json().get().len()).sum::<usize>();
     assert!((queries::MAX_ANSWER_BYTES * 9 / 10..queries::MAX_ANSWER_BYTES).contains(&bytes));
 }
+
+#[tokio::test]
+async fn the_keys_that_are_kept_have_a_total_and_heavy_ones_leave_room_for_honest_ones() {
+    let (mut world, alice) = (World::new(), identity("alice", "1", 1));
+    world.owner(&alice).await;
+    let (ring, document) = (world.ring().await, heavy("invented"));
+
+    for server in (0..4500).map(|n| name(&format!("invented{n}"))) {
+        // It may begin small, and grow once it is kept.
+        ring.0.ring.update(&server, |_| {});
+        ring.0.ring.update_or_cache(&server, |held| held.learn_from_owner(document.clone()));
+    }
+    assert!(ring.proves_new(&alice, &via(&[])).await);
+
+    let kept = ring.0.ring.gather(|_, held| held.is_kept.then(|| held.weight()));
+    assert!(kept.iter().sum::<usize>() <= 96 << 20);
+    assert_eq!(ring.0.ring.read(&alice.server_name, |held| Some(held.is_kept)), Some(true));
+}

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wade_graph::{Body, Edits, EventIndex, Graph, State, Verified};
+use wade_graph::{Body, Edits, Event, EventIndex, Graph, State, Verified};
 
 use crate::{Result, engine::Engine};
 
@@ -33,6 +33,11 @@ impl Engine {
                 self.buffer.restore(index, copy.into_pdu())?;
             }
         }
+        self.set_forged(&event, is_forged)
+    }
+
+    pub(super) fn set_forged(&mut self, event: &Event, is_forged: bool) -> Result<()> {
+        let index = event.index;
         if is_forged == self.forgeries.contains(&index) {
             return Ok(());
         }
@@ -42,7 +47,7 @@ impl Engine {
             Arc::make_mut(&mut self.forgeries).remove(&index);
         }
         self.merges.forget();
-        self.reassess(&event)?;
+        self.reassess(event)?;
         if let Some(log_index) = self.buffer.meta(index)?.log_index {
             self.reauthorize_from(log_index);
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use ruma::ServerName;
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Prefix, RoomState, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Prefix, RoomState, State};
 use wade_store::rooms::LogIndex;
 
 use crate::{
@@ -39,6 +39,29 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether we know the state after `event` only from a participation that is still sealed. A merge
+    /// with it would show that state to the members of one that may be made up.
+    pub(crate) fn has_sealed_state(&mut self, event: EventIndex) -> Result<bool> {
+        if self.seals.unconfirmed().all(|seal| event >= seal.until) {
+            return Ok(false);
+        }
+        let meta = self.buffer.meta(event)?;
+        let is_told_anew = meta.supplied_state.is_some() && !self.supplied.is_earlier(event);
+        Ok(meta.under_full_state.is_some() && !is_told_anew)
+    }
+
+    /// Whether that is so of a parent of `event`, whose state must then come from a peer.
+    pub(crate) fn follows_sealed_state(&mut self, event: &Pdu) -> Result<bool> {
+        for parent in event.prev_events() {
+            if let Some(parent) = self.buffer.find(parent)?
+                && self.has_sealed_state(parent)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// See [`crate::Room::lift_seals_of`].
     pub(crate) fn lift_seals_if_latest(
         &mut self,
@@ -47,6 +70,7 @@ impl Engine {
     ) -> Result<()> {
         if self.buffer.log_row(self.log.start())?.is_some_and(|row| row.event == join) {
             self.lift_seals_of(server, self.log.participation());
+            self.pending.look_at_all();
         }
         Ok(())
     }

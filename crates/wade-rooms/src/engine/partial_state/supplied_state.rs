@@ -9,7 +9,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
-use wade_graph::{Event, EventHash, EventIndex, Graph, Slot, State};
+use wade_graph::{Entry, Event, EventHash, EventIndex, Graph, Slot, State};
 use wade_store::{
     Batch,
     rooms::{LogIndex, Provisional},
@@ -292,10 +292,16 @@ impl Engine {
         Ok(())
     }
 
+    /// The room's create event, unless that has proved a forgery.
+    pub(crate) fn create_entry(&self) -> Result<Option<Entry>> {
+        let entry = self.current.state().get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
+        Ok(entry.filter(|entry| !self.forgeries.contains(&entry.event)))
+    }
+
     /// A state without the room's create event is not a state of this room.
     pub(crate) fn check_create(&self, state: State) -> Result<()> {
-        let create = |state: State| state.get(&self.buffer, Slot::of(StateEventType::RoomCreate));
-        match (create(state)?, create(self.current.state())?) {
+        let supplied = state.get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
+        match (supplied, self.create_entry()?) {
             (Some(supplied_state), known) if known.is_none_or(|known| known == supplied_state) => {
                 Ok(())
             }

@@ -127,7 +127,22 @@ impl Engine {
 
     /// A later join has shown that `events`, on which our last one rests, are forgeries. The next
     /// join begins a new participation, whoever of our users seems to be in the room.
-    pub(crate) fn overturn_join(&mut self, events: &[EventIndex]) -> Result<()> {
+    ///
+    /// A create event falls only to a `proven_create`, which has so far been rejected as not ours.
+    pub(crate) fn overturn_join(
+        &mut self,
+        events: &[EventIndex],
+        proven_create: Option<EventIndex>,
+    ) -> Result<()> {
+        if let (Some(ours), Some(proven)) = (self.create_entry()?, proven_create)
+            && events.contains(&ours.event)
+        {
+            self.set_forged(&*self.buffer.event(ours.event)?, true)?;
+            self.reassess(&*self.buffer.event(proven)?)?;
+            self.cascade(proven)?;
+        }
+        let events = events.iter().filter(|event| !self.forgeries.contains(event));
+        let events = Vec::from_iter(events.copied());
         events.iter().try_for_each(|&event| self.authenticate(event, Authenticity::Forged))?;
         self.confirmation.refute();
         Ok(())

@@ -3,12 +3,13 @@
 //! A join into a busy room leaves dozens: those of old events that nothing later derives its state
 //! from, and those that were asked for to show history. Such a state decides whether one old event
 //! is shown, and checking it would cost a whole list from each plain witness. So in a large room it
-//! is checked only once it can change the room's state (journal/cross-checking-state.md).
+//! is checked only if it has other settings than ours, rejects an event or can change the room's state
+//! (journal/cross-checking-state.md).
 
 use std::collections::HashSet;
 
-use ruma::ServerName;
-use wade_graph::{Event, EventIndex, Graph, Prefix, State};
+use ruma::{ServerName, events::StateEventType};
+use wade_graph::{Event, EventIndex, Graph, Prefix, Slot, State};
 
 use crate::{Result, engine::Engine, tuning::SMALL_STATE};
 
@@ -24,7 +25,14 @@ impl Engine {
         source: &ServerName,
     ) -> Result<()> {
         let is_small = state.tally(&self.buffer, Prefix::ALL)?.entries <= SMALL_STATE;
-        if is_small || self.unconfirmed_auth.cited_by(event).is_some() {
+        // Other power levels or another history visibility may show what ought to be hidden.
+        let (ours, mut has_other_settings) = (self.current.state(), false);
+        for slot in
+            [StateEventType::RoomPowerLevels, StateEventType::RoomHistoryVisibility].map(Slot::of)
+        {
+            has_other_settings |= ours.get(&self.buffer, slot)? != state.get(&self.buffer, slot)?;
+        }
+        if is_small || has_other_settings || self.unconfirmed_auth.cited_by(event).is_some() {
             self.supplied.check(event, source);
         } else {
             self.supplied.check_later(event, source);
@@ -39,8 +47,8 @@ impl Engine {
             return Ok(());
         }
         let meta = self.buffer.meta(event.index)?;
-        // The rejection of a state event spreads to whatever cites it.
-        if meta.below_join && !(event.state_key().is_some() && meta.is_rejected()) {
+        // No one server's word may reject an event.
+        if meta.below_join && !meta.is_rejected() {
             return Ok(());
         }
         let (mut unvisited, mut seen) = (vec![(event.index, meta)], HashSet::new());

@@ -140,7 +140,9 @@ impl Engine {
     /// [merge](crate::Room::merge_heads) those that we leave out. It is revised only in place of a
     /// merge that we may not send.
     fn is_below_join(&mut self, event: &Event) -> Result<bool> {
-        if self.is_join_parent(event) {
+        if self.is_join_parent(event)
+            || self.join.is_partial() && self.has_sealed_state(event.index)?
+        {
             return Ok(true);
         } else if event.depth() >= self.log.join_boundary().depth {
             return Ok(false);

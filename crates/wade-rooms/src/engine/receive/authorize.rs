@@ -204,10 +204,11 @@ impl Engine {
     ) -> Result<Option<Parents>> {
         let (mut states, mut provenance) = (Vec::new(), Provenance::Join);
         for parent in ids {
-            let found = self.buffer.find_meta(parent)?;
-            let Some(in_graph) = found.and_then(|(_, meta)| mode.auth_result(&meta)) else {
+            let Some((index, meta)) = self.buffer.find_meta(parent)? else { return Ok(None) };
+            let Some(in_graph) = mode.auth_result(&meta) else { return Ok(None) };
+            if mode == AuthMode::Full && self.has_sealed_state(index)? {
                 return Ok(None);
-            };
+            }
             states.push(in_graph.0.after);
             provenance = provenance.max(in_graph.1);
         }

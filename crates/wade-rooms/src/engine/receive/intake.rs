@@ -406,7 +406,9 @@ impl Engine {
             // A parent that we cannot verify is as good as lost, and the room may have built on it.
             let is_lost =
                 |id: &OwnedEventId| self.pending.key_search(id) == Some(KeySearch::Failed);
-            if event.prev_events().iter().any(is_lost) && self.lacks_only_state(event)? {
+            if (event.prev_events().iter().any(is_lost) || self.follows_sealed_state(event)?)
+                && self.lacks_only_state(event)?
+            {
                 self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
             }
             if self.pending.boundary_events.contains_key(event.id())

@@ -2,12 +2,9 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use ruma::{
-    OwnedEventId,
-    events::{StateEventType, TimelineEventType},
-};
+use ruma::{OwnedEventId, events::TimelineEventType};
 use serde::Deserialize;
-use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Slot, Unauthorized, Verified};
+use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Unauthorized, Verified};
 
 use crate::{
     Error, Result,
@@ -160,7 +157,7 @@ impl Engine {
             room_version: String,
         }
         let version = pdu.content_as::<Content>().map(|content| content.room_version.parse().ok());
-        let known = self.current.state().get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
+        let known = self.create_entry()?;
         // Before version 11 a redaction strips the version, and then the resident's word stands.
         Ok(version.is_none_or(|version| version == Some(self.version))
             && known.is_none_or(|known| known.hash == pdu.hash()))

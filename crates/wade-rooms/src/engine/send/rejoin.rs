@@ -174,10 +174,11 @@ impl Engine {
     }
 
     /// The state before an event of our own. A parent from an earlier participation has no
-    /// provisional state, so it is left out until re-authorization.
+    /// provisional state, so it is left out until re-authorization. So is one that is sealed.
     pub(crate) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
         let mut ids = event.prev_events().to_vec();
-        if let Some(sent) = self.last_sent.0.get(event.sender()).filter(|_| self.join.is_partial())
+        if let Some(sent) = self.last_sent.0.get(event.sender()).copied()
+            && (self.join.is_partial() || self.has_sealed_state(sent.last_event)?)
         {
             let last_event = self.buffer.event(sent.last_event)?;
             ids.retain(|id| id != last_event.id());

@@ -8,11 +8,4 @@ mod state;
 mod timeline;
 mod waits;
 
-use ruma::OwnedEventId;
-
-use super::{history_states::visibility, server::Server};
-
-fn is_rejected(server: &Server, id: &OwnedEventId) -> bool {
-    let view = server.view();
-    view.meta(view.find(id).unwrap().unwrap().index).unwrap().is_rejected()
-}
+use super::history_states::visibility;

@@ -1,43 +1,50 @@
 //! What is shown or served to those who may not have it, and forgeries that count.
 
-use super::is_rejected;
+use serde_json::json;
+use wade_graph::Trust;
+
 use crate::tests::{
-    disclosure::{ada_says, partial_room},
-    latecomers::{MALLORY, follow},
-    model::{FOUNDER, member, message},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+    model::{FOUNDER, draft, member, message},
     unused_states::{a_join_beside_branches, unchecked},
 };
 
 #[test]
-#[should_panic(expected = "known issue: a banned server reads on under partial state")]
-fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
-    let (mut model, mut server) = partial_room();
-    let start = model.order.len();
-    model.add(member(FOUNDER, MALLORY, "ban"));
-    follow(&mut server, &model, start);
-
-    let secret = ada_says(&mut model, &mut server);
-
-    let reads = server.serves("rogue", &secret);
-    server.resync(&model);
-    assert!(!server.serves("rogue", &secret));
-    assert!(!reads, "known issue: a banned server reads on under partial state");
-}
-
-#[test]
-#[should_panic(expected = "known issue: in a large room one server's lie is not checked")]
-fn a_state_that_rejects_a_message_beside_our_join_is_cross_checked() {
+#[should_panic(expected = "known issue: in a large room a lie about the members is not checked")]
+fn a_state_beside_our_join_that_lacks_a_member_is_cross_checked() {
     let (mut server, mut model, heads) = a_join_beside_branches(1);
     let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
     let mut lie = model[&said].before.clone();
-    lie.retain(|(_, key), _| key != MALLORY);
+    lie.retain(|(_, key), _| key != FOUNDER);
     server.push(&model, &said);
     server.store_outliers(&model, [said.clone()]);
 
     server.supply_state_as(&model, &said, &lie);
 
-    assert!(
-        !is_rejected(&server, &said) || unchecked(&server).contains(&said),
-        "known issue: in a large room one server's lie is not checked"
-    );
+    let is_checked = unchecked(&server).contains(&said);
+    assert!(is_checked, "known issue: in a large room a lie about the members is not checked");
+}
+
+/// It looks just like a true join that the resident has hidden.
+#[test]
+#[should_panic(expected = "known issue: a witness adds an event with old auth events")]
+fn a_witness_cannot_add_a_join_under_rules_that_have_since_changed() {
+    let mut model = room();
+    let while_public = model.heads();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let truth = server.engine.status().state;
+    let backdated = model.add_after(member("@eve:rogue", "@eve:rogue", "join"), &while_public, &[]);
+
+    server.compare(&model, Trust::Vouched, |id| {
+        let mut state = model[id].before.clone();
+        state.extend(model.oracle.state_of([backdated.clone()]));
+        state
+    });
+
+    let is_unchanged = server.engine.status().state == truth;
+    assert!(is_unchanged, "known issue: a witness adds an event with old auth events");
 }

@@ -603,6 +603,24 @@ async fn a_resident_cannot_make_our_user_leave_while_a_later_member_counts_the_j
     is_denied(&resident, &home, &room, 20).await;
 }
 
+#[tokio::test]
+async fn a_resident_without_power_over_our_user_cannot_make_them_leave() {
+    let world = World::new();
+    let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
+    home.set("federation.rejoin_after_s", 1);
+    let (resident, home) = tokio::join!(Member::new(&world, Speaks::PlainMatrix), home.started());
+    let home = Member::of(home, gate).await;
+    let levels = json!({ "users": { &resident.user.id: 100, &home.user.id: 100 } });
+    let options = json!({ "preset": "public_chat", "room_version": "11", "power_level_content_override": levels });
+    let room = resident.user.create_room(options).await;
+    home.user.join(&room, resident.name()).await;
+    home.server.logs("the room's servers count our join").await;
+
+    resident.gate.forbid(&["/make_join/", "/state_ids/"]);
+
+    is_denied(&resident, &home, &room, 20).await;
+}
+
 /// A new join would begin with whatever state the resident gives.
 #[tokio::test]
 async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
@@ -653,8 +671,8 @@ async fn an_invite_that_overtakes_a_kick_and_its_own_senders_join_is_shown() {
 }
 
 #[tokio::test]
-async fn a_deep_invite_hides_no_leave_of_the_users_own_and_an_outsiders_hides_no_ban() {
-    for is_member in [true, false] {
+async fn a_deep_invite_hides_neither_a_leave_of_the_users_own_nor_a_ban() {
+    for (is_member, leaves) in [(true, true), (true, false), (false, false)] {
         let world = World::new();
         let (home, puppet) = tokio::join!(Member::new(&world, Speaks::Wade), Puppet::new(&world));
         let (ada, bob) = (&home.user, home.server.user("bob").await);
@@ -668,7 +686,7 @@ async fn a_deep_invite_hides_no_leave_of_the_users_own_and_an_outsiders_hides_no
         let invite = pen.event("m.room.member", Some(&bob.id), content, &parent);
         send_invite(&puppet, &home, room, &invite).await;
 
-        match is_member {
+        match leaves {
             true => bob.post(&format!("/rooms/{room}/leave"), json!({})).await.ok(),
             false => ada.act(room, "ban", &bob).await.ok(),
         };

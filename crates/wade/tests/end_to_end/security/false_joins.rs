@@ -1,6 +1,8 @@
 //! A server that was never in a room answers a join with a past of its own making, in which the
 //! room's creator made it public. It signs that with a key that the creator's server never had.
 
+use std::mem;
+
 use ruma::{
     MilliSecondsSinceUnixEpoch, RoomVersionId,
     api::federation::{event::get_event, membership::create_invite::v2 as invite},
@@ -14,7 +16,7 @@ use super::{
 };
 use crate::{
     harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
-    joining::{converge, has_membership, pdu, push, scroll_back},
+    joining::{converge, has_membership, pdu, promote, push, scroll_back},
 };
 
 /// Bob's private room. Ada and Mallory are at home, and the rogue server is Mallory's.
@@ -391,8 +393,29 @@ async fn its_user_reads_nothing_from_before_the_true_join() {
 /// events of his, and it says that it has never seen them.
 #[tokio::test]
 async fn a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events() {
+    a_former_member_disowns_its_events(false).await;
+}
+
+/// A server that has left denies all later events, and honestly so.
+#[tokio::test]
+async fn nor_can_it_if_the_creator_had_left() {
+    a_former_member_disowns_its_events(true).await;
+}
+
+async fn a_former_member_disowns_its_events(has_creator_left: bool) {
     let mut scene = Scene::new().await;
     let create = create_event(&scene.bob, &scene).await;
+    let mut _creators_server = None;
+    if has_creator_left {
+        let (room, successor) = (&scene.room, scene.world.wade().await);
+        let sam = successor.user("sam").await;
+        scene.bob.act(room, "invite", &sam).await.ok();
+        sam.join(room, scene.hub.name()).await;
+        promote(&scene.bob, room, &sam.id).await;
+        scene.bob.leave(room).await;
+        has_membership(&sam, room, &scene.bob, "leave").await;
+        (_creators_server, scene.bob) = (Some(mem::replace(&mut scene.hub, successor)), sam);
+    }
     let Scene { world, room, hub, bob, ada, .. } = &scene;
     let (mut former, lies) = world.gated(Speaks::PlainMatrix).await;
     let rex = former.user("rex").await;
@@ -455,7 +478,6 @@ async fn a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events
 
 /// An event that has a true parent and a made-up one merges the two states.
 #[tokio::test]
-#[should_panic(expected = "known issue: a made-up state can be merged with the one that we left")]
 async fn a_made_up_state_learns_nothing_by_a_merge_with_the_true_one() {
     let mut scene = Scene::new().await;
     let past = scene.make_up_a_past(&scene.hub, &scene.bob).await;
@@ -483,19 +505,38 @@ async fn a_made_up_state_learns_nothing_by_a_merge_with_the_true_one() {
     home.logs(&format!("added an event to the graph id={}", join.id())).await;
     drop(mallory.try_say(room, "Who is there?").await);
     let state = mallory.get(&format!("/rooms/{}/state", escape(room))).await;
-    assert!(
-        !state.body.to_string().contains("Secret"),
-        "known issue: a made-up state can be merged with the one that we left"
-    );
+    assert!(!state.body.to_string().contains("Secret"));
 }
 
 /// Before room version 12 a room's ID does not name its create event, so that can be made up too.
 #[tokio::test]
-#[should_panic(expected = "known issue: a false create event keeps our users out of the true room")]
 async fn a_true_join_overturns_a_false_create_event() {
-    let Scene { world: _world, hub, bob, home: _home, ada, mallory, rogue, lies, .. } =
+    assert!(overturns_a_false_create_event("11", Creator::Answers).await);
+}
+
+#[tokio::test]
+async fn a_false_create_event_of_another_room_version_is_refused_on_the_creators_word() {
+    assert!(overturns_a_false_create_event("10", Creator::Answers).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a false create event of another room version stands")]
+async fn one_that_comes_while_the_creator_is_down_is_overturned_later() {
+    let is_overturned = overturns_a_false_create_event("10", Creator::IsDown).await;
+    assert!(is_overturned, "known issue: a false create event of another room version stands");
+}
+
+#[derive(PartialEq)]
+enum Creator {
+    Answers,
+    IsDown,
+}
+
+async fn overturns_a_false_create_event(true_version: &str, creator: Creator) -> bool {
+    let Scene { world: _world, mut hub, bob, mut home, ada, mallory, rogue, lies, .. } =
         Scene::new().await;
-    let room = bob.create_room(json!({ "preset": "private_chat", "room_version": "11" })).await;
+    let options = json!({ "preset": "private_chat", "room_version": true_version });
+    let room = bob.create_room(options).await;
     let (key, mut past) = (invented_for(&hub), Vec::<Verified>::new());
     let ids = |events: &[Verified]| Vec::from_iter(events.iter().map(|it| it.id().to_owned()));
     for (kind, state_key, content) in [
@@ -520,14 +561,67 @@ async fn a_true_join_overturns_a_false_create_event() {
     let state = Vec::from_iter(past.iter().map(pdu));
     lies.invent("/make_join/", json!({ "room_version": "11", "event": template }));
     lies.invent("/send_join/", json!({ "origin": rogue.name(), "state": state, "auth_chain": [] }));
-    mallory.join(&room, rogue.name()).await;
+    if creator == Creator::IsDown {
+        hub.kill();
+        mallory.join(&room, rogue.name()).await;
+        hub.start().await;
+    } else {
+        let is_in = mallory.try_join(&room, rogue.name()).await.status == 200;
+        assert!(is_in || true_version != "11");
+    }
     bob.act(&room, "invite", &ada).await.ok();
 
-    let answer = ada.try_join(&room, hub.name()).await;
+    if ada.try_join(&room, hub.name()).await.status != 200 {
+        return false;
+    }
 
-    assert!(
-        answer.status == 200
-            && mallory.get("/joined_rooms").await.ok()["joined_rooms"] == json!([]),
-        "known issue: a false create event keeps our users out of the true room"
-    );
+    converge(&ada, &bob, &room).await;
+    home.crash_and_restart().await;
+    bob.sees(&room, &ada.say(&room, "Hello").await).await;
+    mallory.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])
+}
+
+#[tokio::test]
+async fn the_acl_of_a_made_up_state_does_not_keep_the_true_room_out() {
+    let mut scene = Scene::new().await;
+    scene.hub = Server::new(&scene.world).on_another_host().started().await;
+    scene.bob = scene.hub.user("bob").await;
+    scene.room = private_room(&scene.bob).await;
+    let Scene { room, hub, bob, ada, mallory, rogue, .. } = &scene;
+    scene.make_up_a_past(hub, bob).await;
+    mallory.join(room, rogue.name()).await;
+    mallory
+        .set_state(room, "m.room.server_acl", json!({ "allow": ["*"], "deny": ["localhost"] }))
+        .await;
+
+    scene.admit_ada().await;
+
+    let secret = bob.say(room, "Secret").await;
+    ada.sees(room, &secret).await;
+    scene.is_kept_secret(&secret).await;
+}
+
+/// The founder is dead and nobody has its key, so a true past and a made-up one look alike. Here
+/// the first is the true one. If the second could overturn it, any stranger could empty such a room.
+#[tokio::test]
+async fn a_user_who_is_invited_to_a_rival_past_is_put_in_neither_room_unasked() {
+    let mut scene = Scene::new().await;
+    scene.room = scene.bob.create_public_room().await;
+    let (member, its_gate) = scene.world.gated(Speaks::PlainMatrix).await;
+    let rex = member.user("rex").await;
+    rex.join(&scene.room, scene.hub.name()).await;
+    converge(&rex, &scene.bob, &scene.room).await;
+    scene.make_up_a_past(&scene.hub, &scene.bob).await;
+    scene.hub.kill();
+    vouch_for(&its_gate, &[]);
+    let Scene { room, home, ada, mallory, rogue, .. } = &scene;
+    ada.join(room, member.name()).await;
+    ada.state(room).await;
+    scene.rogue_invites(mallory).await;
+
+    mallory.try_join(room, rogue.name()).await.refused(403, "M_FORBIDDEN");
+
+    home.logs("two servers tell different pasts").await;
+    rex.sees(room, &ada.say(room, "Still here").await).await;
+    mallory.join(room, member.name()).await;
 }

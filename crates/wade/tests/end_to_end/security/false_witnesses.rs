@@ -8,7 +8,7 @@ use wade_graph::Identity;
 use super::attacker::event;
 use crate::{
     harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually, key_document},
-    joining::{Pen, converge, pdu, promote, public_room, push},
+    joining::{Pen, converge, has_membership, pdu, promote, public_room, push},
 };
 
 const UNPROVED: &str = "a witness differs from us";
@@ -72,6 +72,20 @@ async fn a_banned_server_that_a_link_names_cannot_list_itself_back_in() {
 
 #[tokio::test]
 async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dead_servers_events() {
+    let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    assert!(outlasts_a_witness_that_omits_it("m.room.encryption", encryption).await);
+}
+
+/// It looks just like an honest witness that lacks what the resident has forged.
+#[tokio::test]
+#[should_panic(expected = "known issue: a witness has a dead server's state left out")]
+async fn nor_can_it_have_any_other_of_them_left_out() {
+    let stays =
+        outlasts_a_witness_that_omits_it("m.room.topic", json!({ "topic": "Lathes" })).await;
+    assert!(stays, "known issue: a witness has a dead server's state left out");
+}
+
+async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value) -> bool {
     let world = World::new();
     let (hub, mut dead, (rogue, liar), newcomer) =
         tokio::join!(world.wade(), world.wade(), world.gated_wade(), world.wade());
@@ -92,7 +106,7 @@ async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dea
     lie.remove(&("m.room.member".into(), dan.id.clone()));
     let spammer = json!({ "user_id": "@spammer:example.org" });
     dan.post(&format!("/rooms/{room}/ban"), spammer).await.ok();
-    dan.set_state(&room, "m.room.encryption", json!({ "algorithm": "m.megolm.v1.aes-sha2" })).await;
+    dan.set_state(&room, kind, content).await;
     converge(&dan, &ada, &room).await;
     dead.kill();
     ada.say(&room, "Welcome").await;
@@ -101,7 +115,57 @@ async fn a_witness_cannot_turn_off_encryption_or_lift_a_ban_by_leaving_out_a_dea
 
     bob.join(&room, &format!("{}&via={}", hub.name(), rogue.name())).await;
 
-    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    bob.state(&room).await == ada.state(&room).await
+}
+
+/// The founder is dead, so at first the liar is our only witness.
+#[tokio::test]
+async fn a_later_resident_is_a_witness_against_what_the_first_one_made_up() {
+    let world = World::new();
+    let (mut hub, (honest, its_gate), (rogue, liar), (newcomer, our_gate)) = tokio::join!(
+        world.wade(),
+        world.gated_wade(),
+        world.gated(Speaks::PlainMatrix),
+        world.gated_wade()
+    );
+    let (ada, cleo, mallory, bob, fay) = tokio::join!(
+        hub.user("ada"),
+        honest.user("cleo"),
+        rogue.user("mallory"),
+        newcomer.user("bob"),
+        newcomer.user("fay")
+    );
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    for user in [&cleo, &mallory] {
+        ada.act(&room, "invite", user).await.ok();
+        user.join(&room, hub.name()).await;
+    }
+    let invented = Identity::from_seed(hub.name().parse().unwrap(), "other".into(), &[9; 32]);
+    let (pen, parent) =
+        (Pen::forging(&invented, &ada.id, &ada, &room).await, ada.say(&room, "Hi").await);
+    let forged = pen.event("m.room.topic", Some(""), json!({ "topic": "Forged" }), &parent);
+    converge(&cleo, &ada, &room).await;
+    converge(&mallory, &ada, &room).await;
+    hub.kill();
+    // As if the history were too long to settle the matter.
+    [&liar, &its_gate].iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    let (id, copy) = (json!(forged.id()), pdu(&forged));
+    let add = |list: &mut Value, item: &Value| list.as_array_mut().unwrap().push(item.clone());
+    liar.falsify("/send_join/", move |answer| add(&mut answer["state"], &copy));
+    liar.falsify("/state_ids/", move |answer| add(&mut answer["pdu_ids"], &id));
+    mallory.act(&room, "invite", &bob).await.ok();
+    bob.join(&room, rogue.name()).await;
+    let has_topic =
+        async || bob.state(&room).await.contains_key(&("m.room.topic".into(), String::new()));
+    assert!(has_topic().await);
+    has_membership(&cleo, &room, &bob, "join").await;
+    // Or the room would have the invite, and Fay would join here.
+    ["/send/", "/org.riverbendcommons."].iter().for_each(|it| our_gate.hold(it));
+    cleo.act(&room, "invite", &fay).await.ok();
+
+    fay.join(&room, honest.name()).await;
+
+    eventually("the forgery falls", async || (!has_topic().await).then_some(())).await;
 }
 
 #[tokio::test]

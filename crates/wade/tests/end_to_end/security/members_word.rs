@@ -1,12 +1,13 @@
 //! An ordinary member's word counts for no key, not even that of a dead server which nobody else knows.
 
+use ruma::api::federation::discovery::get_remote_server_keys_batch::v2::Request;
 use serde_json::json;
 use wade_graph::{Identity, Verified};
 
 use super::planted_keys::{invented_for, vouch_for};
 use crate::{
-    harness::{Gate, Puppet, Server, Speaks, User, World, escape},
-    joining::{Pen, converge, has_membership, pdu, push},
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
+    joining::{Pen, converge, has_membership, pdu, promote, push},
 };
 
 /// Ada's room. Her server has no witness, and has never met Dan's, which is down.
@@ -193,4 +194,69 @@ async fn a_member_that_the_resident_omitted_is_no_easier_to_speak_for() {
     scene.is_not_taken(hub, ada, &[&forged]).await;
 
     has_membership(ada, room, dan, "join").await;
+}
+
+/// Dan, who has no power, joins and speaks while Ada's server is down. His server dies, and so does
+/// that of the only moderator who saw him.
+#[tokio::test]
+async fn a_moderators_word_on_a_key_outlives_it_with_a_member() {
+    let world = World::new();
+    let (mut hub, mut moderators, members, mut doomed) =
+        tokio::join!(world.wade(), world.wade(), world.wade(), world.wade());
+    let (ada, wendy, cleo, dan) = tokio::join!(
+        hub.user("ada"),
+        moderators.user("wendy"),
+        members.user("cleo"),
+        doomed.user("dan")
+    );
+    let room = &ada.create_public_room().await;
+    for user in [&wendy, &cleo] {
+        user.join(room, hub.name()).await;
+    }
+    promote(&ada, room, &wendy.id).await;
+    converge(&wendy, &ada, room).await;
+    converge(&cleo, &ada, room).await;
+    hub.kill();
+    dan.join(room, moderators.name()).await;
+    let said = dan.say(room, "Last words").await;
+    wendy.sees(room, &said).await;
+    cleo.sees(room, &said).await;
+    doomed.kill();
+    let asker = Puppet::in_place_of(&world, &moderators);
+    let is_endorsed = async || {
+        let query = Request::new([(doomed.name().parse().unwrap(), [].into())].into());
+        let answer = asker.ask(members.name(), query).await.ok();
+        answer.to_string().contains(moderators.name()).then_some(())
+    };
+    eventually("Cleo's server holds Wendy's word", is_endorsed).await;
+    moderators.kill();
+
+    hub.start().await;
+
+    cleo.say(room, "Did you hear?").await;
+    ada.sees(room, &said).await;
+}
+
+/// The power levels name Wendy, whose server has met Dan's. Her join may lie behind his.
+#[tokio::test]
+async fn a_moderator_whose_join_we_cannot_count_yet_is_asked_for_keys() {
+    let mut scene = Scene::new().await;
+    let moderators = scene.world.wade().await;
+    let wendy = moderators.user("wendy").await;
+    promote(&scene.ada, &scene.room, &wendy.id).await;
+    converge(&scene.mallory, &scene.ada, &scene.room).await;
+    scene.absent.start().await;
+    let room = wendy.create_public_room().await;
+    scene.dan.join(&room, moderators.name()).await;
+    scene.absent.kill();
+    let key = scene.absent.identity();
+    let pen = Pen::forging(&key, &scene.dan.id, &scene.ada, &scene.room).await;
+    let (pen, parent) =
+        (pen.citing_join_rules(&scene.ada).await, scene.ada.say(&scene.room, "Hi").await);
+    let join =
+        pen.event("m.room.member", Some(&scene.dan.id), json!({ "membership": "join" }), &parent);
+
+    push(&Puppet::in_place_of(&scene.world, &scene.rogue), &scene.hub, &[pdu(&join)]).await.ok();
+
+    has_membership(&scene.ada, &scene.room, &scene.dan, "join").await;
 }

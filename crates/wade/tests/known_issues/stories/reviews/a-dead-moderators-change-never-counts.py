@@ -1,6 +1,6 @@
 """What a moderator did counts everywhere (`converge`), though its server has died since.
 
-Another moderator's server saw its key and countersigned it, and is gone too. A member passes on the events and that document.
+The other moderator's server is gone too, and has left no signature on the key. A member passes on the events and the key, just as a forger would.
 """
 
 from case import expect, run
@@ -21,7 +21,7 @@ async def story(world):
 
     document = key.document()
     signed = {name: value for name, value in document.items() if name != "signatures"}
-    document["signatures"] |= witness.key.signatures(signed) | plain.key.signatures(signed)
+    document["signatures"] |= plain.key.signatures(signed)
 
     def state(request, _):
         ids = list(map(event_id, chain))
