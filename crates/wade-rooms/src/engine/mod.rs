@@ -124,6 +124,8 @@ pub(crate) struct Engine {
     sender_order: SenderOrder,
     keyless: Keyless,
     stand_ins: Saved<StandIns>,
+    /// The number of the last event that came after something had stood in for it.
+    last_late_auth: Saved<u32>,
     redacted_levels: Saved<LevelsToReview>,
     pub(crate) faults: Faults,
 
@@ -181,6 +183,7 @@ impl Engine {
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
+            last_late_auth: Saved::load(&cache, "last late auth event")?,
             stand_ins: Saved::load(&cache, "stand-ins")?,
             redacted_levels: Saved::load(&cache, "levels to review")?,
             faults: Faults::default(),
@@ -228,7 +231,7 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
-            disowned, outlived, stand_ins, redacted_levels,
+            disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
@@ -236,7 +239,7 @@ impl Engine {
             history_order, gap_notices, open_gaps, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
-            disowned, outlived, stand_ins, redacted_levels,
+            disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,

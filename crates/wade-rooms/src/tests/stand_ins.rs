@@ -1,12 +1,15 @@
 //! An event that cites one whose key nobody serves (ruling 4).
 
+use rand::{RngExt, seq::SliceRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::{Listed, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
+    cases::{Case, for_seeds},
     model::{FOUNDER, Model, RECENT_VERSIONS, member, message, redacted_copy, topic},
+    random,
     server::Server,
 };
 use crate::Credence;
@@ -129,4 +132,40 @@ fn a_member_changes_nothing_by_citing_what_it_may_have_made_up() {
         assert!(server.whole(&model, server.engine.status().state.known()) == state);
         assert!(server.shown(crate::Display::Live).contains(&said));
     }
+}
+
+#[test]
+fn any_keys_that_come_late_leave_no_trace() {
+    for_seeds(100, let_keys_come_late);
+}
+
+fn let_keys_come_late(case: &Case) {
+    let rng = &mut case.rng();
+    let mut model = random::room(case);
+    let start = model.order.len();
+    for mut rng in case.steps(40) {
+        random::grow(&mut model, &mut rng, 0);
+    }
+    let mut server = Server::founding(&case.store, "watcher", &model);
+    model.order[..start].iter().for_each(|id| server.push(&model, id));
+    let mut keyless = Vec::new();
+    for id in &model.order[start..] {
+        if model[id].event.state_key().is_some() && rng.random_bool(0.3) {
+            go_on_without(&mut server, &model, id, Credence::Witnessed);
+            keyless.push(id);
+        } else {
+            server.push(&model, id);
+        }
+    }
+
+    keyless.shuffle(rng);
+    for id in keyless {
+        server.push(&model, id);
+        if rng.random_bool(0.1) {
+            server.restart();
+        }
+    }
+
+    server.resync(&model);
+    server.assert_agrees(&model);
 }

@@ -84,6 +84,9 @@ impl Engine {
         log_index: LogIndex,
     ) -> Result<AuthResult> {
         let before = basis.state;
+        if self.may_have_outlasted_a_key(event) {
+            self.reassess(event)?;
+        }
         let meta = self.buffer.meta(event.index)?;
         // What came with the join's answer is older than the state that we would check it against.
         let is_behind = matches!(mode, AuthMode::Provisional { join } if event.index < join);
@@ -93,7 +96,8 @@ impl Engine {
         } else if is_behind {
             Verdict::Accepted
         } else {
-            match self.check_at(mode, event, &event.auth, before)? {
+            let auth = self.true_auth_events(event)?;
+            match self.check_at(mode, event, &auth, before)? {
                 Ok(Cites::Others) if mode == AuthMode::Full => {
                     self.find_unconfirmed_auth(event, before)?;
                     match self.rests_on_rejected(event)? {

@@ -55,7 +55,7 @@ impl Engine {
 
     /// Checks it against its auth events again, and says whether the verdict changed.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
-        let auth = self.buffer.late_auth.of(event).to_vec();
+        let auth = self.true_auth_events(event)?;
         let fails_auth_events = self.forgeries.contains(&event.index)
             || self.disowned.contains_key(&event.index)
             || self.check_cited(event, &auth)?.is_err();

@@ -97,9 +97,10 @@ impl Engine {
     }
 
     pub(crate) fn soft_fails_against(&mut self, event: &Event, current: State) -> Result<bool> {
+        let auth = self.true_auth_events(event)?;
         if repeats_first_join(&self.buffer, current, event)? {
             return Ok(true);
-        } else if self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok() {
+        } else if self.check_at(AuthMode::Full, event, &auth, current)?.is_ok() {
             return Ok(false);
         }
         let mut state = CaughtUp::new(&self.buffer, current);

@@ -40,7 +40,7 @@ pub enum Credence {
 pub(crate) type Keyless = HashMap<OwnedEventId, (Slot, Credence)>;
 
 /// Each such event, with the changes of state that are stored with a stand-in for it, and where the
-/// log ended when the first was.
+/// log ended when the first event of any kind was.
 pub(crate) type StandIns = BTreeMap<EventHash, (Vec<EventIndex>, LogIndex)>;
 
 impl Engine {
@@ -86,19 +86,12 @@ impl Engine {
 
     /// `event` has just been stored. It may have stand-ins, and it may be what others stood in for.
     pub(super) fn follow_stand_ins(&mut self, event: &Event) -> Result<()> {
-        for id in event.auth_events().iter().filter(|_| event.state_key().is_some()) {
+        for id in event.auth_events() {
             if self.keyless.contains_key(id)
                 && self.buffer.find(id)?.is_none()
                 && let Some(cited) = EventHash::of(id)
-                && self.stand_ins.values().map(|(citers, _)| citers.len()).sum::<usize>()
-                    + self.buffer.late_auth.count()
-                    < MAX_REPLACED
             {
-                self.stand_ins
-                    .entry(cited)
-                    .or_insert((Vec::new(), self.log.end()))
-                    .0
-                    .push(event.index);
+                self.note_stand_in(cited, event);
             }
         }
         // Asking first spares us saving a list that has not changed.
@@ -106,14 +99,45 @@ impl Engine {
             return Ok(());
         }
         let (citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
-        let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
-        late_auth.add(&self.buffer, event, &citers)?;
-        *self.buffer.late_auth = Arc::new(late_auth);
-        self.merges.forget();
+        if !citers.is_empty() {
+            let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
+            late_auth.add(&self.buffer, event, &citers)?;
+            *self.buffer.late_auth = Arc::new(late_auth);
+            self.merges.forget();
+        }
+        *self.last_late_auth = event.index.0;
+        self.buffer.allowed.clear();
         if since < self.log.end() {
-            self.reauthorize_from(since);
+            self.buffer.amend(event.index, |meta| meta.first_cited = Some(since))?;
         }
         self.cascade(event.index)
+    }
+
+    fn note_stand_in(&mut self, cited: EventHash, citer: &Event) {
+        let waiting = self.stand_ins.values().map(|(citers, _)| citers.len());
+        let is_change = citer.state_key().is_some();
+        let is_to_be_noted = match is_change {
+            true => waiting.sum::<usize>() + self.buffer.late_auth.count() < MAX_REPLACED,
+            false => self.stand_ins.len() < MAX_KEYLESS && !self.stand_ins.contains_key(&cited),
+        };
+        if is_to_be_noted {
+            let (citers, _) = self.stand_ins.entry(cited).or_insert((Vec::new(), self.log.end()));
+            citers.extend(is_change.then_some(citer.index));
+        }
+    }
+
+    /// Whether `event` is a message that may have a stand-in for an event which has come since.
+    /// Messages are too many to list, and nothing is resolved by what they cite.
+    pub(super) fn may_have_outlasted_a_key(&self, event: &Event) -> bool {
+        event.state_key().is_none() && event.index.0 < *self.last_late_auth
+    }
+
+    /// What `event` cites, with stand-ins only for what has yet to come.
+    pub(super) fn true_auth_events(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
+        Ok(match self.may_have_outlasted_a_key(event) {
+            true => self.authorizers(event)?.unwrap_or_else(|_| event.auth.clone()),
+            false => self.buffer.late_auth.of(event).to_vec(),
+        })
     }
 }
 

@@ -1,11 +1,18 @@
 //! States and verdicts that differ from those of the other servers.
 
 use ruma::server_name;
+use serde_json::json;
+use wade_graph::{Listed, RoomVersion};
 use wade_store::{Sqlite, Store};
 
+use super::is_rejected;
 use crate::{
-    Arrival,
-    tests::{latecomers::room, model::member, server::Server},
+    Arrival, Credence,
+    tests::{
+        latecomers::{MALLORY, ada_joins, chatter, follow, room},
+        model::{FOUNDER, Model, member, topic},
+        server::Server,
+    },
 };
 
 #[test]
@@ -30,4 +37,74 @@ fn two_servers_with_the_same_events_agree_however_many_heads_there_are() {
     });
 
     assert!(one == other, "known issue: with too many heads the order of arrival decides");
+}
+
+/// No witness names the change as a head, and we lack the history that would show it to be one.
+#[test]
+#[should_panic(expected = "known issue: a change on a shallow branch does not count by itself")]
+fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
+    let mut model = room();
+    let fork = model.heads();
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &[]);
+
+    follow(&mut server, &model, model.number(&change));
+    server.resync(&model);
+
+    assert!(
+        server.whole(&model, server.engine.status().state.known()) == model.current(),
+        "known issue: a change on a shallow branch does not count by itself"
+    );
+}
+
+/// Against the redacted form, the change seems to add an `invite` above its sender's own level.
+#[test]
+#[should_panic(expected = "known issue: redacted power levels reject a change that keeps `invite`")]
+fn a_change_of_levels_counts_on_a_server_that_has_the_earlier_ones_only_redacted() {
+    let mut model = Model::new(RoomVersion::V10, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let [earlier, change] = [FOUNDER, MALLORY].map(|sender| {
+        let mut levels = model.levels(sender, json!({MALLORY: 50}));
+        levels.content.insert("invite".into(), ruma::int!(100).into());
+        model.add(levels)
+    });
+    assert!(model[&change].accepted);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::founding(&store, "watcher", &model);
+
+    model.order[..model.number(&earlier)].iter().for_each(|id| server.push(&model, id));
+    server.push_redacted(&model, &earlier);
+    server.push(&model, &change);
+
+    assert!(
+        !is_rejected(&server, &change),
+        "known issue: redacted power levels reject a change that keeps `invite`"
+    );
+}
+
+/// The founder's server cannot be reached, so nothing tells these levels from its own.
+#[test]
+#[should_panic(
+    expected = "known issue: levels that are made up for a dead moderator get a stand-in"
+)]
+fn a_change_that_cites_levels_made_up_for_an_unreachable_moderator_does_not_count() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (fork, state) = (model.heads(), model.current());
+    let made_up = [model.add(model.levels(FOUNDER, json!({MALLORY: 51})))];
+    let (hash, slot) = (model[&made_up[0]].event.hash(), model[&made_up[0]].event.slot().unwrap());
+    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &made_up);
+
+    server
+        .engine
+        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Plausible)]);
+    server.push(&model, &change);
+
+    assert!(
+        server.whole(&model, server.engine.status().state.known()) == state,
+        "known issue: levels that are made up for a dead moderator get a stand-in"
+    );
 }
