@@ -50,7 +50,7 @@ else, so its EDUs are taken in any case, and after a minute the busy room's even
 
 A shelved event is read from disk once more. Shelved messages are not shown early, so if later ones pass the gap, more of them go only into `/messages`.
 An honest gap that takes over eight minutes is bridged at its newer end while it is still being fetched. Messages in it may then
-soft-fail if their senders have since left.
+soft-fail if their senders have since left, and are shown once it is filled.
 
 ## What still fails
 

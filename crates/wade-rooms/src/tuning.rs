@@ -25,6 +25,8 @@ pub(crate) struct Tuning {
     pub(crate) sweep_rows: usize,
     /// How many rows are moved before their descendants in one commit.
     pub(crate) moved_rows: usize,
+    /// How many ancestors of a bridge are tested for soft failure again in one turn.
+    pub(crate) reconsidered_rows: usize,
     /// Fetched events of this weight wait in memory, before any of them is shelved.
     pub(crate) fetched_in_memory: usize,
     /// How many events' shelved children are listed together.
@@ -43,6 +45,7 @@ impl Tuning {
         long_resync: 1000,
         sweep_rows: 512,
         moved_rows: 128,
+        reconsidered_rows: 256,
         fetched_in_memory: 2048,
         parents_on_a_page: 1024,
     };

@@ -41,6 +41,7 @@ use self::{
         authorize::AuthMode,
         current_state::CurrentState,
         early_messages::EarlyMessages,
+        filled_gaps::FilledGaps,
         heads::RoomHeads,
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
@@ -119,6 +120,7 @@ pub(crate) struct Engine {
     early: EarlyMessages,
     stalled: StalledMessages,
     open_gaps: OpenGaps,
+    filled_gaps: FilledGaps,
     soft_failures: SoftFailures,
     policy: Policy,
     sender_order: SenderOrder,
@@ -180,6 +182,7 @@ impl Engine {
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
             open_gaps: OpenGaps::load(&cache)?,
+            filled_gaps: FilledGaps::load(&cache)?,
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
@@ -236,7 +239,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
@@ -244,7 +247,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, shelf,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -272,6 +275,7 @@ impl Engine {
             || self.reauth.has_work()
             || !self.redacted_levels.is_empty()
             || self.history_order.has_work()
+            || self.filled_gaps.has_work()
             || self.gap_notices.is_due()
             || self.needs_background_merge()
     }

@@ -395,3 +395,26 @@ fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_f
         server.assert_agrees(&model);
     }
 }
+
+#[test]
+fn a_message_deep_in_a_bridged_gap_is_shown_though_its_sender_has_left_and_we_restart() {
+    let (mut server, mut model, _folder) = room();
+    let (start, farewell) = (model.order.len(), model.add(message(BOB, "Farewell")));
+    let fork = model.heads();
+    model.add(member(BOB, BOB, "leave"));
+    (0..1100).for_each(|_| _ = model.add(message(FOUNDER, "Meanwhile")));
+    let gap = Vec::from_iter(model.order[start..].iter().map(|id| model[id].event.clone()));
+    let bridge = model.add(topic(FOUNDER, "Soldering"));
+    server.push(&model, &bridge);
+    server.supply_state(&model, &bridge);
+    let evasion = model.add_after(message(BOB, "On old parents"), &fork, &[]);
+    server.push(&model, &evasion);
+
+    server.engine.receive(gap, server_name!("hub"), Arrival::Fetched).unwrap();
+    server.engine.advance_while(|| true).unwrap();
+    server.engine.commit().unwrap();
+    server.restart();
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&farewell) && !shown.contains(&evasion));
+}

@@ -40,6 +40,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     long_resync: 32,
     sweep_rows: 7,
     moved_rows: 7,
+    reconsidered_rows: 7,
     fetched_in_memory: 7,
     parents_on_a_page: 2,
 };

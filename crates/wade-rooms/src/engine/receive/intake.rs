@@ -229,6 +229,7 @@ impl Engine {
                 break;
             }
         }
+        self.reconsider_filled_gaps()?;
         self.make_room()?;
         self.refresh_current()
     }

@@ -8,6 +8,7 @@ pub(super) mod early_messages;
 mod early_order;
 pub(super) mod early_readers;
 pub(super) mod faults;
+pub(super) mod filled_gaps;
 pub(super) mod heads;
 mod holes;
 pub(super) mod intake;

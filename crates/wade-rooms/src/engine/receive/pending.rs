@@ -35,7 +35,8 @@ pub(crate) struct Pending {
     keyless: HashMap<OwnedEventId, KeySearch>,
     /// How many missing events have come since the [shelf](super::shelf) last looked.
     arrivals: usize,
-    /// How many fetched ancestors have been taken up since the last [review](super::stuck).
+    /// How many fetched events have been taken up since the last [review](super::stuck), and how many
+    /// that were waiting then have been added to the graph.
     progress: usize,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
@@ -389,6 +390,7 @@ impl Pending {
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {
+        self.progress += usize::from(self.get(id).is_some_and(|it| it.reviews > 0));
         self.boundary_events.remove(id);
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
@@ -492,7 +494,6 @@ impl Pending {
         })
     }
 
-    /// How many fetched ancestors have been taken up since this was last asked.
     pub(super) fn take_progress(&mut self) -> usize {
         std::mem::take(&mut self.progress)
     }

@@ -177,30 +177,8 @@ impl Engine {
         *self.soft_failures.last_row > row
     }
 
-    /// `parent` has turned up, and its child was added without it at the row `bridge`. Since then the
-    /// current state has had the effects of all its ancestors, so each of them has been tested
-    /// against what came after it. They are tested again, against the state from before the bridge.
-    pub(crate) fn reconsider_ancestors(&mut self, parent: &Event, bridge: LogIndex) -> Result<()> {
-        let Some(then) =
-            self.buffer.log_row(bridge)?.filter(|_| *self.soft_failures.last_row > bridge)
-        else {
-            return Ok(());
-        };
-        let ancestors = self.trace(parent, bridge)?.unwrap_or_default().in_graph;
-        let own_row = self.buffer.meta(parent.index)?.log_index;
-        for row in ancestors.into_iter().map(|(row, _)| row).chain(own_row) {
-            if let Some(message) = self.hidden_message(row)?
-                && let Some(state) = then.state.full()
-                && !self.soft_fails_against(&message, state.state())?
-            {
-                self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
-            }
-        }
-        Ok(())
-    }
-
     /// The event in `row`, if it is a message that is accepted and hidden.
-    fn hidden_message(&mut self, row: LogIndex) -> Result<Option<Arc<Event>>> {
+    pub(super) fn hidden_message(&mut self, row: LogIndex) -> Result<Option<Arc<Event>>> {
         let row = self.buffer.log_row(row)?.filter(|row| row.display == Display::Hidden);
         let Some(event) = row.map(|row| self.buffer.event(row.event)).transpose()? else {
             return Ok(None);

@@ -14,7 +14,7 @@ use crate::{Result, engine::Engine};
 /// An honest gap closes within this many [reviews](Engine::review_waiting), unless it is huge. To
 /// fill it is better than to bridge it, since that takes nobody's word.
 const PATIENCE: u8 = 8;
-/// With fewer ancestors than this between two reviews, no long gap is being filled.
+/// With fewer events than this getting further between two reviews, no long gap is being filled.
 const FLOWING: usize = 100;
 /// Then an event waits for about as long as it would for a parent that nobody serves.
 const PATIENCE_AT_A_STANDSTILL: u8 = 2;

@@ -1,0 +1,95 @@
+//! Showing the messages of a gap that [soft-failed](super::soft_failure) only because it was bridged.
+//!
+//! Since the bridge, the current state has had the effects of all its ancestors, so each of them has been
+//! tested against what came after it. Once the gap is filled they are tested again, against the state from
+//! before the bridge. A gap may be of any length, so that takes as many turns as it needs.
+
+use std::collections::BTreeSet;
+
+use roaring::RoaringBitmap;
+use wade_graph::{Event, Graph};
+use wade_store::{Batch, rooms::LogIndex};
+
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        display::Finding,
+        saved::{Part, Saved},
+    },
+};
+
+pub(crate) struct FilledGaps {
+    /// The rows to go back from, each with the row of the bridge that descends from it.
+    unvisited: Saved<BTreeSet<(LogIndex, LogIndex)>>,
+    /// The numbers of the events that have been tested.
+    visited: RoaringBitmap,
+    last_bridge: LogIndex,
+}
+
+impl FilledGaps {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let unvisited = Saved::load(cache, "filled gaps")?;
+        Ok(Self { unvisited, visited: RoaringBitmap::new(), last_bridge: LogIndex::MIN })
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        !self.unvisited.is_empty()
+    }
+}
+
+impl Part for FilledGaps {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.unvisited.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// `parent` has turned up, and its child was added without it at the row `bridge`.
+    pub(crate) fn reconsider_ancestors(&mut self, parent: &Event, bridge: LogIndex) -> Result<()> {
+        let row = self.buffer.meta(parent.index)?.log_index;
+        if let Some(row) = row.filter(|_| self.has_soft_failed_since(bridge)) {
+            // A long gap has many bridges, and is not gone through again for each later one.
+            if bridge < std::mem::replace(&mut self.filled_gaps.last_bridge, bridge) {
+                self.filled_gaps.visited.clear();
+            }
+            self.filled_gaps.unvisited.insert((row, bridge));
+        }
+        Ok(())
+    }
+
+    /// Does one turn's share.
+    pub(super) fn reconsider_filled_gaps(&mut self) -> Result<()> {
+        let mut share = 0..self.cache().tuning.reconsidered_rows;
+        while self.filled_gaps.has_work()
+            && share.next().is_some()
+            && let Some((row, bridge)) = self.filled_gaps.unvisited.pop_last()
+        {
+            self.reconsider_row(row, bridge)?;
+        }
+        Ok(())
+    }
+
+    fn reconsider_row(&mut self, row: LogIndex, bridge: LogIndex) -> Result<()> {
+        let then = self.buffer.log_row(bridge)?.and_then(|it| it.state.full());
+        let (Some(then), Some(ancestor)) = (then, self.buffer.log_row(row)?) else { return Ok(()) };
+        if bridge < self.horizon.kept_from || !self.filled_gaps.visited.insert(ancestor.event.0) {
+            return Ok(());
+        }
+        if let Some(message) = self.hidden_message(row)?
+            && !self.soft_fails_against(&message, then.state())?
+        {
+            self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
+        }
+        for parent in self.buffer.event(ancestor.event)?.prev_events() {
+            if let Some((index, meta)) = self.buffer.find_meta(parent)?
+                && let Some(row) = meta.log_index.filter(|&row| row >= bridge)
+                && !self.filled_gaps.visited.contains(index.0)
+            {
+                self.filled_gaps.unvisited.insert((row, bridge));
+            }
+        }
+        Ok(())
+    }
+}
