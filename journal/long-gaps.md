@@ -52,8 +52,11 @@ A shelved event is read from disk once more. Shelved messages are not shown earl
 An honest gap that takes over eight minutes is bridged at its newer end while it is still being fetched. Messages in it may then
 soft-fail if their senders have since left, and are shown once it is filled.
 
-## What still fails
+## A hundred thousand events
 
-`away-for-long` was run once, at `e31a172` on a busy machine. The server took in all but about 300 of 100,000 missed events within 80 s of the load's end, and the rest
-at about three a second. When the last had come, its state had 10 wrong entries and lacked 11, and it held 13 honest messages that it did not show. That breaks `converge`
-and `saved`. The cause is not traced, nor whether it would have healed later. Its peak memory was 922 MiB, of a small server's 1 GiB.
+`away-for-long` first ended with 21 entries of the state wrong and 13 messages not shown, and a second run with 297 and 83,000. The lab had audited too soon.
+It counted a server as settled once it served every event, and in the second run over 20,000 of those were still pending, and were being added at 450 a second.
+It now also waits, within the same timeout, until clients have had no news for five seconds.
+
+One run since, on a busy machine, kept every promise. The server caught up four minutes after its restart. Its memory stayed level at 574 MiB while the last
+50,000 events came. The earlier runs took 922 and 891 MiB, of a small server's 1 GiB, and we have not found what takes so much.

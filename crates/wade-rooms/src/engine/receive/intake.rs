@@ -25,7 +25,7 @@ const STEPS_FOR_EACH_READY: usize = 5;
 /// While so many states are being asked for, [a backlog](Engine::is_backlog) adds no more.
 const STATES_FOR_A_BACKLOG: usize = 16;
 /// What was on its way when we joined lies no more generations than this below our join.
-const BESIDE_THE_JOIN: u64 = 32;
+const BESIDE_THE_JOIN: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
