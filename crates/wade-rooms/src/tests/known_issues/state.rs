@@ -5,7 +5,6 @@ use serde_json::json;
 use wade_graph::{Listed, RoomVersion};
 use wade_store::{Sqlite, Store};
 
-use super::is_rejected;
 use crate::{
     Arrival, Credence,
     tests::{
@@ -78,8 +77,10 @@ fn a_change_of_levels_counts_on_a_server_that_has_the_earlier_ones_only_redacted
     server.push_redacted(&model, &earlier);
     server.push(&model, &change);
 
+    let view = server.view();
+    let stored = view.find(&change).unwrap().unwrap();
     assert!(
-        !is_rejected(&server, &change),
+        !view.meta(stored.index).unwrap().is_rejected(),
         "known issue: redacted power levels reject a change that keeps `invite`"
     );
 }
