@@ -122,6 +122,19 @@ ban that crosses a join, in 29 of 2,200 seeds, which the simulator counted and p
 I expected one cause when a returning user's messages were out of order in one seed of 9,500. Harsher seeds failed 6 of
 2,877, for five causes. Likewise nine of 800 seeds failed after the first version of joining again.
 
+## What cannot be noticed
+
+Take a server that stops, and starts while no peer answers. Take another that stops at the same moment, is copied, runs on, and is then put back to the copy while no peer answers.
+Their disks are equal, and so is all that they hear. A clock does not tell them apart, since the first may have been off for as long. So they act alike, and whatever keeps the second
+from showing its old state as current keeps the first from showing anything: every restart in a partition, and every start with a room whose other servers have died, would refuse
+that room until an operator stepped in. A flag would not help, since no client reads one. So there is no fix, only more signs: `wade restored`, a lost token, an event of our own, and on
+PostgreSQL [a note outside the database](bugs/lost-commits-went-unnoticed-after-a-stop.md). A resumed snapshot of memory is the same case, with a pause in place of the restart.
+
+The same holds for a device that was added in the lost time, if there is no other sign. No request asks a peer which version of our user's list it has, so we could only announce every
+list after every start. That is an EDU for each user and server, ahead of every room key in the queue, and a query by every client that shares a room. We judged that the worse bug.
+
+After an empty disk nothing on our side names a room. A plain peer calls only when somebody speaks, and no request lists the rooms that it shares with us.
+
 ## Whether it still stands
 
 Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no

@@ -20,3 +20,4 @@ and a backdated event costs it a gap. It may get to-device messages twice.
 
 **What is left.** An event that a fast clock dated after the loss, and that comes back only after the room has caught up, is shown twice. Only a list of all that the
 client was shown could tell, and that was on the lost disk. Likewise nobody knows any more of a slot that was filled only in the lost time.
+So a missing name, topic, avatar, alias or list of pins is sent as an empty event, and any other such slot stays with the client.

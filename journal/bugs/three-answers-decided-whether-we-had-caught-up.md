@@ -4,7 +4,7 @@
 
 **The cause.** It asked six peers and took the first three answers.
 
-**The fix.** A room that knows that it is behind asks up to 512 peers, witnesses first, and waits for each until it answers, fails or has had 10 s. If what it fetched shows
+**The fix.** A room that knows that it is behind asks up to 512 peers, witnesses first, and waits for each until it answers, fails or has had 10 s. Each answer is followed up as it comes. If what it fetched shows
 servers that it has not asked, it asks once more. After any other start it asks sixteen, and waits for them all within `federation.catch_up_wait_ms`.
 
 **The tests.** The stories `a_restored_server_signs_before_it_has_its_own_events`, `three_names_make_a_restored_server_sign_while_it_is_behind` and `three_names_keep_a_restored_server_from_signing`.

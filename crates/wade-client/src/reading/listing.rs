@@ -32,6 +32,7 @@ pub(crate) struct Listing {
     replacement: Option<(EventIndex, Arc<Event>)>,
     /// Events whose slots were empty at some moment. A [made-up](MadeUp) one is listed for each.
     emptied: Option<(Vec<EventIndex>, Moment)>,
+    made_up: Vec<MadeUp>,
 }
 
 impl Listing {
@@ -46,6 +47,7 @@ impl Listing {
             format: Format::default(),
             replacement: None,
             emptied: None,
+            made_up: Vec::new(),
         }
     }
 
@@ -55,6 +57,10 @@ impl Listing {
 
     pub(crate) fn with_emptied(self, events: Vec<EventIndex>, now: Moment) -> Self {
         Self { emptied: Some((events, now)), ..self }
+    }
+
+    pub(crate) fn with_made_up(self, made_up: Vec<MadeUp>) -> Self {
+        Self { made_up, ..self }
     }
 
     /// Gives the viewer's own member event its `prev_content`, from which a client learns that it
@@ -96,6 +102,7 @@ impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
         // These go first, so that a real event in the same slot has the last word.
+        self.made_up.iter().try_for_each(|event| array.serialize_element(event))?;
         if let Some((emptied, now)) = &self.emptied {
             self.visit(emptied, |it| array.serialize_element(&MadeUp::emptied(&it.event, *now)))?;
         }

@@ -5,21 +5,51 @@
 
 use std::borrow::Cow;
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction::Backward};
-use wade_graph::{Graph, Prefix};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction::Backward, events::StateEventType,
+};
+use wade_graph::{Graph, Lookup, Prefix, Slot};
 use wade_poll::{Source, UserRoom};
-use wade_rooms::{Display, LogEntry, Result, View};
+use wade_rooms::{Display, LogEntry, MadeUp, Result, View};
 use wade_store::{Moment, StreamPosition, change_index::Cursor};
 
 use super::{Ask, room::Window};
-use crate::reading::Since;
+use crate::reading::{Since, allows_type};
 
 /// A lazy client may have any member from the lost time, so it is sent them all unless there are more.
 const MAX_MEMBERS: u32 = 2000;
 /// How many of a window's rows are searched for rejected events.
 const MAX_SEARCHED: usize = 10_000;
+/// What users see of a room, and what every client takes to be unset if its content is empty.
+const APPEARANCE: [&str; 5] = [
+    "m.room.name",
+    "m.room.topic",
+    "m.room.avatar",
+    "m.room.canonical_alias",
+    "m.room.pinned_events",
+];
 
 impl Window<'_> {
+    /// Empty events for the slots that the lost time may have filled. A sync cannot say "and nothing else".
+    pub(super) fn never_filled(&self, now: Moment) -> Result<Vec<MadeUp>> {
+        let (view, filter, mut empty) =
+            (&self.viewer.view, &self.ask.filter.room.state, Vec::new());
+        let state = self.end.state;
+        if self.ask.is_lost()
+            && self.viewer.is_joined()
+            && let Some(create) = state.event(view, StateEventType::RoomCreate)?
+        {
+            for kind in APPEARANCE {
+                if allows_type(filter.types.as_deref(), &filter.not_types, kind)
+                    && matches!(view.lookup(state, Slot::new(kind, ""))?, Lookup::Absent)
+                {
+                    empty.push(MadeUp::empty(kind, "", &create, now));
+                }
+            }
+        }
+        Ok(empty)
+    }
+
     /// Whether even a lazy client is sent every member.
     pub(super) fn renews_members(&self) -> Result<bool> {
         let members = || self.end.state.known().tally(&self.viewer.view, Prefix::MEMBERS);

@@ -266,6 +266,7 @@ impl Window<'_> {
             viewer.view.preload(state.events.iter().copied())?;
         }
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom)
+            .with_made_up(self.never_filled(now)?)
             .with_emptied(state.emptied, now)
             .for_viewer(viewer, self.end.state.known())?;
         let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));

@@ -13,7 +13,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, future, stream};
+use futures_util::{StreamExt, future, stream::FuturesUnordered};
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
@@ -166,33 +166,49 @@ impl CatchUp {
         }
         let known = HashSet::<_>::from_iter(peers.iter().cloned());
         peers.truncate(most);
-        let turn = self.turns.acquire_many(peers.len() as u32).await;
+        let mut turn = self.turns.acquire_many(peers.len() as u32).await.ok();
         let ask = |peer| async move {
             let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
             let answer = time::timeout(time_to_answer, round.heads_after_restart()).await;
             Some((round, answer.ok()?.ok()?))
         };
-        let answers = future::join_all(peers.into_iter().map(ask)).await;
-        let answers = Vec::from_iter(answers.into_iter().flatten());
-        drop(turn);
-        // One peer that has an event of ours outweighs those that have none.
-        if answers.iter().filter_map(|(_, answer)| answer.lacks_own_events).max() == Some(false) {
-            seen_all.notify_one();
-        }
+        let (places, witnesses) = (&Semaphore::new(FETCHES_AT_ONCE), &Witnesses::of(room).await?);
+        let fetch = |round: Round, heads: Vec<OwnedEventId>| async move {
+            // No crowd of quick names keeps a witness waiting.
+            let _place = match witnesses.includes(&round.peer) {
+                true => None,
+                false => places.acquire().await.ok(),
+            };
+            fetch_heads(&round, &heads, timeout, seen_all).await
+        };
 
-        let (mut fetches, answered) = (Vec::new(), answers.len());
-        for (round, answer) in &answers {
-            fetches.push(fetch_heads(round, &answer.heads, timeout, seen_all));
+        // A silent peer must not hold up what the others have.
+        let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+        let (mut fetches, mut fetched) = (FuturesUnordered::new(), Vec::new());
+        let mut lacks_own_events = None;
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = answers.next() => {
+                    if let Some((round, answer)) = answer {
+                        // One peer that has an event of ours outweighs those that have none.
+                        lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
+                        fetches.push(time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads)));
+                    }
+                    if turn.take_if(|_| answers.is_empty()).is_some() && lacks_own_events == Some(false) {
+                        seen_all.notify_one();
+                    }
+                }
+                Some(is_level) = fetches.next() => fetched.push(is_level == Ok(true)),
+                else => break,
+            }
         }
-        let fetched = stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE);
-        let fetched: Vec<bool> =
-            fetched.take_until(time::sleep(FETCH_TIMEOUT.max(timeout))).collect().await;
         // A server that joined in the lost time has not been asked yet.
         let has_newcomers =
             self.peers_in_order(room, 0).await?.iter().any(|it| !known.contains(it));
-        Ok(match fetched.into_iter().filter(|&is_level| is_level).count() {
-            0 => LevelWith::Nobody,
-            level if level < answered || has_newcomers => LevelWith::Some,
+        Ok(match fetched {
+            _ if !fetched.contains(&true) => LevelWith::Nobody,
+            _ if fetched.contains(&false) || has_newcomers => LevelWith::Some,
             _ => LevelWith::All,
         })
     }

@@ -35,15 +35,26 @@ impl MadeUp {
 
     /// Takes the place of `last`, whose slot of the state is now empty.
     pub fn emptied(last: &Event, now: Moment) -> Self {
+        let Some(member) = last.target() else {
+            return Self::empty(last.type_name(), last.state_key().unwrap_or_default(), last, now);
+        };
         let mut event = base(EMPTIED, last, now);
-        (event["type"], event["state_key"]) = (json!(last.type_name()), json!(last.state_key()));
-        if let Some(member) = last.target() {
-            (event["sender"], event["content"]) = (json!(member), json!({ "membership": "leave" }));
-        } else {
-            // Typed clients take an event without its required fields only if it is redacted.
-            let because = Self::redaction(last, LogIndex::MIN, now);
-            (event["content"], event["unsigned"]["redacted_because"]) = (json!({}), because.0);
-        }
+        (event["type"], event["state_key"]) = (json!(last.type_name()), json!(member));
+        (event["sender"], event["content"]) = (json!(member), json!({ "membership": "leave" }));
+        Self(event)
+    }
+
+    /// For a slot that is empty. Its sender is that of `like`, and its ID is made from that one's.
+    pub fn empty(kind: &str, state_key: &str, like: &Event, now: Moment) -> Self {
+        let prefix =
+            if like.type_name() == kind { EMPTIED.into() } else { format!("{EMPTIED}{kind}-") };
+        let mut event = base(&prefix, like, now);
+        (event["type"], event["state_key"]) = (json!(kind), json!(state_key));
+        // Typed clients take an event without its required fields only if it is redacted.
+        let Self(mut because) = Self::redaction(like, LogIndex::MIN, now);
+        (because["redacts"], because["content"]) =
+            (event["event_id"].clone(), json!({ "redacts": event["event_id"] }));
+        (event["content"], event["unsigned"]["redacted_because"]) = (json!({}), because);
         Self(event)
     }
 }

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{copy_disk, go_back_to};
-use crate::harness::{Gate, Server, User, World, eventually, texts};
+use crate::harness::{Gate, Server, User, World, escape, eventually, texts};
 
 /// Bob's server has gone back to before "One", "Two" and a topic, which he was shown, and "Unseen".
 /// The hub has them all, and is out of reach.
@@ -107,4 +107,51 @@ async fn what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeli
     assert_eq!(texts(&entry["state"]["events"], "/content/topic"), ["Later"]);
     assert_eq!(gap, ["Unseen", "Two", "One"]);
     scene.goes_on_as_usual().await;
+}
+
+/// Whether Ada is told that a slot is empty, which she filled only in the lost time.
+async fn is_emptied(kind: &str) -> bool {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let copy = copy_disk(&world, &mut server).await;
+    ada.set_state(&room, kind, json!({ "topic": "Lost" })).await;
+    let token = ada.token_now().await;
+    go_back_to(&copy, &mut server).await;
+
+    let sync = ada.sync(Some(&token)).await;
+    let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
+    state.iter().any(|event| event["type"] == kind && event["content"] == json!({}))
+}
+
+#[tokio::test]
+async fn a_topic_that_was_lost_for_good_is_taken_from_the_client() {
+    assert!(is_emptied("m.room.topic").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a client keeps state that no server knows any more")]
+async fn so_is_any_other_state() {
+    let is_emptied = is_emptied("org.example.widget").await;
+    assert!(is_emptied, "known issue: a client keeps state that no server knows any more");
+}
+
+#[tokio::test]
+async fn a_lazy_client_is_given_back_a_member_whose_change_was_lost_for_good() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let (ada, bob) = tokio::join!(server.user("ada"), server.user("bob"));
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "No heroes" })).await;
+    bob.join(&room, server.name()).await;
+    let copy = copy_disk(&world, &mut server).await;
+    bob.leave(&room).await;
+    let token = ada.token_now().await;
+    go_back_to(&copy, &mut server).await;
+
+    let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
+    let sync = ada.get(&format!("/sync?since={token}&filter={lazy}")).await.ok();
+    assert!(
+        texts(&sync["rooms"]["join"][&room]["state"]["events"], "/state_key").contains(&bob.id)
+    );
 }
