@@ -10,4 +10,4 @@ servers that it has not asked, it asks once more. After any other start it asks 
 **The tests.** The stories `a_restored_server_signs_before_it_has_its_own_events`, `three_names_make_a_restored_server_sign_while_it_is_behind` and `three_names_keep_a_restored_server_from_signing`.
 
 **The cost.** With a silent peer, sends wait 10 s after a restore, and the first request for a room waits the whole 1.5 s after any start. A peer whose heads do not come is
-still given up after two attempts of up to 30 s, if another's did.
+given up if another's did: after two attempts and at least 30 s, or after ten minutes if it is a witness and says that it has events of ours. So a liar can hold up sends for that long.

@@ -13,7 +13,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, future, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
@@ -39,6 +39,7 @@ const FETCHES_AT_ONCE: usize = 16;
 
 /// Any member could name heads that it never serves, so each attempt must end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const PATIENCE_WITH_A_WITNESS: Duration = Duration::from_mins(10);
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// While a room knows that it is behind, each attempt gives peers longer, between these bounds.
@@ -52,6 +53,8 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LevelWith {
     Nobody,
+    /// Some, but not a witness which says that it has events of ours.
+    NotTheWitness,
     Some,
     /// All who answered, or else the room has no other server.
     All,
@@ -138,10 +141,14 @@ impl CatchUp {
             let asking = (ASKED_WHEN_BEHIND, timeout.max(TIME_TO_ANSWER));
             let level = self.attempt(&room, asking, timeout, &Notify::new()).await;
             let level = level.unwrap_or(LevelWith::Nobody);
-            // A peer whose heads we cannot get may be slow, and gets another chance. But it may
-            // be lying, and must not silence our users for good.
-            let is_enough =
-                level == LevelWith::All || level == LevelWith::Some && was_level_with_some;
+            // A peer whose heads we cannot get may be slow or busy, and gets more chances. But it
+            // may be lying, and must not silence our users for good.
+            let is_enough = match level {
+                LevelWith::Nobody => false,
+                LevelWith::NotTheWitness => began.elapsed() >= PATIENCE_WITH_A_WITNESS,
+                LevelWith::Some => was_level_with_some && began.elapsed() >= FETCH_TIMEOUT,
+                LevelWith::All => true,
+            };
             was_level_with_some |= level == LevelWith::Some;
             if !(is_enough && is_following) || room.end_catching_up(as_of).await.is_err() {
                 time::sleep(timeout).await;
@@ -185,7 +192,7 @@ impl CatchUp {
         // A silent peer must not hold up what the others have.
         let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
         let (mut fetches, mut fetched) = (FuturesUnordered::new(), Vec::new());
-        let mut lacks_own_events = None;
+        let (mut lacks_own_events, mut lacks_witness) = (None, false);
         loop {
             tokio::select! {
                 biased;
@@ -193,13 +200,18 @@ impl CatchUp {
                     if let Some((round, answer)) = answer {
                         // One peer that has an event of ours outweighs those that have none.
                         lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
-                        fetches.push(time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads)));
+                        let has_ours = answer.lacks_own_events == Some(true) && witnesses.includes(&round.peer);
+                        let fetch = time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads));
+                        fetches.push(fetch.map(move |is_level| (is_level == Ok(true), has_ours)));
                     }
                     if turn.take_if(|_| answers.is_empty()).is_some() && lacks_own_events == Some(false) {
                         seen_all.notify_one();
                     }
                 }
-                Some(is_level) = fetches.next() => fetched.push(is_level == Ok(true)),
+                Some((is_level, has_ours)) = fetches.next() => {
+                    fetched.push(is_level);
+                    lacks_witness |= has_ours && !is_level;
+                }
                 else => break,
             }
         }
@@ -208,6 +220,7 @@ impl CatchUp {
             self.peers_in_order(room, 0).await?.iter().any(|it| !known.contains(it));
         Ok(match fetched {
             _ if !fetched.contains(&true) => LevelWith::Nobody,
+            _ if lacks_witness => LevelWith::NotTheWitness,
             _ if fetched.contains(&false) || has_newcomers => LevelWith::Some,
             _ => LevelWith::All,
         })

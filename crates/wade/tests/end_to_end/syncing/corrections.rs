@@ -17,7 +17,9 @@ use super::{
     sliding::Slider,
 };
 use crate::{
+    disks::{copy_disk, go_back_to},
     harness::{Puppet, Server, User, World, eventually, texts},
+    joining::{Pen, pdu, push},
     push::unread,
 };
 
@@ -259,6 +261,62 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     assert!(notice["state"].as_array().unwrap().contains(&json!(["m.room.topic", ""])), "{notice}");
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
     assert!(!history.to_string().contains("Spam"));
+}
+
+#[tokio::test]
+async fn a_client_gets_back_what_it_redacted_on_the_word_of_a_withdrawn_event() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let topic = ada.set_topic(&room, "True").await;
+    let user = rogue.puppet.user();
+    let pen = Pen::forging(&rogue.puppet.identity, user.as_str(), &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": user })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let mut follower = Follower::lazy(&bob, &room);
+    let said = bob.say(&room, "Hello").await;
+    follower.sync().await;
+    let pen = pen.at_depth(2000);
+    for target in [&said, &topic] {
+        let forged = pen.event("m.room.redaction", None, json!({ "redacts": target }), &said);
+        push(&rogue.puppet, &newcomer, &[pdu(&forged)]).await.ok();
+        follower.until(|it| texts(&it["timeline"]["events"], "/redacts").contains(target)).await;
+    }
+
+    gate.release();
+    bob.state(&room).await;
+
+    let entry = follower.sync().await;
+    assert_eq!(entry["timeline"]["limited"], true);
+    assert_eq!(texts(&entry["state"]["events"], "/content/topic"), ["True"]);
+    assert_eq!(bob.history(&room).await.last().unwrap(), "Hello");
+}
+
+#[tokio::test]
+async fn what_was_shown_only_in_a_lost_time_is_redacted_when_it_comes_back_rejected() {
+    let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let parent = bob.say(&room, "Hello").await;
+    let copy = copy_disk(&world, &mut newcomer).await;
+    let spam = async |server: &Server| {
+        rogue.set(server, "m.room.topic", json!({ "topic": "Spam" }), &parent).await
+    };
+    let topic = spam(&newcomer).await;
+    until_held(&bob, &room, &topic).await;
+    let mut follower = Follower::lazy(&bob, &room);
+    follower.sync().await;
+    assert!(follower.shown.contains(&topic));
+
+    go_back_to(&copy, &mut newcomer).await;
+    gate.release();
+    bob.state(&room).await;
+    spam(&newcomer).await;
+
+    let sync = bob.sync(follower.since.as_deref()).await;
+    assert_eq!(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/redacts"), [topic]);
 }
 
 #[tokio::test]
