@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ruma::{OwnedEventId, api::Direction};
+use ruma::{OwnedEventId, api::Direction, server_name};
 use serde_json::json;
 
 use super::{
     cases::Case,
+    history_states::read_page,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
@@ -362,4 +363,46 @@ fn what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_
         let may_see = view.user_may_see(dee, view.joined_until(dee).unwrap(), &entry).unwrap();
         assert_eq!((may_see, server.serves("far", id)), (is_for_them, is_for_them));
     }
+}
+
+#[test]
+fn nor_for_a_server_whose_join_has_lost() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let fork = model.heads();
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing.clone(), join.clone()], &[]);
+    // While this is a head too, the join counts.
+    let opening = model.add_after(rule("public"), &fork, &[]);
+    model.add(rule("invite"));
+    [&join, &opening].into_iter().for_each(|id| server.push(&model, id));
+    follow(&mut server, &model, start);
+    let ban = model.add(member(FOUNDER, "@bo:far", "ban"));
+    server.push(&model, &ban);
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// A stale list names it, so we see it go only when our state turns full.
+#[test]
+fn nor_is_history_without_a_state_for_a_server_that_had_left() {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    chatter(&mut model);
+    let said = model.add(message(FOUNDER, "While he was in"));
+    model.add(member("@bo:far", "@bo:far", "leave"));
+    let secret = model.add(message(FOUNDER, "He has gone"));
+    model.add(message(FOUNDER, "For good"));
+    let page = model.order[model.number(&said)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.engine.add_listed_servers(server_name!("hub"), &[server_name!("far").into()]).unwrap();
+    read_page(&mut server, &model, &page, &[]);
+
+    server.resync(&model);
+
+    assert!(server.serves("far", &said) && !server.serves("far", &secret));
 }

@@ -1,9 +1,14 @@
 //! What a server that is no longer in the room may still have of it.
 
 use ruma::ServerName;
-use wade_graph::{Event, EventIndex, Prefix, RoomState};
+use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 
+use super::across_a_gap::seems_newer;
 use crate::{Removal, Result, View, engine::has_left_by_itself};
+
+/// For how many users of a server the end of their last stay is sought, and how far back.
+const MAX_EXITS: usize = 64;
+const MAX_STEPS_OUTSIDE: usize = 8;
 
 impl View {
     /// `None` unless `server` was in the room and no longer is.
@@ -33,21 +38,37 @@ impl View {
                     || row.is_some_and(|row| row < removal.readable_until)
                         && !self.has_gone_for_good(server, state)?
             }
-            (Some(row), None) => row < removal.readable_until,
+            (Some(row), None) => {
+                row < removal.readable_until
+                    && (event.state_key().is_some() || self.precedes_an_exit(server, event)?)
+            }
             // An outlier is needed as an auth event.
             (None, None) => event.state_key().is_some(),
         })
     }
 
-    /// Whether the users of `server` are out in `state`, which has none of them joined, and none has
-    /// joined since. We see a server go only once we have taken in all that came with its removal.
+    /// Whether no user of `server` has a join that counts since `state`, which has none of them
+    /// joined. We see a server go only once we have taken in all that came with its removal.
     fn has_gone_for_good(&self, server: &ServerName, state: RoomState) -> Result<bool> {
         for change in state.known().diff(self, self.status.state.known(), Prefix::server(server))? {
             if self.may_have_joined_between(change.old, change.new)? {
                 return Ok(false);
             }
         }
-        Ok(state.known_on(self, server)?.entries > 0)
+        Ok(true)
+    }
+
+    /// For a `message` without a state, which may be history from long after `server` had gone.
+    fn precedes_an_exit(&self, server: &ServerName, message: &Event) -> Result<bool> {
+        let exits = self.status.state.known().entries(self, Prefix::server(server));
+        for exit in exits.take(MAX_EXITS) {
+            let line = self.member_line(self.event(exit?.event)?, MAX_STEPS_OUTSIDE)?;
+            let exit = line.windows(2).find(|pair| pair[1].membership() == Some(Membership::Join));
+            if exit.is_some_and(|pair| seems_newer(&pair[0], message)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
