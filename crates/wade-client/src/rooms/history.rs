@@ -276,7 +276,11 @@ impl Pager {
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
             let is_full = page.rest.is_some() || entries.len() == self.limit();
-            let passed = gap.as_ref().and_then(|it| passes_frontier(&entries, it, participation));
+            let is_owed = self.room.status().to_backfill.contains(&participation);
+            let passed = gap.as_ref().and_then(|gap| {
+                let unplaced = first_unplaced(&entries, gap, participation).filter(|_| is_owed);
+                unplaced.into_iter().chain(passes_frontier(&entries, gap, participation)).min()
+            });
             let needs_more =
                 gap.is_some() && if is_full { passed.is_some() } else { !rest.is_empty() };
             if !needs_more && !is_full {
@@ -285,9 +289,9 @@ impl Pager {
                 break;
             } else if backfills == MAX_BACKFILLS {
                 // What is still coming may descend from the rest of the page.
-                if let Some(last) = passed {
-                    rest.end = entries[last].0;
-                    entries.truncate(last + 1);
+                if let Some(first) = passed {
+                    rest.end = entries[first].0.next();
+                    entries.truncate(first);
                 }
                 break;
             }
@@ -349,8 +353,21 @@ impl Pager {
     }
 }
 
-/// The first of the `entries`, newest first, whose parent is in the frontier, if they go on into history
-/// beyond it. What backfill has yet to bring may then descend from some of them.
+/// The first of the `entries` that is history which came by itself, and that backfill has yet to reach.
+/// It may belong much further back. That is waited for only as far as we fetch unasked.
+fn first_unplaced(
+    entries: &[(HistoryIndex, LogEntry)],
+    gap: &Gap,
+    participation: u32,
+) -> Option<usize> {
+    entries.iter().position(|(at, entry)| {
+        *at < HistoryIndex::of(LogIndex::start_of(participation))
+            && gap.frontier.iter().any(|id| id == entry.event.id())
+    })
+}
+
+/// The first of the `entries`, newest first, beyond one whose parent is in the frontier, if they go on
+/// into history. What backfill has yet to bring may then descend from some of them.
 fn passes_frontier(
     entries: &[(HistoryIndex, LogEntry)],
     gap: &Gap,
@@ -360,7 +377,7 @@ fn passes_frontier(
     let is_cut_off = |(_, entry): &(_, LogEntry)| {
         entry.event.prev_events().iter().any(|parent| gap.frontier.contains(parent))
     };
-    let first = others.iter().position(is_cut_off);
+    let first = others.iter().position(is_cut_off).map(|cut_off| cut_off + 1);
     first.filter(|_| *last < HistoryIndex::of(LogIndex::start_of(participation)))
 }
 

@@ -3,8 +3,7 @@
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 
-use super::across_a_gap::seems_newer;
-use crate::{Removal, Result, View, engine::has_left_by_itself};
+use crate::{Removal, Result, View, engine::has_left_by_itself, join_boundary::seems_newer};
 
 /// For how many users of a server the end of their last stay is sought, and how far back.
 const MAX_EXITS: usize = 64;

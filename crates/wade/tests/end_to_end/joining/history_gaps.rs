@@ -208,3 +208,44 @@ async fn scrolling_forward_fills_an_absence_and_does_not_skip_it() {
 
     assert_eq!(read, said);
 }
+
+#[tokio::test]
+async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scroll() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let old = ada.say(&room, "Old").await;
+    let (said, mut last) =
+        (Vec::from_iter((1000..2000).map(|it: u64| it.to_string())), old.clone());
+    for bodies in said.chunks(50) {
+        let pdus = Vec::from_iter(bodies.iter().map(|body| {
+            let event = pen.clone().at_depth(body.parse().unwrap()).message(body, &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let parents = [&*ada.say(&room, "Welcome").await, &old];
+    let news = pen.at_depth(3000).merge("m.room.message", None, json!({}), &parents);
+    push(&puppet, &hub, &[pdu(&news)]).await.ok();
+    let topic = ada.set_topic(&room, "In the graph").await;
+    bob.sees(&room, &topic).await;
+    // Or a scroll would begin with a second of backfill, which may be enough here.
+    gate.hold("/backfill/");
+    let first = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await;
+    gate.release();
+
+    let (mut read, mut from) = (Vec::new(), Some(first.text("end")));
+    while let Some(token) = from {
+        let path = format!("/rooms/{room}/messages?dir=b&limit=50&from={}", escape(&token));
+        let page = bob.get(&path).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body"));
+        from = page["end"].as_str().map(str::to_owned);
+    }
+
+    assert_eq!(read.iter().position(|body| body == "Old"), Some(1 + said.len()));
+}
