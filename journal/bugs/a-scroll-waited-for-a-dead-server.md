@@ -10,3 +10,6 @@ And a page that has used up its three backfills ends at the first event whose pa
 **The tests.** `history_goes_on_in_order_past_events_that_cannot_be_stored` and `nor_does_it_wait_for_that_server_though_it_is_still_a_member`.
 
 **The cost.** If a key's owner and every witness that has the key are all away just then, that scroll lacks the owner's messages, and only a later one has them.
+
+**What failed.** At first each request went on from one place after another for as long as any was left. Where every peer refuses us, that made
+hundreds of requests and never ended the scroll. It now tries one further place, as before (`a_scroll_ends_soon_when_every_peer_refuses_us`).

@@ -132,23 +132,20 @@ impl Remote {
     /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
     async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
-        let mut frontier = Some(gap.frontier);
-        while let Some(from) = frontier.take() {
-            let Frontier::Stuck { has_any_answered, have_all_answered, has_passed } =
-                self.fill(room, participation, from, &place).await?
-            else {
-                return Ok(());
-            };
-            let is_lost = have_all_answered || self.stuck.has_had_its_time(&place);
-            let goes_on = has_passed
-                || is_lost && has_any_answered && room.pass_lost_history(participation).await?;
-            if !goes_on {
-                self.stuck.record(place.clone(), (!have_all_answered).then_some(began), is_lost);
-            } else if began.elapsed() < DEADLINE {
-                frontier =
-                    room.read(move |view| view.gap(participation)).await?.map(|it| it.frontier);
-            }
+        let Frontier::Stuck { has_any_answered, have_all_answered, has_passed } =
+            self.fill(room, participation, gap.frontier, &place).await?
+        else {
+            return Ok(());
+        };
+        // What lies beyond the events that were passed has yet to be asked for.
+        let is_lost = !has_passed && (have_all_answered || self.stuck.has_had_its_time(&place));
+        if (has_passed
+            || is_lost && has_any_answered && room.pass_lost_history(participation).await?)
+            && let Some(gap) = room.read(move |view| view.gap(participation)).await?
+        {
+            self.fill(room, participation, gap.frontier, &place).await?;
         }
+        self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
     }
 

@@ -249,3 +249,27 @@ async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scrol
 
     assert_eq!(read.iter().position(|body| body == "Old"), Some(1 + said.len()));
 }
+
+/// Each of the many members is a place to go on from, and no state is to be had at any of them.
+#[tokio::test]
+async fn a_scroll_ends_soon_when_every_peer_refuses_us() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    ada.set_state(&room, "m.room.history_visibility", json!({ "history_visibility": "joined" }))
+        .await;
+    for number in 0..60 {
+        ada.say(&room, "Between them").await;
+        ada.set_state(&room, &format!("org.example.{number}"), json!({})).await;
+    }
+    ada.say(&room, "Last").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    ada.act(&room, "ban", &bob).await.ok();
+    has_membership(&ada, &room, &bob, "ban").await;
+    let asked = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+
+    in_time("the scroll ends", scroll_to_the_start(&bob, &room, Some(String::new()))).await;
+
+    assert!(asked() < 10, "{} requests", asked());
+}
