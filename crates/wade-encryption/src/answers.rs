@@ -51,7 +51,9 @@ impl Holder {
         let is_complete = self.is_complete.clone();
         let task = spawn(async move {
             let _leases = leases;
-            revoked.run_until_cancelled(is_complete.cancelled()).await.map(|()| answer)
+            revoked.run_until_cancelled(is_complete.cancelled()).await;
+            // Both may have happened before this task ran again.
+            (!revoked.is_cancelled()).then_some(answer)
         });
         Held { bytes, task: AbortOnDropHandle::new(task) }
     }
@@ -72,5 +74,24 @@ impl Held {
     /// Waits until its holder is complete. `None` if the answer has had to make way.
     pub(crate) async fn take(self) -> Option<Box<RawValue>> {
         self.task.await.ok().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::server_name;
+    use serde_json::value::to_raw_value;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_makes_way_just_before_the_end_is_not_given() {
+        let holder = AnswerBudget::new().holder();
+        let half = to_raw_value(&"x".repeat(limits::ANSWERS_TO_ONE_REQUEST.total / 2)).unwrap();
+        let first = holder.hold(server_name!("a.test"), half.clone());
+        tokio::task::yield_now().await;
+        let second = holder.hold(server_name!("b.test"), half);
+        holder.complete(0).await;
+        assert_eq!([first.take().await.is_some(), second.take().await.is_some()], [false, true]);
     }
 }
