@@ -101,7 +101,7 @@ nothing on disk, and reports. The origin pushes the rest itself, and [checks the
 reports](#a-delegates-word-is-checked-a51bd32). Rosters may differ freely. The hash stays, as a habit: origins that know
 the same delegates choose alike, so connections are warm.
 
-- **Many Wade servers.** One delegate for each peer would have an origin talk to most of 1,000. Peers fall into 64 groups,
+- **Many Wade servers.** This was before only witnesses were delegates. One delegate for each peer would have an origin talk to most of 1,000. Peers fall into 64 groups,
   so it talks to 64 at most, and senders are spread over each group's best eight. Projected for 1,400 plain peers and 200
   Wade events a second of 1.5 kB: 7 Mbit/s for a delegate, and 26 for the busiest origin.
 - **A newcomer** knows only its resident, which acts as its *coordinator* and shares the message out as it did the join.

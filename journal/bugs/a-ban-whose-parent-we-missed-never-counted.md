@@ -17,4 +17,4 @@ nobody confirms it for `rejoin_after_s`. A server that refuses our transactions 
 `a_ban_or_a_kick_whose_parent_synapse_never_gives_us_counts` and `a_user_whom_synapse_has_banned_without_telling_us_leaves`.
 
 **The cost.** The ban counts only once the search for its parent has failed, which takes about a minute. A witness that denies
-our join can make our users leave, if no other server that we ask can be reached for four minutes.
+our join can make our users leave [if it could have kicked them](a-server-without-power-made-our-user-leave.md), and if no other server that we ask can be reached for four minutes.
