@@ -251,7 +251,9 @@ impl Engine {
             if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
                 let in_force = levels.at(&self.buffer, &event)?;
                 self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
-            } else if !is_done && !self.came_as_news(&event, participation)? {
+            } else if !is_done
+                && (gap.ancestry.includes(&event) || !self.came_as_news(&event, participation)?)
+            {
                 let state = match backfill_auth.states[&event.index].clone() {
                     Ok(before) => RoomState::Full(full(before)),
                     Err((cause, Stop::Visibility))

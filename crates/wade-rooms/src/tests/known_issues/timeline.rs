@@ -55,3 +55,26 @@ fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
         "known issue: a false depth misplaces a late message"
     );
 }
+
+/// Without the lost event, nothing tells it from a message that was signed after the leave.
+#[test]
+#[should_panic(
+    expected = "known issue: a message behind a lost event is hidden by its sender's leave"
+)]
+fn a_message_is_shown_though_its_senders_leave_came_first_across_a_lost_event() {
+    let (mut server, mut model, _) = under_full_state();
+    let join = model.add(member(BOB, BOB, "join"));
+    server.push(&model, &join);
+    let hello = model.add(message(BOB, "Hello"));
+    model.add(message(FOUNDER, "Lost"));
+    let leave = model.add(member(BOB, BOB, "leave"));
+    server.push(&model, &leave);
+    server.supply_state(&model, &leave);
+
+    server.push(&model, &hello);
+
+    assert!(
+        server.shown(Display::Quiet).contains(&hello),
+        "known issue: a message behind a lost event is hidden by its sender's leave"
+    );
+}
