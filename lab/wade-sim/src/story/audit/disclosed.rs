@@ -107,7 +107,7 @@ fn crosses_a_join(world: &World, record: &Record, host: Host, message: &Pdu) -> 
 }
 
 /// The client-server API's "Room History Visibility", for any user of `host`. Shared history is open
-/// to a server that joined after the message or beside it, and closed to one that had left before it.
+/// to any server that has joined. That it should close when the server leaves is not checked.
 pub(super) fn may_read(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
     let state = record.state_before(message)?;
     if message.origin() == Some(host) || record.has_user(&state, host, &["join"]) {
@@ -117,14 +117,10 @@ pub(super) fn may_read(record: &Record, host: Host, message: &Pdu) -> Result<boo
         "joined" => false,
         "invited" => record.has_user(&state, host, &["invite"]),
         "world_readable" => true,
-        _ => {
-            let earlier = record.ancestry([message.id()]);
-            record.entries().any(|Entry { pdu, verdict, .. }| {
-                (*verdict, pdu.origin()) == (Verdict::Accepted, Some(host))
-                    && pdu.is_join_of(&pdu.sender)
-                    && !earlier.contains(&pdu.id())
-            })
-        }
+        _ => record.entries().any(|Entry { pdu, verdict, .. }| {
+            (*verdict, pdu.origin()) == (Verdict::Accepted, Some(host))
+                && pdu.is_join_of(&pdu.sender)
+        }),
     })
 }
 

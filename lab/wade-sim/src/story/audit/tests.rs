@@ -167,7 +167,7 @@ fn only_a_server_outside_the_room_can_have_left_a_handshake_unfinished() {
 }
 
 #[test]
-fn a_server_may_read_shared_history_up_to_its_leave_and_other_history_from_its_join() {
+fn a_server_may_read_shared_history_and_other_history_only_while_it_is_in() {
     const CAROL: &str = "@carol:s2";
     for (setting, is_past_open) in [("shared", true), ("invited", false), ("joined", false)] {
         let (mut room, join) = Room::found();
@@ -183,7 +183,7 @@ fn a_server_may_read_shared_history_up_to_its_leave_and_other_history_from_its_j
         let record = room.record();
         let open_to =
             |host| [&before, &during, &after].map(|it| may_read(&record, host, it).unwrap());
-        assert_eq!(open_to(2), [is_past_open, true, false]);
+        assert_eq!(open_to(2), [is_past_open, true, is_past_open]);
         assert_eq!(open_to(3), [false; 3]);
     }
 }
