@@ -35,7 +35,11 @@ use wade_store::joins::BegunJoin;
 use wade_tasks::{joined, spawn};
 
 pub(crate) use self::later::is_contested;
-use self::{fast_join::Prefetch, flow::Flow, resume::may_have_been_taken};
+use self::{
+    fast_join::Prefetch,
+    flow::Flow,
+    resume::{is_given_up, may_have_been_taken},
+};
 use super::{
     Remote,
     handshake::{MembershipRequest, Signed, countersigned},
@@ -138,7 +142,7 @@ impl Remote {
         if failure.is_some_and(may_have_been_taken) {
             self.finish_later(join, began, signed_since);
         } else {
-            let abandoned = signed_since.filter(|_| matches!(failure, Some(Failure::Peer(..))));
+            let abandoned = signed_since.filter(|_| failure.is_some_and(is_given_up));
             if let Err(failure) = self.end_join(&join, began, abandoned).await {
                 tracing::warn!(room = %join.room, "a join stays noted until a restart: {failure}");
             }

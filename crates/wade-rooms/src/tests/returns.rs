@@ -2,7 +2,8 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::Trust;
+use wade_graph::{Membership, Trust};
+use wade_store::{Batch, rooms::Outside};
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
@@ -203,6 +204,51 @@ fn a_leave_or_a_kick_that_the_next_users_resident_lacks_still_counts() {
         assert!(descends(&model, &said, &exit));
         server.assert_agrees(&model);
     }
+}
+
+#[test]
+fn so_does_a_leave_that_a_return_has_lost_to_in_a_later_participation() {
+    let (mut server, mut model, heard) = under_full_state();
+    let leave = leaves(&mut server, &mut model, ADA);
+    let closed = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let closed = model.add_after(closed, std::slice::from_ref(&leave), &[]);
+    let [back] = returns(&mut server, &mut model, std::slice::from_ref(&leave));
+    server.resync(&model);
+    let merge = model.add_after(message(FOUNDER, "Closed"), &[closed, back], &[]);
+    server.push(&model, &merge);
+    server.resync(&model);
+    let is_joined = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    assert!(!is_joined(&server));
+
+    let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+    server.join(&model, &join);
+    server.resync(&model);
+
+    assert!(!is_joined(&server));
+}
+
+#[test]
+fn a_rejection_that_the_graph_brings_late_does_not_replace_a_later_one() {
+    let (mut server, mut model, _) = under_full_state();
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    server.push(&model, &invite);
+    let first = model.add(member(BOB, BOB, "leave"));
+    model.add(member(FOUNDER, BOB, "invite"));
+    let second = model.add(member(BOB, BOB, "leave"));
+    let (store, leave) = (server.engine.cache().store.clone(), &model[&second].event);
+    let outside = Outside {
+        pdu: leave.json().to_owned(),
+        stripped_state: Vec::new(),
+        declined_at: Some(leave.origin_server_ts()),
+        via: Vec::new(),
+    };
+    let (mut batch, bob, room) = (Batch::default(), leave.sender(), leave.room_id());
+    batch.set_outside_membership(bob, room, Membership::Leave, &second, outside);
+    store.commit_blocking(batch).unwrap();
+
+    server.push(&model, &first);
+
+    assert_eq!(store.membership(bob, room).unwrap().unwrap().event_id, Some(second));
 }
 
 /// With the join dated so early, nothing seems to be from before it.

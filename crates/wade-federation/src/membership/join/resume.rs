@@ -61,16 +61,20 @@ impl Remote {
             let (user, room) = (join.user.clone(), join.room.clone());
             let record = self.store.read(move |store| store.membership(&user, &room)).await?;
             // A state that merely lacks the user is nobody's word that they are to stay out.
-            let is_overtaken =
-                record.is_some_and(|it| it.position > began && it.event_id.is_some());
-            let outcome = if is_overtaken { Ok(()) } else { self.shake_hands(&join, || ()).await };
+            if let Some(newer) = record.filter(|it| it.position > began && it.event_id.is_some()) {
+                // The resident itself can send an invite.
+                self.end_join(&join, began, asked_at.filter(|_| newer.outside.is_some())).await?;
+                tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
+                return Ok(());
+            }
+            let outcome = self.shake_hands(&join, || ()).await;
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {
                     drop(under_way);
                     time::sleep(pause).await;
                 }
                 None => {
-                    let abandoned = asked_at.filter(|_| matches!(outcome, Err(Failure::Peer(..))));
+                    let abandoned = asked_at.filter(|_| outcome.as_ref().is_err_and(is_given_up));
                     return self.end_join(&join, began, abandoned).await.and(outcome);
                 }
             }
@@ -133,4 +137,9 @@ impl Remote {
 /// For a join that was sent. A resident whose answer was no good would only give it again.
 pub(super) fn may_have_been_taken(failure: &Failure) -> bool {
     may_pass(failure) && !matches!(failure, Failure::Peer(_, wade_net::Error::BadAnswer(_)))
+}
+
+/// For a join that is not tried again. After a failure of our own, the room may yet bring it.
+pub(super) fn is_given_up(failure: &Failure) -> bool {
+    !matches!(failure, Failure::Room(_))
 }

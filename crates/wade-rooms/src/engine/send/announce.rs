@@ -76,6 +76,17 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether `event` is a user's own leave, and they have been shown a later one from outside the graph.
+    fn has_declined_since(&self, event: &Event) -> Result<bool> {
+        if event.membership() != Some(Membership::Leave) || event.target() != Some(event.sender()) {
+            return Ok(false);
+        }
+        let record = self.cache().store.membership(event.sender(), event.room_id())?;
+        let outside =
+            record.filter(|it| it.membership == Membership::Leave).and_then(|it| it.outside);
+        Ok(outside.and_then(|it| it.declined_at) > Some(event.origin_server_ts()))
+    }
+
     fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {
         let was_joined = change.old.is_some_and(|old| old.membership == Some(Membership::Join));
         let is_merely_omitted = change.new.is_none() && state.is_partial() && !was_joined;
@@ -91,6 +102,9 @@ impl Engine {
                 return Ok(());
             }
             self.departures.check(user);
+        }
+        if change.new.is_some() && !was_joined && self.has_declined_since(&event)? {
+            return Ok(());
         }
         let departure = (was_joined && membership != Membership::Join)
             .then(|| self.announced.doubted_end.unwrap_or_else(|| self.mark()));

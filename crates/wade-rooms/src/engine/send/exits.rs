@@ -14,8 +14,10 @@ use crate::{
     engine::{Engine, receive::authorize::Basis},
 };
 
-/// How far before the end of a participation an exit is kept in mind. Older ones have had time to spread.
+/// An exit is kept in mind if it is among so many of our last events, or no older than a day. Any other
+/// has had time to spread, and to cite it would merge a distant past into the present.
 const ROWS: u64 = 1000;
+const DAY_IN_MS: u32 = 24 * 3_600_000;
 /// How many events of one slot are looked through.
 const REACH: usize = 32;
 
@@ -39,10 +41,15 @@ impl Engine {
             return Ok(state);
         }
         let since = Some(LogIndex(self.log.end().0.saturating_sub(ROWS)).max(self.log.start()));
+        let day_ago = join.origin_server_ts().0.saturating_sub(DAY_IN_MS.into());
         let ours = self.current.state().entries(&self.buffer, self.local_prefix());
         for entry in ours.collect::<Result<Vec<_>>>()? {
-            if matches!(entry.membership, Some(Membership::Leave | Membership::Ban))
-                && self.buffer.meta(entry.event)?.log_index >= since
+            if !matches!(entry.membership, Some(Membership::Leave | Membership::Ban)) {
+                continue;
+            }
+            let row = self.buffer.meta(entry.event)?.log_index;
+            if row >= since
+                || row.is_some() && self.buffer.event(entry.event)?.origin_server_ts().0 >= day_ago
             {
                 self.exits.0.insert(entry.slot, entry.event);
             }
