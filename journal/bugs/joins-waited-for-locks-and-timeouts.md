@@ -10,6 +10,7 @@ and never a head if it was shallower than the first. Only a 403 started the dead
 **The fix.**
 
 - A join waits 0.7 s for the room's earlier ones, and then goes on beside them. Only a user's repeat with no new server waits to the end.
+  One that is then overtaken is made again: it may be an ancestor of the other, and as a head it hid its own parents from backfill.
 - Other residents are held back while an answer flows at 250 kbit/s or more, and no longer.
 - A second user's join that does not count after 0.7 s is added on the current state, and a peer is asked for the true one. One that has lost is refused at once.
 - `M_UNABLE_TO_AUTHORISE_JOIN` and `M_UNABLE_TO_GRANT_JOIN` start the deadline too.

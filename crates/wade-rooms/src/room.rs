@@ -330,6 +330,7 @@ impl Room {
 
     /// Has a further user's `join`, which [`Self::join`] was given, count without waiting for its
     /// ancestors, as far as that can be done. Says whether the state now shows what comes of it.
+    /// Fails with [`Error::PartialState`] if the join is older than our first, and must be made again.
     pub async fn count_join(&self, join: OwnedEventId, resident: OwnedServerName) -> Result<bool> {
         self.writer.call(move |engine| engine.count_join(&join, &resident)).await
     }

@@ -182,7 +182,12 @@ impl Remote {
             on_sending();
             self.send_join(join, flow)
         };
-        self.handshake(wish, &servers, make, send, conclude).await?;
+        let attempt = || self.handshake(wish, &servers, &make, &send, &conclude);
+        match attempt().await {
+            // Another user's join has overtaken this one.
+            Err(Failure::Room(Error::PartialState)) => attempt().await?,
+            outcome => outcome?,
+        }
         // Closing an account takes its user only out of the rooms that they are in by then.
         if self.is_deactivated(&join.user).await?
             && let Some(room) = self.rooms.get(&join.room)

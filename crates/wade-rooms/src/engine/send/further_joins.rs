@@ -8,7 +8,7 @@ use wade_graph::{Graph, Slot};
 use wade_store::rooms::Verdict;
 
 use crate::{
-    Result,
+    Error, Result,
     engine::{Engine, receive::authorize::Basis},
 };
 
@@ -20,6 +20,8 @@ impl Engine {
         let has_its_place = current.get(&self.buffer, Slot::member(join.sender()))? == join.entry();
         let added = match mode.auth_result(&meta) {
             _ if has_its_place => None,
+            // It was overtaken by the join with which we came in, and may be an ancestor of that.
+            _ if self.is_boundary_event(&join) => return Err(Error::PartialState),
             // A resident that lags behind makes a shallow join, which is no ancestor of our first one.
             Some((result, _)) if meta.below_join && result.verdict == Verdict::Accepted => {
                 let result = self.add_as_head(&join, Basis::firm(result.before))?;
