@@ -27,6 +27,9 @@ Only the second was built (`389e6a9`). The first is known from Synapse.
 shares a room with the user and is behind. One task works that out after a change, after a restart, when a server enters a room, and when a room's
 state turns full. Looking again is always safe. That also covers a server whose join reaches us late, after it has fetched the list.
 
+A newcomer that had not fetched the list is not told of changes from before its join reached us, even if by its own clock it was in the room by then.
+It has no copy, and its clients were told to fetch every member's keys when they joined.
+
 Only the latest change is sent. A server that missed the one before notices by `prev_id`, and fetches the whole list.
 
 **Who needs it.** In an encrypted room, and in one of up to a hundred members, every server and every client is told. In a larger

@@ -56,6 +56,9 @@ pub(crate) async fn quarantine(
     request: Incoming,
 ) -> Result<Json<Value>> {
     let uri = named(&request)?;
+    if !media.may_exist(&uri).await? {
+        return Err(no_such_file());
+    }
     media.set_quarantined(std::slice::from_ref(&uri), true).await?;
     admin.did(format_args!("has put {} in quarantine", uri.to_mxc()));
     Ok(Json(json!({})))
@@ -93,7 +96,7 @@ pub(crate) async fn quarantine_in_room(
 pub(crate) async fn delete(media: Media, admin: Admin, request: Incoming) -> Result<Json<Value>> {
     let uri = named(&request)?;
     if !media.delete(&uri).await? {
-        return Err(MatrixError::not_found("This server has no such file"));
+        return Err(no_such_file());
     }
     admin.did(format_args!("has deleted {}", uri.to_mxc()));
     Ok(Json(json!({ "deleted_media": [request.path_args()[1]], "total": 1 })))
@@ -112,6 +115,10 @@ async fn quarantine_all(
 
 fn named(request: &Incoming) -> Result<MediaUri> {
     MediaUri::new(request.path_arg(0)?, request.path_arg(1)?)
+}
+
+fn no_such_file() -> MatrixError {
+    MatrixError::not_found("This server has no such file")
 }
 
 fn uri_of(record: &MediaRecord) -> Result<MediaUri> {

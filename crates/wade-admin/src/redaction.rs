@@ -18,7 +18,7 @@ use wade_rooms::{Error, LogEntry, Room, Rooms, View};
 use wade_store::Store;
 use wade_tasks::spawn;
 
-use crate::{admin::Admin, history};
+use crate::{admin::Admin, history, rooms};
 
 /// In each room, as in Synapse.
 const DEFAULT_LIMIT: usize = 1000;
@@ -71,6 +71,9 @@ pub(crate) async fn start(
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (user, body): (OwnedUserId, Body) = (request.path_arg(0)?, request.json()?);
+    if body.rooms.iter().any(|id| rooms.get(id).is_none()) {
+        return Err(rooms::unknown());
+    }
     let mut rooms = rooms.all();
     if !is_known(&store, &rooms, &user, user.server_name() == admin.user_id.server_name()).await? {
         return Err(MatrixError::not_found("No such user"));

@@ -235,7 +235,7 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::preview::events)
         .serve(rooms::relations::all)
         .serve(rooms::relations::by_rel_type)
-        .serve(rooms::relations::by_both_types)
+        .serve_with_raw(rooms::relations::by_both_types)
         .serve(rooms::relations::threads)
         .serve(rooms::search::search)
         .serve_with_raw(rooms::send::send_message)

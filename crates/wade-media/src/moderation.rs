@@ -1,11 +1,22 @@
 //! Taking a file out of reach, or off the disk.
 
 use wade_http::Result;
-use wade_store::Batch;
+use wade_store::{Batch, Store};
 
-use crate::{Media, MediaUri};
+use crate::{Media, MediaUri, now_ms};
 
 impl Media {
+    /// Whether `uri` is another server's, or has been uploaded or reserved here.
+    pub async fn may_exist(&self, uri: &MediaUri) -> Result<bool> {
+        let key = uri.original();
+        // In this order, since an upload ends its reservation.
+        let is_known = move |store: &Store| -> Result<bool> {
+            Ok(store.media_reserver(&key.media_id, now_ms())?.is_some()
+                || store.media(&key)?.is_some())
+        };
+        Ok(uri.server_name() != self.server_name() || self.0.store.read(is_known).await?)
+    }
+
     pub async fn is_quarantined(&self, uri: &MediaUri) -> Result<bool> {
         let key = uri.original();
         Ok(self.0.store.read(move |store| store.is_quarantined(&key)).await?)

@@ -14,6 +14,6 @@ pub(crate) fn named(rooms: &Rooms, request: &Incoming) -> Result<Room> {
     rooms.get(&request.path_arg::<OwnedRoomId>(0)?).ok_or_else(unknown)
 }
 
-fn unknown() -> MatrixError {
+pub(crate) fn unknown() -> MatrixError {
     MatrixError::not_found("This server does not have that room")
 }

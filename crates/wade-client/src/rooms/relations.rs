@@ -17,7 +17,7 @@ use ruma::{
 };
 use serde::Serialize;
 use wade_graph::{Draft, EventHash};
-use wade_http::{Json, MatrixError, Result};
+use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_index::{
     Indexer, Reader,
     relations::{self, ANNOTATION, Children, RECURSION_DEPTH, Relation, THREAD, Thread},
@@ -93,9 +93,10 @@ pub(crate) async fn by_both_types(
     parts: Parts,
     session: Session,
     request: by_both_types::Request,
+    raw: Incoming,
 ) -> Result<Json<Chunk>> {
-    let (rel_type, event_type) =
-        (Some(request.rel_type.to_string()), Some(request.event_type.to_string()));
+    // ruma reads some unstable event types as their stable ones.
+    let (rel_type, event_type) = (Some(request.rel_type.to_string()), Some(raw.path_arg(3)?));
     let by_both_types::Request { room_id, event_id, from, to, dir, limit, recurse, .. } = request;
     children(
         parts,

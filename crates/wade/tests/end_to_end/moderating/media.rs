@@ -3,7 +3,7 @@ use std::fs;
 use image::ImageFormat;
 use serde_json::json;
 
-use super::{last_word, line_with, wade};
+use super::{last_word, line_with, try_wade, wade};
 use crate::{
     harness::{Server, User, World},
     media::{download, picture, thumbnail, thumbnail_path, upload},
@@ -65,4 +65,15 @@ async fn the_quarantine_of_a_room_covers_every_way_to_name_a_file() {
     let edit = json!({ "m.new_content": { "url": "mxc://a.test/edit" }, "formatted_body": html });
     ada.send(&room, "m.room.message", edit).await;
     assert_eq!(last_word(&wade(&home, &format!("media quarantine {room}")).await), "4");
+}
+
+#[tokio::test]
+async fn the_quarantine_of_a_misspelt_upload_is_refused_but_not_of_one_that_is_yet_to_come() {
+    let home = World::new().wade().await;
+    let reserved = home.user("eve").await.post("/_matrix/media/v1/create", json!({})).await;
+    let uri = reserved.text("content_uri");
+    let complaint = try_wade(&home, &format!("media quarantine {uri}x")).await.unwrap_err();
+    assert!(complaint.contains("no such file"), "{complaint}");
+    wade(&home, &format!("media quarantine {uri}")).await;
+    wade(&home, "media quarantine mxc://other.test/unfetched").await;
 }

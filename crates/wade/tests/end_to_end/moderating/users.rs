@@ -126,4 +126,6 @@ async fn a_muted_users_messages_are_redacted_by_an_admin_and_a_misspelt_name_is_
         let complaint = try_wade(&home, &format!("users redact {name}")).await.unwrap_err();
         assert!(complaint.contains("No such user"), "{complaint}");
     }
+    let complaint = try_wade(&home, &format!("users redact eve --room {room}x")).await.unwrap_err();
+    assert!(complaint.contains("does not have that room"), "{complaint}");
 }

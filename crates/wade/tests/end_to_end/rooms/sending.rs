@@ -158,6 +158,11 @@ async fn an_event_has_the_type_that_its_client_gave_it() {
         {
             assert_eq!(ada.event(&room, &sent).await.text("type"), kind);
         }
+        let parent = ada.say(&room, "Calling").await;
+        let relation = json!({ "m.relates_to": { "rel_type": "m.reference", "event_id": parent } });
+        let child = ada.send(&room, &kind, relation).await;
+        let path = format!("/_matrix/client/v1/rooms/{room}/relations/{parent}/m.reference/{kind}");
+        assert_eq!(ada.get(&path).await.ok()["chunk"][0]["event_id"], child);
     }
 }
 
