@@ -10,4 +10,5 @@ are read one after another.
 
 **Test.** `many_queries_at_once_take_little_memory`, `a_server_that_hangs_keeps_back_no_large_answer_of_another`.
 
-**Cost.** While over 48 MiB of answers wait, some server is listed as a failure.
+**Cost.** While over 48 MiB of answers wait, or 24 MiB for one query, some server is listed as a failure. Sixty hostile answers of 450 KB
+put out an honest one of 800 KB, which came at the second try.

@@ -79,8 +79,17 @@ async fn after_synapse_with(
 /// being kicked. The other is a topic whose redaction is in purged history.
 #[tokio::test]
 async fn what_synapse_showed_redacted_stays_redacted() {
+    check_redactions("").await;
+}
+
+#[tokio::test]
+async fn a_redaction_that_the_import_erases_still_counts() {
+    check_redactions("INSERT INTO event_expiry SELECT event_id, 1 FROM redactions").await;
+}
+
+async fn check_redactions(change: &str) {
     let world = World::new();
-    let server = after_synapse(&world, &world.folder("synapse"), "").await;
+    let server = after_synapse(&world, &world.folder("synapse"), change).await;
     let ada = server.client().with_token(ADAS_TOKEN);
     for path in [
         "/rooms/%21oxDtEaFxlYvTHNshhe%3A127.220.207.10%3A29448/event/%244OxYor7KI36eJSvL7ZDcFTwKmPRaFb3kxWGupRPs7q4",
