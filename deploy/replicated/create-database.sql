@@ -1,4 +1,4 @@
 -- Patroni runs this once, on the first primary.
-\getenv password WADE_PASSWORD
+\getenv password ROLE_PASSWORD
 CREATE ROLE wade LOGIN PASSWORD :'password';
 CREATE DATABASE wade OWNER wade;

@@ -90,3 +90,14 @@ fn a_wrong_value_is_named_in_one_line() {
         assert!(complaint.contains(named) && !complaint.contains('\n'), "{complaint}");
     }
 }
+
+#[test]
+fn no_variable_of_the_replicated_recipe_is_taken_for_a_misspelt_setting() {
+    let script = include_str!("../../../../deploy/replicated/one-machine");
+    let words = script.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("WADE_")) {
+        if let Err(error) = read("server_name = 'a.test'", &[(name, "postgres://localhost/wade")]) {
+            panic!("{error}");
+        }
+    }
+}

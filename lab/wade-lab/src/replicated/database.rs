@@ -50,7 +50,7 @@ impl DatabaseNode {
         let mut command = Command::new("bash");
         command.args(["-c", UNTIL_DESTROYED]).arg(recipe.folder.join("database-node"));
         command.arg(disk).args([place.ip.to_string(), all]);
-        command.env("ADMIN_PASSWORD", password).env("WADE_PASSWORD", password);
+        command.env("ADMIN_PASSWORD", password).env("ROLE_PASSWORD", password);
         command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         Ok(Self { place, command, running: None })
     }
