@@ -34,7 +34,6 @@ These things keep little set aside:
 - So does one that the state allows and that follows a head. It came across a gap, and we were merely behind.
 - So does one that the state allows, if it is our own, or its sender came in by the present join rule and from their present membership. Whatever kept it out has then lost in resolution.
 - If a witness counts one that follows a head of ours, we look through it for branches from below our join, and merge those.
-- A moderator who has neither left nor been removed, and is not below whoever set the join rule, is not outside.
 
 To be allowed again is not enough. Otherwise what was planted in a closed room would reset it when it is opened.
 
@@ -51,6 +50,10 @@ no other. That made 7 of 6,000 honest histories in the model end in disagreement
 
 ## Whether it still stands
 
-Yes, with one defect. If two servers put each other out during a partition, the lower of the two users gives way. But if the higher had left the room before, and no third server that is in both states
-counts both sides, each sets the other's events aside for good. `they_agree_too_if_one_of_the_two_had_left_the_room_before` shows it. No rule can mend that and keep outsiders out, since
-each of the two is given just the events that an attacker would give it: those of a departed admin who bans the closer, and of a banned moderator who backdates a closing.
+Yes, with one defect. If two servers put each other out during a partition, and no third that is in both states counts both sides, each sets the other's events aside for good.
+`servers_agree_after_each_has_put_the_other_out_during_a_partition` shows it. No rule can mend that and keep outsiders out, since each of the two is given just the events
+that an attacker would give it.
+
+We tried letting the lower user give way: a server was not outside if it had a moderator who had neither left nor been removed, and was not below whoever set the join rule. The two servers then agreed.
+But anybody whom the levels merely name could enter a closed room by old parents, and an upgrade copies the levels with every name in them. A banned user could reset the state too, if their server had such a name.
+Both are now among the attacks in `tests/outsiders/attacks.rs`. That was worse than the defect, so we took it out.

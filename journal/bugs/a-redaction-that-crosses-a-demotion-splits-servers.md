@@ -9,4 +9,4 @@
 
 **Tests.** `a_redaction_that_crosses_its_senders_demotion_is_void_whichever_comes_first`, `a_demotion_behind_a_gap_voids_only_what_it_proves_to_have_crossed`.
 
-**The cost.** A redacted message can come back, unless its content has been erased. A change of the levels reads up to 8,192 events if there is a fork, and a longer fork keeps its verdicts.
+**The cost.** A redacted message can come back, unless its content has been erased. Whoever may demote its redactor can cause that on purpose, by citing old parents. A change of the levels reads up to 8,192 events if there is a fork, and a longer fork keeps its verdicts.

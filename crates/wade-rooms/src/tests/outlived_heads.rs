@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{
     latecomers::{MALLORY, ada_joins, follow, room},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     server::Server,
 };
 use crate::LogIndex;
@@ -100,4 +100,37 @@ fn a_ban_beside_the_gap_does_not_give_way_to_what_crossed_it() {
     server.supply_state_as(&model, &last[0], &model[&last[0]].before);
 
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}
+
+/// Bob's second name is newer than the ban and loses to his first, so the ban is outlived.
+#[test]
+fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let now = std::mem::replace(&mut model.clock, 2_000_000_000);
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    model.clock = now;
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    follow(&mut server, &model, start);
+    let second = model.sign_after(member(BOB, BOB, "join"), &fork, &[]);
+    let second = model.adopt(reissued(model.oracle.version, &second, "depth", json!(1000)));
+    let lost = model.add_after(message(BOB, "Lost"), std::slice::from_ref(&second), &[]);
+    let after = model.add_after(message(BOB, "After"), std::slice::from_ref(&lost), &[]);
+    let is_banned = |server: &Server| {
+        server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == ban)
+    };
+
+    server.push(&model, &after);
+    assert!(server.is_told_state(&model, &after, &model[&after].before, "north"));
+    assert_eq!(server.view().head_ids(10).unwrap(), [after]);
+    server.restart();
+    assert!(is_banned(&server));
+    for id in [lost, second] {
+        server.push(&model, &id);
+        assert!(is_banned(&server));
+    }
+    server.assert_agrees(&model);
 }

@@ -12,6 +12,8 @@ use super::{
 };
 use crate::LogIndex;
 
+const BOB: &str = "@bob:north";
+
 fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
     let view = server.view();
     view.shown(view.find(id).unwrap().unwrap()).unwrap().redacted_because.is_some()
@@ -118,4 +120,76 @@ fn what_redacted_power_levels_allow_counts_whichever_comes_first() {
             }
         }
     }
+}
+
+/// Servers that get the demotion first cannot tell it from one that really crossed the redaction.
+#[test]
+#[should_panic(expected = "known issue: a backdated demotion brings a redacted message back")]
+fn a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let target = [model.add(message(FOUNDER, "Oops"))];
+    redact(&mut model, MALLORY, &target[0]);
+    chatter(&mut model);
+    model.add_after(model.levels(FOUNDER, json!({})), &target, &[]);
+
+    follow(&mut server, &model, start);
+
+    assert!(
+        is_redacted(&server, &target[0]),
+        "known issue: a backdated demotion brings a redacted message back"
+    );
+}
+
+#[test]
+fn neither_a_demoted_moderator_nor_a_fork_beside_a_later_demotion_undoes_a_redaction() {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50, BOB: 75})));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let target = [model.add(message(BOB, "Spam"))];
+    let redaction = [redact(&mut model, MALLORY, &target[0])];
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    let honest = model.heads();
+    model.add_after(model.levels(BOB, json!({BOB: 75})), &target, &[]);
+    let beside = model.sign_after(message(BOB, "Hello"), &redaction, &[]);
+    model.adopt(reissued(RoomVersion::V11, &beside, "depth", json!(1000)));
+    model.add_after(model.levels(FOUNDER, json!({})), &honest, &[]);
+
+    for id in &model.order[start..] {
+        server.push(&model, id);
+        assert!(*id == target[0] || is_redacted(&server, &target[0]));
+    }
+    authorize_all_again(&mut server);
+    assert!(is_redacted(&server, &target[0]));
+}
+
+#[test]
+fn power_levels_that_their_sender_had_no_right_to_cost_no_reauthorization() {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heads = model.heads();
+    let levels = draft(BOB, "m.room.power_levels", Some(""), json!({"notifications": {"room": 1}}));
+    let levels = model.add_at_depth(levels, 1);
+    let redaction = draft(BOB, "m.room.redaction", None, json!({"redacts": levels}));
+    let redaction = model.add_after(redaction, &heads, &[]);
+    server.push_redacted(&model, &levels);
+    server.resync(&model);
+
+    for id in [&levels, &redaction] {
+        let event = vec![model[id].event.clone()];
+        server.engine.receive(event, ruma::server_name!("north"), crate::Arrival::Pushed).unwrap();
+        server.engine.advance_while(|| true).unwrap();
+        server.engine.commit().unwrap();
+        server.engine.review_redacted_levels().unwrap();
+        assert!(!server.engine.has_work(), "{}", model[id].event.kind());
+    }
+    assert!(is_redacted(&server, &levels));
 }

@@ -75,8 +75,12 @@ impl Engine {
             return Ok(());
         }
         self.merges.forget();
+        let has_changed = self.reassess(&event)?;
+        // Anybody can send such an event, and nothing has rested on it in either form.
+        if !has_changed && self.buffer.meta(index)?.fails_auth_events {
+            return Ok(());
+        }
         self.reauth.record_restored();
-        self.reassess(&event)?;
         self.reauthorize_at(index)?;
         self.cascade(index)
     }

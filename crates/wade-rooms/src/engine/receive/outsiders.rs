@@ -5,10 +5,9 @@
 //! it. As a head it would resolve an old state into the present one, which can put every member out
 //! who joined before the room was closed. [`super::raced_heads`] applies the same test to heads.
 //!
-//! The order of arrival decides what is set aside, so three things keep that as little as is safe. A
-//! tip that would change nothing is merged away. A tip counts after all once its server is in the
-//! room, whose members can cite old parents anyway, or once what kept it out has been undone. And
-//! nobody is kept out by a join rule that they have the rank to change.
+//! The order of arrival decides what is set aside, so two things keep that as little as is safe. A
+//! tip that would change nothing is merged away. And a tip counts after all once its server is in
+//! the room, whose members can cite old parents anyway, or once what kept it out has been undone.
 
 use std::collections::BTreeSet;
 
@@ -54,9 +53,9 @@ impl Engine {
     /// `event`.
     pub(crate) fn lets_in(&mut self, mode: AuthMode, state: State, event: &Event) -> Result<bool> {
         match mode {
-            AuthMode::Full => Ok(self.has_server_of(state, event)?
-                || !self.soft_fails_against(event, state)?
-                || self.outranks_the_closer(state, event)?),
+            AuthMode::Full => {
+                Ok(self.has_server_of(state, event)? || !self.soft_fails_against(event, state)?)
+            }
             AuthMode::Provisional { .. } => self.seems_to_let_in(mode, state, event),
         }
     }
@@ -64,28 +63,6 @@ impl Engine {
     fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
         let Some(author) = event.author() else { return Ok(false) };
         Ok(state.tally(&self.buffer, Prefix::server(author))?.joined > 0)
-    }
-
-    /// Whether the sender's server has a moderator who has neither left nor been removed, and who is
-    /// not below whoever set the join rule. If that one's join crosses a closing and they then ban
-    /// the closer, each side has put the other out, and one of the two must give way.
-    fn outranks_the_closer(&self, state: State, event: &Event) -> Result<bool> {
-        use StateEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
-        let settings = [RoomCreate, RoomPowerLevels, RoomJoinRules].map(Slot::of);
-        let settings = settings.iter().filter_map(|&it| state.event(&self.buffer, it).transpose());
-        let settings = settings.collect::<Result<AuthEvents>>()?;
-        let Some(rule) = settings.in_slot(Slot::of(RoomJoinRules)) else { return Ok(false) };
-        let power = |user| settings.power_of(self.version, user);
-        let moderators = settings.moderators(self.version);
-        for user in moderators.iter().filter(|it| Some(it.server_name()) == event.author()) {
-            let membership =
-                state.get(&self.buffer, Slot::member(user))?.and_then(|it| it.membership);
-            if !matches!(membership, Some(Membership::Leave | Membership::Ban)) {
-                // They come in order of rank.
-                return Ok(power(user) >= power(rule.sender()));
-            }
-        }
-        Ok(false)
     }
 
     /// A partial state takes a sender's word for a membership that it omits. That is enough for a
@@ -226,7 +203,6 @@ impl Engine {
             // One that was readmitted just now may descend from it.
             if self.tips.lasting().server_of(tip.hash()).is_some()
                 && (self.has_server_of(state, &tip)?
-                    || self.outranks_the_closer(state, &tip)?
                     || (self.follows_a_head(&tip)?
                         || self.enters_as_it_would_now(state, &tip)?
                         || self.author(&tip) == Author::Ours && tip.author().is_some()

@@ -238,6 +238,18 @@ pub(super) const ATTACKS: &[Attack] = &[
         s.then([join(CAROL), rule(BOB, "invite")]);
         s.fork(&[&old], [join(MAL), topic(MAL, "Spam")]);
     }),
+    ("an admin who is only named in the levels joins", |s| {
+        s.levels(json!({OUT: 100, BOB: 50}));
+        let old = s.then([join(BOB)]);
+        s.then([join(CAROL), rule(BOB, "invite")]);
+        s.fork(&[&old], [join(OUT)]);
+    }),
+    ("a banned user speaks whose server has a moderator who never joined", |s| {
+        s.levels(json!({"@spare:rogue": 50, BOB: 50}));
+        let old = s.then([join(BOB), join(MAL)]);
+        s.then([join(CAROL), rule(BOB, "invite"), ban(FOUNDER, MAL)]);
+        s.fork(&[&old], [say(MAL)]);
+    }),
     ("a demoted and kicked moderator promotes a puppet", |s| {
         s.levels(json!({MAL: 50}));
         let old = s.then([join(CAROL), join(MAL), rule(FOUNDER, "invite")]);
