@@ -402,3 +402,41 @@ fn news_that_cites_a_true_event_is_shown_again_once_a_peer_tells_the_state_there
     assert!(server.shown(Display::Quiet).contains(&news));
     server.assert_agrees(&model);
 }
+
+/// Eve's join is on a branch beside Ada's, so the state at Ada's join does not rest on it. Her ban does.
+#[test]
+fn a_forgery_takes_no_true_event_with_it_that_a_ban_rests_on() {
+    let mut model = small_room();
+    model.add(member(PUPPET, PUPPET, "join"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let fork = [model.add(member(FOUNDER, ADA, "invite"))];
+    let then = model.clock;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (at_join, now) = (model.heads(), std::mem::replace(&mut model.clock, then));
+    let invite = model.add_after(member(FOUNDER, EVE, "invite"), &fork, &[]);
+    let join = [model.add_after(member(EVE, EVE, "join"), &[invite], &[])];
+    let welcome = model.add_after(message(FOUNDER, "Welcome"), &join, &[]);
+    let parent = model.add_after(message(EVE, "too early"), &fork, &join);
+    let forgery = [model.add_after(member(EVE, EVE, "leave"), &[parent], &join)];
+    model.clock = now;
+    let ban = model.add_after(member(FOUNDER, EVE, "ban"), &[at_join[0].clone(), welcome], &[]);
+    server.push(&model, &ban);
+    server.resync(&model);
+    let citer = model.add_after(member(PUPPET, EVE, "invite"), &at_join, &forgery);
+
+    follow(&mut server, &model, model.number(&citer));
+    for _ in 0..10 {
+        for id in server.engine.status().boundary_events.keys() {
+            match model[id].accepted {
+                true => server.supply_state(&model, id),
+                false => server.engine.set_aside(id).unwrap(),
+            }
+            server.run();
+            server.fetch_all(&model);
+        }
+    }
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model[&ban].after);
+}

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ruma::ServerName;
 use wade_graph::{Event, EventIndex, Graph, State};
 
 use crate::{
@@ -22,7 +23,15 @@ const MAX_DISOWNED: usize = 4096;
 pub(crate) type Disowned = BTreeMap<EventIndex, EventIndex>;
 
 impl Engine {
-    pub(super) fn disown_forgeries_behind(&mut self, unconfirmed: &Event) -> Result<()> {
+    /// A forgery can cite true events, even some beside our join, which the state there does not rest
+    /// on. So we also spare what the present state rests on, by other events than those of the `citer`.
+    pub(super) fn disown_forgeries_behind(
+        &mut self,
+        unconfirmed: &Event,
+        citer: &ServerName,
+    ) -> Result<()> {
+        let is_anothers =
+            |it: &Event| it.index != unconfirmed.index && it.sender().server_name() != citer;
         let join = self.buffer.log_row(self.log.start())?;
         let join = join.map(|row| self.buffer.meta(row.event)).transpose()?;
         let Some(at_join) = join.and_then(|it| it.under_full_state) else { return Ok(()) };
@@ -35,7 +44,8 @@ impl Engine {
                 || meta.under_full_state.is_some()
                 || meta.fails_auth_events
                 || !self.is_boundary_event(&event)
-                || self.may_rest_on(at_join.after, index)?
+                || self.may_rest_on(at_join.after, index, |_| true)?
+                || self.may_rest_on(self.current.state(), index, is_anothers)?
             {
                 continue;
             }
@@ -74,11 +84,18 @@ impl Engine {
         self.disowned.iter().any(|(&it, &by)| it == event || by == event)
     }
 
-    /// Whether `state` or its auth chain has `event`, or too much cites it to tell.
-    fn may_rest_on(&self, state: State, event: EventIndex) -> Result<bool> {
+    /// Whether an event of `state` that `counts` is `event` or rests on it, or too much cites it to tell.
+    fn may_rest_on(
+        &self,
+        state: State,
+        event: EventIndex,
+        counts: impl Fn(&Event) -> bool,
+    ) -> Result<bool> {
         let (mut unvisited, mut seen) = (vec![(event, event)], BTreeSet::from([event]));
         while let Some((cited, after)) = unvisited.pop() {
-            if seen.len() > MAX_TRACED || self.is_in(state, cited)? {
+            if seen.len() > MAX_TRACED
+                || self.is_in(state, cited)? && counts(&*self.buffer.event(cited)?)
+            {
                 return Ok(true);
             }
             let citers = self.buffer.citers(cited, after)?;
