@@ -7,6 +7,6 @@ learned. A member that repeated a push started a new driver, in which every sear
 
 **The fix.** The driver rests and does not end. A push wakes it, and each search goes on with the pause that it had reached, of up to two minutes.
 
-**Test.** Seed 49 of the simulator is no longer allowed to run out of time. It shows the bug only in some builds, and a test on the real clock would take over five minutes.
+**Test.** `a_driver_keeps_its_searches_and_their_back_off_while_we_are_out_of_the_room`. And seed 49 of the simulator, which shows the bug only in some builds, is no longer allowed to run out of time.
 
 **The cost.** A room that we are out of, and that lacks something, keeps an idle task and its searches in memory.

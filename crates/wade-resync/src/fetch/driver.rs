@@ -111,12 +111,12 @@ impl Driver {
     }
 
     pub(super) async fn run(mut self) {
-        let (mut watch, mut last_needed) = (self.room.watch(), Instant::now());
-        let mut last_live = Instant::now();
+        let (mut watch, mut last_needed) = (self.room.watch(), time::Instant::now());
+        let mut last_live = time::Instant::now();
         while last_needed.elapsed() < LINGER {
             let status = watch.borrow_and_update().clone();
             if status.is_live() || status.missing != self.wants {
-                last_live = Instant::now();
+                last_live = time::Instant::now();
             }
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
@@ -129,7 +129,7 @@ impl Driver {
             // Our own tasks make commits too, and those are no push.
             if is_resting && self.tasks.is_empty() {
                 let Ok(()) = watch.changed().await else { return };
-                (last_live, last_needed) = (Instant::now(), Instant::now());
+                (last_live, last_needed) = (time::Instant::now(), time::Instant::now());
                 continue;
             }
             let due = self.gaps.next_due().into_iter().chain(self.states.next_due()).min();
@@ -156,7 +156,7 @@ impl Driver {
                 () = time::sleep(LINGER) => {}
             }
             if is_needed || lacks_something(&watch.borrow()) {
-                last_needed = Instant::now();
+                last_needed = time::Instant::now();
             }
         }
     }

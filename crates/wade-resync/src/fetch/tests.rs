@@ -1,3 +1,4 @@
+mod driver;
 mod missing_events;
 mod state;
 
