@@ -10,3 +10,4 @@ back to them from the bridge.
 **Test.** `a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_forgotten`.
 
 **The cost.** A smaller backlog keeps its place, which is a tenth of a member's quota or so. Each restart reads the shelved one again.
+The events that are still asked about keep theirs too, so `a_backlog_whose_states_have_expired_gives_its_senders_quota_back` is still expected to fail.

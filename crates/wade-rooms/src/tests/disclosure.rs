@@ -10,7 +10,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::Members;
+use crate::{Arrival::Pushed, Members};
 
 const LATE: &str = "@late:later";
 
@@ -221,4 +221,36 @@ fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_
 
     assert!(server.serves("far", &meanwhile));
     assert!(!server.serves("far", &before));
+}
+
+#[test]
+fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
+    let mut model = room();
+    let visibility = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let hears = |server: &mut Server, model: &mut Model, id: &OwnedEventId| {
+        server.engine.receive(vec![model[id].event.clone()], server_name!("far"), Pushed).unwrap();
+        server.engine.advance_while(|| true).unwrap();
+        server.engine.record_entry_times(now(model));
+        server.run();
+    };
+    let (first, second) = ("@bob:far", "@cleo:far");
+    let join = model.add(member(first, first, "join"));
+    hears(&mut server, &mut model, &join);
+    model.clock += 100_000;
+    let leave = model.add_at_depth(member(first, first, "leave"), 1_000_000);
+    model.clock -= 100_000;
+    hears(&mut server, &mut model, &leave);
+    let lost = model.add_after(message(MALLORY, "Lost"), &[join], &[]);
+    let secret = model.add_after(message(MALLORY, "Secret"), &[lost], &[]);
+    server.push(&model, &secret);
+    assert!(!server.serves("far", &secret));
+
+    let back = model.add_after(member(second, second, "join"), &[leave], &[]);
+    hears(&mut server, &mut model, &back);
+
+    assert!(server.view().is_open_to(server_name!("far")).unwrap());
+    assert!(!server.serves("far", &secret));
 }

@@ -32,6 +32,28 @@ fn a_live_message_does_not_wait_for_the_backlog_of_a_partition() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a backlog whose states have expired stays pending")]
+fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back() {
+    let (mut server, mut model, _) = under_full_state();
+    model.add(message(MALLORY, "Expired"));
+    let backlog = Vec::from_iter((0..50).map(|_| model.add(message(FOUNDER, "Meanwhile"))));
+    backlog.iter().for_each(|id| server.push(&model, id));
+    server.engine.report_denied(&backlog[0]).unwrap();
+    server.run();
+    server.wait_a_moment();
+    backlog[..2].iter().for_each(|id| server.engine.set_aside(id).unwrap());
+    server.run();
+    server.supply_state(&model, &backlog[49]);
+
+    (0..60).for_each(|_| server.engine.review_waiting().unwrap());
+    server.run();
+
+    assert!(server.shown(Display::Live).ends_with(&backlog));
+    let pending = server.engine.status().pending;
+    assert!(pending == 0, "known issue: a backlog whose states have expired stays pending");
+}
+
+#[test]
 #[should_panic(expected = "known issue: an outsider keeps the strangers' pool full for good")]
 fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join() {
     let (mut server, mut model, heads) = under_full_state();
