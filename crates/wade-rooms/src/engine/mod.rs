@@ -121,6 +121,7 @@ pub(crate) struct Engine {
     stalled: StalledMessages,
     open_gaps: OpenGaps,
     filled_gaps: FilledGaps,
+    backlog: Saved<backfill::backlog::Backlog>,
     soft_failures: SoftFailures,
     policy: Policy,
     sender_order: SenderOrder,
@@ -183,6 +184,7 @@ impl Engine {
             stalled: StalledMessages::default(),
             open_gaps: OpenGaps::load(&cache)?,
             filled_gaps: FilledGaps::load(&cache)?,
+            backlog: Saved::load(&cache, "backlog")?,
             soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             keyless: Keyless::new(),
@@ -239,7 +241,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
@@ -247,7 +249,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }

@@ -210,7 +210,12 @@ fn talk(model: &mut Model, rng: &mut StdRng, start: usize, manner: Talk) {
 }
 
 /// Has a peer answer with a short page, the deepest events first. Says whether the gap was open.
-fn backfill(server: &mut Server, model: &Model, participation: u32, rng: &mut StdRng) -> bool {
+pub(super) fn backfill(
+    server: &mut Server,
+    model: &Model,
+    participation: u32,
+    rng: &mut StdRng,
+) -> bool {
     let Some(gap) = server.view().gap(participation).unwrap() else { return false };
     let with_depth = |id: &OwnedEventId| (model[id].event.depth(), id.clone());
     let mut next = BTreeSet::from_iter(gap.frontier.iter().map(with_depth));

@@ -1,6 +1,6 @@
 //! A gap of any length closes in bounded memory, and nothing that waits holds up the rest.
 
-use rand::seq::IndexedRandom;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use ruma::{OwnedEventId, ServerName, server_name};
 use serde_json::json;
 use wade_graph::{EventHash, RoomVersion, Verified};
@@ -9,6 +9,7 @@ use wade_store::Store;
 
 use super::{
     cases::for_seeds,
+    history_order,
     model::{FOUNDER, Model, member, message, reissued, topic},
     random,
     server::Server,
@@ -417,4 +418,34 @@ fn a_message_deep_in_a_bridged_gap_is_shown_though_its_sender_has_left_and_we_re
 
     let shown = server.shown(Display::Quiet);
     assert!(shown.contains(&farewell) && !shown.contains(&evasion));
+}
+
+#[test]
+fn a_message_that_is_taken_for_a_backlog_is_shown_on_scrolling_though_nothing_cites_it() {
+    for is_late in [false, true] {
+        let ((_, mut model, _), folder) = (room(), tempfile::tempdir().unwrap());
+        model.add(member("@ada:home", "@ada:home", "leave"));
+        let trunk = Vec::from_iter((0..80).map(|_| model.add(message(BOB, "Meanwhile"))));
+        let twigs = Vec::from_iter(
+            trunk[..60].chunks(1).map(|it| model.add_after(message(FOUNDER, "Beside"), it, &[])),
+        );
+        let join = model.add_after(member("@ada:home", "@ada:home", "join"), &trunk[79..], &[]);
+        let mut server = Server::new(&Store::open_in(folder.path()).unwrap(), "home", &model);
+        server.join(&model, &join);
+        let scroll_back = |server: &mut Server| {
+            while history_order::backfill(server, &model, 1, &mut StdRng::seed_from_u64(0)) {}
+        };
+
+        twigs[..20].iter().for_each(|id| server.push(&model, id));
+        if is_late {
+            scroll_back(&mut server);
+        }
+        twigs[20..].iter().for_each(|id| server.push(&model, id));
+        server.restart();
+        server.resync(&model);
+        scroll_back(&mut server);
+
+        let shown = server.shown(Display::Quiet);
+        assert_eq!(twigs.iter().filter(|id| !shown.contains(id)).count(), 0, "{is_late}");
+    }
 }

@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Parents that nobody serves would otherwise pile up.
-const FRONTIER_LIMIT: usize = 500;
+pub(super) const FRONTIER_LIMIT: usize = 500;
 
 /// How many events of history we fetch that no user asked for. Anyone can push an ancient event.
 pub(crate) const MOST_UNASKED: u64 = 2000;
@@ -325,6 +325,7 @@ impl Engine {
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
+        self.hand_backlog_to_backfill(participation)?;
         // The end of a resync does the same.
         if is_whole && !self.join.is_partial() {
             self.replace_estimates(earlier_pages)?;
@@ -381,7 +382,7 @@ impl Engine {
 
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added
     /// there any more, since it would come before its ancestors.
-    fn depth_reached(&mut self, participation: u32) -> Result<u64> {
+    pub(super) fn depth_reached(&mut self, participation: u32) -> Result<u64> {
         let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, _)| gap.oldest) else {
             return Ok(0);
         };

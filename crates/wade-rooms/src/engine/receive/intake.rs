@@ -386,6 +386,7 @@ impl Engine {
             self.pending.release_waiters(event.id());
             if self.may_be_a_members(event)? {
                 self.keep_as_history(event)?;
+                self.add_to_backlog(event)?;
             }
         } else if meta.supplied_state.is_some()
             // An earlier participation may have left us the state there, and no peer can add to that.
@@ -429,6 +430,7 @@ impl Engine {
     fn is_backlog(&self, event: &Event, meta: &EventMeta) -> bool {
         let (asked_about, us) = (&self.pending.boundary_events, &self.identity.server_name);
         asked_about.len() >= STATES_FOR_A_BACKLOG
+            && self.backlog_has_room()
             && !asked_about.contains_key(event.id())
             && self.log.join_boundary().is_after(event)
             && event.depth() + BESIDE_THE_JOIN < self.log.join_boundary().depth
