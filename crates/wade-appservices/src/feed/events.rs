@@ -9,7 +9,7 @@ use std::{
 use ruma::{api::Direction, serde::Raw};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use wade_graph::{Event, EventIndex, Graph, Membership, RoomState, State};
+use wade_graph::{Event, EventIndex, Graph, Lookup, Membership, RoomState, State};
 use wade_limits::sizes;
 use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Result, View};
 use wade_store::StreamPosition;
@@ -146,27 +146,62 @@ impl<'a> Window<'a> {
     /// A bridge that ignores the notice still takes those into its copy of the state, and is given
     /// [made-up](MadeUp) events for the rest.
     fn add_withdrawals(&self, step: &mut Step) -> Result<Vec<EventIndex>> {
-        let (view, mut standing) = (&self.view, Vec::new());
-        if self.start.map_or(0, |mark| mark.withdrawals) == self.end.withdrawals {
-            return Ok(standing);
-        }
+        let (view, state, mut standing) = (&self.view, self.end.state, Vec::new());
         let now = view.store().moment(self.positions.end);
-        for id in view.withdrawn(self.positions.start, self.positions.end)? {
-            if let Some(event) = view.to_be_redacted(&id, self.end.state)? {
-                step.push(Section::Events, raw(&MadeUp::redaction(&event, self.end.log_end, now)));
-            }
-            if let Some(event) = view.find(&id)?
-                && let Some(slot) = event.slot()
-            {
-                match self.end.state.known().get(view, slot)? {
-                    Some(entry) => standing.push(entry.event),
-                    None => step.push(Section::Events, raw(&MadeUp::emptied(&event, now))),
+        let mut to_replace = self.left_unreplaced()?;
+        if self.start.map_or(0, |mark| mark.withdrawals) != self.end.withdrawals {
+            for id in view.withdrawn(self.positions.start, self.positions.end)? {
+                // A client fetches an event anew if it comes back. A bridge has deleted it for good.
+                if let Some(event) = view.to_be_redacted(&id, state)?
+                    && !view.awaits_its_verdict(&event, state)?
+                {
+                    step.push(
+                        Section::Events,
+                        raw(&MadeUp::redaction(&event, self.end.log_end, now)),
+                    );
                 }
+                let notice = serde_json::json!({ "room_id": view.id(), "event_id": id });
+                step.push(Section::Withdrawn, raw(&notice));
+                to_replace.extend(view.find(&id)?.map(|event| event.index));
             }
-            let notice = serde_json::json!({ "room_id": view.id(), "event_id": id });
-            step.push(Section::Withdrawn, raw(&notice));
+        }
+        for event in to_replace {
+            let event = view.event(event)?;
+            match self.in_place_of(&event, state)? {
+                Some(Lookup::Found(entry)) => standing.push(entry.event),
+                Some(Lookup::Absent) => {
+                    step.push(Section::Events, raw(&MadeUp::emptied(&event, now)))
+                }
+                Some(Lookup::Unknown) | None => {}
+            }
         }
         Ok(standing)
+    }
+
+    /// What `state` has in a withdrawn event's slot. A partial one keeps rejected events until it is full.
+    fn in_place_of(&self, event: &Event, state: RoomState) -> Result<Option<Lookup>> {
+        let Some(slot) = event.slot() else { return Ok(None) };
+        Ok(Some(match state.lookup(&self.view, slot)? {
+            Lookup::Found(it) if state.is_partial() && self.view.meta(it.event)?.is_rejected() => {
+                Lookup::Unknown
+            }
+            known => known,
+        }))
+    }
+
+    /// If the state turns full here, the withdrawn events for which the partial one had no replacement.
+    fn left_unreplaced(&self) -> Result<BTreeSet<EventIndex>> {
+        let mut events = BTreeSet::new();
+        let turns_full = |start: &Mark| start.state.is_partial() && !self.end.state.is_partial();
+        let Some(start) = self.start.filter(turns_full) else { return Ok(events) };
+        for id in self.view.withdrawn(StreamPosition(0), self.positions.start)? {
+            if let Some(event) = self.view.find(&id)?
+                && matches!(self.in_place_of(&event, start.state)?, Some(Lookup::Unknown))
+            {
+                events.insert(event.index);
+            }
+        }
+        Ok(events)
     }
 
     /// Those of some state events that came without a row in this window's timeline.

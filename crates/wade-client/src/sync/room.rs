@@ -1,6 +1,6 @@
 //! One room's entry.
 
-use ruma::OwnedEventId;
+use ruma::{EventId, OwnedEventId};
 use wade_account_data::IgnoredUsers;
 use wade_graph::{Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
@@ -216,7 +216,20 @@ pub(super) fn left(
         }
         timeline.entries.extend(entry);
     }
-    window.entry(timeline, state, window.withdrawn(ask.position(), now)?, now)
+    let mut withdrawn = Vec::new();
+    for id in window.withdrawn(ask.position(), now)? {
+        if came_before(view, &id, record.departure)? {
+            withdrawn.push(id);
+        }
+    }
+    window.entry(timeline, state, withdrawn, now)
+}
+
+/// A correction says who sent an event, and may repeat state. So it is not for those who had gone.
+fn came_before(view: &View, id: &EventId, departure: Option<Mark>) -> Result<bool> {
+    let (Some(event), Some(departure)) = (view.find(id)?, departure) else { return Ok(false) };
+    let meta = view.meta(event.index)?;
+    Ok(meta.shown_early.into_iter().chain(meta.log_index).any(|row| row < departure.log_end))
 }
 
 impl Window<'_> {

@@ -265,6 +265,21 @@ fn a_boundary_event_that_nobody_vouches_for_holds_up_only_its_descendants() {
 }
 
 #[test]
+fn it_awaits_its_verdict_meanwhile_so_no_bridge_is_made_to_delete_it() {
+    let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "old"}));
+    let (story, mut server, boundary_event) = set_aside(name);
+    let awaits_it = |server: &Server| {
+        let view = server.view();
+        let event = view.find(&boundary_event).unwrap().unwrap();
+        view.awaits_its_verdict(&event, view.status().state).unwrap()
+    };
+    assert!(awaits_it(&server));
+
+    server.supply_state(&story.model, &boundary_event);
+    assert!(!awaits_it(&server));
+}
+
+#[test]
 fn if_it_is_a_message_that_the_current_state_allows_it_stays_in_the_timeline() {
     let (story, mut server, boundary_event) = set_aside(message(MALLORY, "old"));
 

@@ -7,8 +7,11 @@ use std::sync::Arc;
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
 use serde::Serialize;
 use serde_json::{Value, json};
-use wade_graph::{Event, RoomState};
-use wade_store::{Moment, rooms::Display};
+use wade_graph::{Event, Membership, RoomState};
+use wade_store::{
+    Moment,
+    rooms::{Display, Verdict},
+};
 
 use crate::{LogIndex, Result, View};
 
@@ -72,11 +75,23 @@ fn base(prefix: &str, about: &Event, Moment { position, run }: Moment) -> Value 
 impl View {
     /// The event with this ID, if it was withdrawn and a client is to redact it. That cannot be undone,
     /// so one that is back is spared, and so is one that counts in `state` though it is hidden.
+    /// A rejected one stays in a partial state until that is full, and does not count.
     pub fn to_be_redacted(&self, id: &EventId, state: RoomState) -> Result<Option<Arc<Event>>> {
         let Some(event) = self.find(id)? else { return Ok(None) };
         let standing = event.slot().map(|slot| state.known().get(self, slot)).transpose()?;
-        let counts = standing.flatten().is_some_and(|entry| entry.event == event.index);
+        let counts = standing.flatten().is_some_and(|entry| entry.event == event.index)
+            && !self.meta(event.index)?.is_rejected();
         Ok((!counts && self.log_entry(event.index)?.is_none()).then_some(event))
+    }
+
+    /// Whether a withdrawn event has passed its only check, and is hidden just until somebody supplies
+    /// the state before it. A banned sender has not the benefit of that doubt.
+    pub fn awaits_its_verdict(&self, event: &Event, state: RoomState) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        Ok(meta.under_full_state.is_none()
+            && !meta.fails_auth_events
+            && meta.provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Accepted)
+            && state.known_membership(self, event.sender())? != Some(Membership::Ban))
     }
 
     /// A client may send a receipt for a made-up redaction. That stands for the event before it.

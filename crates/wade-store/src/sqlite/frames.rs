@@ -35,9 +35,9 @@ pub(super) fn is_sound(sum_before: [u8; SUM], header: [u8; HEADER], page: &[u8])
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, os::unix::fs::FileExt};
+    use std::{fs, os::unix::fs::FileExt, thread};
 
-    use crate::{Database, Error, Sqlite, Value};
+    use crate::{Database, Error, Sqlite, Transaction, Value};
 
     const READ: &str = "SELECT text FROM notes WHERE id = 0";
     const WRITE: &str = "INSERT OR REPLACE INTO notes VALUES (?1, ?2)";
@@ -64,6 +64,39 @@ mod tests {
         // The writer has the sound page in its cache.
         crate::read_slowly_on_this_thread();
         assert!(matches!(database.query(READ, &[]), Err(Error::Damaged(_))));
+    }
+
+    #[test]
+    fn savepoints_and_checkpoints_beside_a_reader_leave_every_sum_sound() {
+        let (_folder, database) = with_notes();
+        let fill = |to: &mut dyn Transaction, notes: i64, letter: &str| {
+            let note = |id| [Value::Integer(id), letter.repeat(3000).as_str().into()];
+            (0..notes).try_for_each(|id| to.execute(WRITE, &note(id)))
+        };
+        let write = || {
+            // 1,500 notes outgrow the cache, so they reach the log before the commit.
+            for (before, undone, after) in
+                [(0, 1500, 1), (1500, 1500, 1), (1, 1500, 1500), (1500, 3000, 0), (1, 1, 1)]
+            {
+                database.transaction(&mut |to| {
+                    fill(to, before, "a")?;
+                    to.execute("SAVEPOINT batch", &[])?;
+                    ["b", "c"].into_iter().try_for_each(|letter| fill(to, undone, letter))?;
+                    to.execute("ROLLBACK TO SAVEPOINT batch", &[])?;
+                    fill(to, after, "d")
+                })?;
+            }
+            database.reclaim()
+        };
+        thread::scope(|scope| {
+            let writer = scope.spawn(write);
+            crate::read_slowly_on_this_thread();
+            while !writer.is_finished() {
+                let undone = "SELECT id FROM notes WHERE text LIKE '%b' OR text LIKE '%c'";
+                assert!(database.query(undone, &[]).unwrap().is_empty());
+            }
+            writer.join().unwrap().unwrap();
+        });
     }
 
     #[test]

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use super::{Scene, acting_as};
 use crate::{
+    disks::{copy_disk, go_back_to},
     harness::{Puppet, escape, eventually, texts},
     joining::{Pen, pdu, promote, public_room, push},
 };
@@ -154,6 +155,75 @@ async fn under_partial_state_it_is_sent_events_at_once_and_is_later_told_what_is
     let later = bridge.receives_event(&olive.say(&room, "Welcome").await).await;
     assert_eq!(later["unsigned"][PARTIAL], Value::Null);
     assert_eq!(bridge.messages(), ["Welcome"], "what came before the join is history");
+}
+
+#[tokio::test]
+async fn a_forgery_that_is_withdrawn_before_the_state_is_full_is_put_right_too() {
+    let scene = Scene::new("").await;
+    let Scene { world, server, bridge, bot, .. } = &scene;
+    let ((hub, gate), rogue, peer) =
+        tokio::join!(world.gated_wade(), Puppet::new(world), Puppet::new(world));
+    let (olive, room) = public_room(&hub).await;
+    let slow = Pen::of(&peer, &hub, &olive, &room).await.at_depth(12);
+    let late = slow.message("Late", &olive.say(&room, "Welcome").await);
+    let reply = slow.message("Reply", late.id().as_str());
+    rogue.join(&room, hub.name()).await;
+    promote(&olive, &room, rogue.user().as_str()).await;
+    let pen = Pen::forging(&rogue.identity, rogue.user().as_str(), &olive, &room).await;
+    olive.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
+    for _ in 0..6 {
+        olive.say(&room, "Meanwhile").await;
+    }
+    gate.hold("/state");
+    bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
+    let parent = bot.put(&format!("/rooms/{room}/send/m.room.message/1"), json!({})).await;
+    let spam = json!({ "name": "Spam" });
+    let forged = pen.at_depth(2000).event("m.room.name", Some(""), spam, &parent.text("event_id"));
+    push(&rogue, server, &[pdu(&forged)]).await.ok();
+    bridge.receives_event(forged.id().as_str()).await;
+    // The state before this one is not to be had, so the room stays partial.
+    push(&peer, server, &[pdu(&reply)]).await.ok();
+    bridge.receives_event(reply.id().as_str()).await;
+    gate.release();
+    bridge
+        .receives("org.riverbendcommons.withdrawn", |it| it["event_id"] == forged.id().as_str())
+        .await;
+
+    for to in [&hub, server] {
+        push(&peer, to, &[pdu(&late), pdu(&reply)]).await.ok();
+    }
+    bot.get(&format!("/rooms/{room}/state")).await.ok();
+    // The first may be in one step with the correction, and before it.
+    for text in ["Next", "Last"] {
+        bridge.receives_event(&olive.say(&room, text).await).await;
+    }
+
+    let events = Value::from(bridge.all("events"));
+    assert_eq!(texts(&events, "/content/name"), ["Spam", "Workshop"]);
+    assert_eq!(texts(&events, "/redacts"), [forged.id().as_str()]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: after an old disk a bridge is sent a message again")]
+async fn it_is_not_sent_again_what_comes_back_after_an_old_disk() {
+    let mut scene = Scene::new("").await;
+    let hub = scene.world.wade().await;
+    let (olive, room) = public_room(&hub).await;
+    scene.bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
+    scene.bot.get(&format!("/rooms/{room}/state")).await.ok();
+    let copy = copy_disk(&scene.world, &mut scene.server).await;
+    let once = olive.say(&room, "Once").await;
+    let path = format!("/rooms/{room}/event/{}", escape(&once));
+    scene.bridge.receives_event(&once).await;
+
+    go_back_to(&copy, &mut scene.server).await;
+
+    scene.bridge.receives_event(&olive.say(&room, "Next").await).await;
+    let is_back = async || scene.bot.get(&path).await.status == 200;
+    eventually("the message is back", async || is_back().await.then_some(())).await;
+    scene.bridge.receives_event(&olive.say(&room, "Last").await).await;
+    let times = scene.bridge.messages().iter().filter(|text| *text == "Once").count();
+    assert!(times == 1, "known issue: after an old disk a bridge is sent a message again");
 }
 
 #[tokio::test]

@@ -1,9 +1,16 @@
 //! A client whose token was lost with a disk carries on (ruling 15).
 
+use std::time::{Duration, SystemTime};
+
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
+use wade_graph::{Citations, Draft, RoomVersion};
 
 use super::{copy_disk, go_back_to};
-use crate::harness::{Gate, Server, User, World, escape, eventually, texts};
+use crate::{
+    harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
+    joining::{pdu, push},
+};
 
 /// Bob's server has gone back to before "One", "Two" and a topic, which he was shown, and "Unseen".
 /// The hub has them all, and is out of reach.
@@ -107,6 +114,46 @@ async fn what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeli
     assert_eq!(texts(&entry["state"]["events"], "/content/topic"), ["Later"]);
     assert_eq!(gap, ["Unseen", "Two", "One"]);
     scene.goes_on_as_usual().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a postdated event that comes back late is shown twice")]
+async fn nor_if_a_fast_clock_has_dated_it() {
+    let world = World::new();
+    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    peer.join(&room, server.name()).await;
+    let (state, user) = (ada.state(&room).await, peer.user());
+    let cited = [("m.room.power_levels", ""), ("m.room.member", user.as_str())];
+    let cited = cited.map(|(kind, key)| state[&(kind.into(), key.into())].parse().unwrap());
+    let in_an_hour = SystemTime::now() + Duration::from_hours(1);
+    let citations = Citations {
+        prev_events: vec![ada.say(&room, "Welcome").await.parse().unwrap()],
+        auth_events: cited.into(),
+        depth: 100,
+        origin_server_ts: MilliSecondsSinceUnixEpoch::from_system_time(in_an_hour).unwrap(),
+    };
+    let content = serde_json::from_value(json!({ "body": "Once" })).unwrap();
+    let draft = Draft { sender: user, kind: "m.room.message".into(), state_key: None, content };
+    let message = draft
+        .sign(RoomVersion::V12, room.as_str().try_into().ok(), &citations, &peer.identity)
+        .unwrap();
+    let copy = copy_disk(&world, &mut server).await;
+    let mut token = ada.token_now().await;
+    let mut shown = Vec::new();
+    for is_again in [false, true] {
+        if is_again {
+            go_back_to(&copy, &mut server).await;
+            token = ada.sync(Some(&token)).await["next_batch"].as_str().unwrap().to_owned();
+        }
+        push(&peer, &server, &[pdu(&message)]).await.ok();
+        ada.sees(&room, message.id().as_str()).await;
+        let sync = ada.sync(Some(&token)).await;
+        token = sync["next_batch"].as_str().unwrap().to_owned();
+        shown.extend(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body"));
+    }
+    assert!(shown.len() < 2, "known issue: a postdated event that comes back late is shown twice");
 }
 
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.

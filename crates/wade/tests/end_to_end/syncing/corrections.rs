@@ -293,6 +293,37 @@ async fn a_client_gets_back_what_it_redacted_on_the_word_of_a_withdrawn_event() 
 }
 
 #[tokio::test]
+async fn a_correction_tells_nothing_of_later_times_to_a_user_who_has_gone() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let user = rogue.puppet.user();
+    let pen = Pen::forging(&rogue.puppet.identity, user.as_str(), &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": user })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    let dan = newcomer.user("dan").await;
+    for member in [&bob, &dan] {
+        member.join(&room, hub.name()).await;
+    }
+    let mut departed = Follower::lazy(&dan, &room);
+    departed.sync().await;
+    dan.leave(&room).await;
+    departed.sync().await;
+
+    let secret = ada.set_topic(&room, "Secret").await;
+    until_held(&bob, &room, &secret).await;
+    let content = json!({ "redacts": secret });
+    let forged = pen.at_depth(2000).event("m.room.redaction", None, content, &secret);
+    push(&rogue.puppet, &newcomer, &[pdu(&forged)]).await.ok();
+    until_held(&bob, &room, forged.id().as_str()).await;
+    departed.sync().await;
+    gate.release();
+    bob.state(&room).await;
+
+    let entry = departed.sync().await.to_string();
+    assert!(!entry.contains("Secret") && !entry.contains(user.as_str()), "{entry}");
+}
+
+#[tokio::test]
 async fn what_was_shown_only_in_a_lost_time_is_redacted_when_it_comes_back_rejected() {
     let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;

@@ -1,5 +1,7 @@
 //! After a restart, users wait to learn whether their server has lost anything, and for no more.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use crate::{
@@ -27,6 +29,27 @@ async fn a_send_does_not_wait_for_a_backlog_in_which_nothing_is_ours() {
     home.logs("caught up").await;
     [&gate, &homes_gate].into_iter().for_each(|gate| gate.release());
     bob.sees(&room, &missed).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: one silent peer holds up the first send after a start")]
+async fn a_send_does_not_wait_for_a_silent_peer() {
+    let world = World::new();
+    let (hub, (far, gate), mut home) = tokio::join!(world.wade(), world.gated_wade(), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), far.user("cleo"));
+    for user in [&cleo, &bob] {
+        user.join(&room, hub.name()).await;
+    }
+    converge(&bob, &ada, &room).await;
+    gate.hold("/");
+
+    let began = Instant::now();
+    home.crash_and_restart().await;
+    bob.say(&room, "I am back").await;
+
+    let is_prompt = began.elapsed() < Duration::from_secs(1);
+    assert!(is_prompt, "known issue: one silent peer holds up the first send after a start");
 }
 
 #[tokio::test]
