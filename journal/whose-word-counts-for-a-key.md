@@ -110,7 +110,7 @@ Three cures were weighed for a dead server whose key no living witness has.
 
 | | |
 |---|---|
-| Ask the moderators of whom our state has no member event | Built. The power levels trust them already, and their joins may lie behind the dead server's events. |
+| Ask the moderators of whom our state has no member event | Built, [for public rooms](bugs/an-outsider-in-the-power-levels-vouched-for-keys.md). The power levels trust them already, and their joins may lie behind the dead server's events. |
 | Let members carry a moderator's signature | Built. Whoever answers a key query signs the documents. In its rounds of repair a server asks each moderator's for those of the servers with power, and of all in a room of up to 128. It passes them on, and they count as that witness's word, under the same rules. |
 | Bind the key into the join, or into the power levels | Not built. A forged join would carry a forged key. No rule protects a field of the power levels from a lesser moderator, redaction removes it, and Synapse would not write it. |
 

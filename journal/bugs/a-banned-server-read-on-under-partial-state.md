@@ -9,3 +9,4 @@
 **The test.** `a_server_whose_last_user_is_banned_under_partial_state_reads_no_more`.
 
 **The cost.** In a room that is not public or whose history is not shared, a server that does have another member gets those messages only by repair, once our state is full.
+In a quiet room that took 2 s for a Wade server, and 28 s for a plain one.

@@ -11,12 +11,11 @@ true room, or could not join it. And where a true join did succeed, its resident
   must then overturn our join, or it is refused.
 - An unproven create event falls to a proven one. A room cannot change its version, so at a first join with an unproven create event we ask the
   server in the room's ID for a template of that version alone, and give up if it knows another.
-- The resident of a later join becomes a witness, and the supplied states are checked again. That is only if they have unproven events, since
-  anybody who may invite can become a resident.
 
 **The tests.** `the_acl_of_a_made_up_state_does_not_keep_the_true_room_out`, `a_true_join_overturns_a_false_create_event`,
-`a_false_create_event_of_another_room_version_is_refused_on_the_creators_word`, `a_later_resident_is_a_witness_against_what_the_first_one_made_up`.
+`a_false_create_event_of_another_room_version_is_refused_on_the_creators_word`.
 
 **The cost.** If a room's founder has lost its key, a server that the ACL denies can still send our users invites, and a first join takes up to 2 s more.
 
 **What is left.** A false create event of another version, if the creator's server is silent at the time. Only deleting the room undoes that.
+And a later resident strikes out nothing unless it overturns our join. Making it a witness [let any member take a room over](an-invite-made-a-member-a-witness.md).

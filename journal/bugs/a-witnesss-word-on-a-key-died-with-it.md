@@ -4,7 +4,7 @@
 
 **The cause.** We asked only living witnesses that our state had as members.
 
-**The fix.** Members carry moderators' signatures on key documents, and moderators without a member event are asked too. See [the decision](../whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it).
+**The fix.** Members carry moderators' signatures on key documents, and in a public room moderators without a member event are asked too. See [the decision](../whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it).
 
 **The tests.** `a_moderators_word_on_a_key_outlives_it_with_a_member`, `a_moderator_whose_join_we_cannot_count_yet_is_asked_for_keys`,
 `a_member_can_carry_a_moderators_word_on_a_key_and_cannot_make_it_up`.

@@ -7,7 +7,9 @@
 use std::collections::HashSet;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use wade_rooms::{MAX_CHOSEN, MAX_MODERATORS, Result, Room, View};
+use wade_rooms::{MAX_MODERATORS, Result, Room, View};
+
+const MAX_CHOSEN: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Witnesses {

@@ -81,7 +81,7 @@ pub use self::{
     status::{
         CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked,
     },
-    tuning::{MAX_CHOSEN, SMALL_STATE},
+    tuning::SMALL_STATE,
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,

@@ -504,11 +504,6 @@ impl Room {
         self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
     }
 
-    /// Has the `resident` of a later join heard as a witness on the states that we were supplied.
-    pub async fn add_witness(&self, resident: OwnedServerName) -> Result<()> {
-        self.update(move |engine| engine.add_witness(resident)).await
-    }
-
     /// `state` less the events that were found to be forged, and all that rests on them.
     pub async fn without_forgeries(&self, state: FullState) -> Result<FullState> {
         self.writer.call(move |engine| engine.without_forgeries(state.state()).map(full)).await

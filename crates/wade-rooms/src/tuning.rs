@@ -50,6 +50,3 @@ impl Tuning {
         parents_on_a_page: 1024,
     };
 }
-
-/// How many servers of a join's `via` are witnesses at most.
-pub const MAX_CHOSEN: usize = 6;

@@ -277,11 +277,7 @@ impl Remote {
             spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
 
-        if !is_first {
-            until_counted(&room, &join, resident.clone()).await?;
-            room.add_witness(resident).await?;
-        }
-        Ok(())
+        if is_first { Ok(()) } else { until_counted(&room, &join, resident).await }
     }
 
     /// A restricted join is not an event until the authorizing server has signed it too.

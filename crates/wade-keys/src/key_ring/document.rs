@@ -19,6 +19,9 @@ use super::key::{Key, Validity};
 /// No key is believed for longer than this without being fetched again.
 const MAX_VALIDITY: Duration = Duration::from_hours(7 * 24);
 
+/// How much later than we another server may have been given the same document.
+const MAX_LEAD: Duration = Duration::from_hours(24);
+
 pub(super) const MAX_DOCUMENT_BYTES: usize = 32 * 1024;
 
 /// How many keys are held for one server. An honest one has had a few.
@@ -112,6 +115,19 @@ pub(super) fn publish(
     };
     let json = to_raw_value(&fields).expect("the fields are plain data");
     countersign(&json, identity).expect("the fields are canonical JSON")
+}
+
+/// Whether `copy` says what `original` says, and for hardly longer.
+pub(super) fn repeats(copy: &RawValue, original: &RawValue) -> bool {
+    let read = |json: &RawValue| {
+        let mut object: serde_json::Map<_, _> = serde_json::from_str(json.get()).ok()?;
+        object.remove("signatures");
+        let until = Duration::from_millis(object.remove("valid_until_ts")?.as_u64()?);
+        Some((object, until))
+    };
+    read(copy).zip(read(original)).is_some_and(|((copy, claimed), (original, until))| {
+        copy == original && claimed <= until + MAX_LEAD
+    })
 }
 
 /// `json` with our signature added.

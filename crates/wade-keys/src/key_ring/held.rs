@@ -15,7 +15,7 @@ use wade_graph::{Identity, VerifyKey};
 use wade_protocol::Extensions;
 
 use super::{
-    document::{Document, MAX_KEYS},
+    document::{Document, MAX_KEYS, repeats},
     key::{Key, Validity},
     testimony::{Account, Testimony},
 };
@@ -162,12 +162,11 @@ impl HeldKeys {
             && self.endorsements.iter().all(|(by, _)| by != server)
     }
 
-    /// We shall sign `document` too, so it may have no key that its owner has not given us.
+    /// We shall sign `document` too, so it may say only what its owner has last told us.
     pub(super) fn add_endorsement(&mut self, by: &ServerName, document: Document) {
-        let is_known = |key| self.owners_keys().any(|own| own.is(key));
         if self.wants_endorsement_by(by)
             && document.json.get().len() <= MAX_ENDORSEMENT_BYTES
-            && document.keys.iter().all(is_known)
+            && self.documents.first().is_some_and(|(_, ours)| repeats(&document.json, ours))
         {
             self.endorsements.insert(0, (by.to_owned(), document.json));
             self.endorsements.truncate(MAX_ENDORSEMENTS);
@@ -209,6 +208,9 @@ impl HeldKeys {
     pub(super) fn learn_from_owner(&mut self, document: Document) {
         let in_use = document.keys.iter().filter(|key| !key.validity.is_retired());
         let ids: Vec<_> = in_use.map(|key| key.id.clone()).collect();
+        // Those that have expired or are out of date are collected anew.
+        let is_current = self.is_current(Timestamp::now());
+        self.endorsements.retain(|(_, json)| is_current && repeats(json, &document.json));
         self.documents.retain(|(other, _)| *other != ids);
         self.documents.insert(0, (ids, document.json));
         self.documents.truncate(MAX_DOCUMENTS);
@@ -216,12 +218,6 @@ impl HeldKeys {
             > MAX_DOCUMENTS_BYTES
         {
             self.documents.pop();
-        }
-        if !self.is_current(Timestamp::now())
-            || document.keys.iter().any(|key| !self.owners_keys().any(|own| own.is(key)))
-        {
-            // They have expired or lack a key, and are collected anew.
-            self.endorsements.clear();
         }
         (self.countersigned, self.extensions) = (OnceLock::new(), document.extensions);
 

@@ -26,9 +26,13 @@ impl View {
     }
 
     /// The servers of moderators of whom our state has no member event. Their joins may lie behind
-    /// events that only their own word on a key can verify.
+    /// events that only their own word on a key can verify. In a public room they could become
+    /// witnesses by joining. In any other they are outsiders.
     pub fn unseen_moderators_servers(&self) -> Result<Vec<OwnedServerName>> {
         let mut servers = Vec::new();
+        if !self.is_public()? {
+            return Ok(servers);
+        }
         for user in self.moderators()? {
             let server = user.server_name();
             if servers.len() < MAX_MODERATORS

@@ -3,12 +3,15 @@
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use axum::{Json, Router, body::Bytes};
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, room_id};
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt, room_id};
 use serde_json::json;
 use tokio::{sync::Notify, time};
 use wade_graph::Identity;
 
-use super::{GRACE, KeyUse, World, document, event_in, identity, name, via, witnesses};
+use super::{
+    DAY, Document, GRACE, Key, KeyQuery, KeyUse, Validity, World, caller, countersign, document,
+    event_in, identity, name, publish, via, witnesses,
+};
 use crate::Witnesses;
 
 const LIARS: [&str; 5] = ["liar0", "liar1", "liar2", "liar3", "liar4"];
@@ -173,7 +176,7 @@ async fn a_member_can_carry_a_moderators_word_on_a_key_and_cannot_make_it_up() {
     for (signer, counts) in signers {
         let mut world = World::new();
         world.owner(&moderator).await;
-        let carried = super::countersign(&super::document(&dead), &signer);
+        let carried = countersign(&document(&dead), &signer);
         world.answering("member", serde_json::json!({ "server_keys": [carried] })).await;
         let ring = world.ring().await;
         assert!(ring.proves_new(&moderator, &via(&[])).await);
@@ -181,5 +184,43 @@ async fn a_member_can_carry_a_moderators_word_on_a_key_and_cannot_make_it_up() {
         let witnesses = via(&["moderator"]).carried_by(&name("member"));
 
         assert_eq!(ring.proves_new(&dead, &witnesses).await, counts);
+    }
+}
+
+/// Anybody can be a moderator of some room, and what we pass on counts as our word in every other.
+#[tokio::test]
+async fn a_moderator_cannot_have_us_sign_what_a_thief_has_made_with_a_stolen_key() {
+    let (old, new) = (identity("alice", "old", 1), identity("alice", "new", 2));
+    let (moderator, now) = (identity("moderator", "1", 3), Timestamp::now());
+    let retired =
+        Key { id: old.key_id(), key: old.verify_key(), validity: Validity::Retired { at: now } };
+    let current = |at| publish(&new, vec![retired.clone()], &[].into(), at);
+    // A document's validity is cut to a week when it is read, but it is passed on as it is.
+    let in_days = |days| Timestamp(now.0 + UInt::from(days * DAY));
+    let offers = [
+        (document(&old), false),
+        (current(in_days(30)), false),
+        (current(Timestamp(now.0 + UInt::from(DAY / 2))), true),
+    ];
+    for (offer, is_passed_on) in offers {
+        let mut world = World::new();
+        world.answering("alice", json!(current(now))).await;
+        let answer = json!(document(&moderator));
+        let endorsed = json!({ "server_keys": [countersign(&offer, &moderator)] });
+        let router = Router::new()
+            .route("/_matrix/key/v2/query", axum::routing::post(async || Json(endorsed)))
+            .fallback(async || Json(answer));
+        world.host("moderator", router).await;
+        let ring = world.ring().await;
+        for signer in [&new, &moderator] {
+            assert!(ring.proves_new(signer, &via(&[])).await);
+        }
+
+        ring.collect_endorsements(name("moderator"), [name("alice")]).await;
+
+        let query = KeyQuery { server: name("alice"), keys: vec![(None, now)] };
+        let given = ring.notarize(vec![query], caller()).await.unwrap();
+        let given = given.iter().filter_map(|it| Document::check(it.json(), now));
+        assert_eq!(given.count(), 1 + usize::from(is_passed_on));
     }
 }

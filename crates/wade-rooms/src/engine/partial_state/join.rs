@@ -14,7 +14,7 @@ use wade_store::{
 };
 
 use crate::{
-    Error, MAX_CHOSEN, NeededAs, Result, Resync,
+    Error, NeededAs, Result, Resync,
     cache::ReadCache,
     engine::{
         Engine,
@@ -65,7 +65,7 @@ struct PartialJoin {
 
 /// How the present participation began, and how far its resync has come.
 pub(crate) struct Join {
-    /// The resident, and then the other servers that the user named or that a later user joined through.
+    /// The resident, and then the other servers that the user named.
     via: Saved<Arc<[OwnedServerName]>>,
     /// `Some` exactly while the state is partial.
     partial: Saved<Option<PartialJoin>>,
@@ -214,23 +214,6 @@ impl Engine {
         self.announce()?;
         self.announced.doubted_end = None;
         self.outlast_own_leave(&join)
-    }
-
-    /// See [`crate::Room::add_witness`]. Only a witness can strike out an unproven event. For all else
-    /// it is enough to be heard as a stranger, and whoever may invite should not gain more by that.
-    pub(crate) fn add_witness(&mut self, resident: OwnedServerName) {
-        let mut via = self.join.via.to_vec();
-        let has_unproven = self.unproven.all.len() > self.unproven.unlisted.len();
-        if has_unproven && !via.is_empty() && !via.iter().take(MAX_CHOSEN).any(|it| *it == resident)
-        {
-            via.retain(|server| *server != resident);
-            via.truncate(MAX_CHOSEN - 1);
-            via.push(resident);
-            *self.join.via = via.into();
-            for event in self.supplied.at().clone() {
-                self.supplied.check(event, &self.identity.server_name);
-            }
-        }
     }
 
     pub(crate) fn has_had_full_state(&self) -> bool {

@@ -2,11 +2,11 @@
 
 use ruma::api::federation::discovery::get_remote_server_keys_batch::v2::Request;
 use serde_json::json;
-use wade_graph::{Identity, Verified};
+use wade_graph::{Identity, RoomVersion, Verified};
 
 use super::planted_keys::{invented_for, vouch_for};
 use crate::{
-    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually},
+    harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually, key_document},
     joining::{Pen, converge, has_membership, pdu, promote, push},
 };
 
@@ -259,4 +259,59 @@ async fn a_moderator_whose_join_we_cannot_count_yet_is_asked_for_keys() {
     push(&Puppet::in_place_of(&scene.world, &scene.rogue), &scene.hub, &[pdu(&join)]).await.ok();
 
     has_membership(&scene.ada, &scene.room, &scene.dan, "join").await;
+}
+
+/// Whoever may invite can become a resident, by keeping the invite from the room.
+#[tokio::test]
+async fn a_member_gains_no_word_on_keys_by_having_a_second_user_join_through_it() {
+    let mut scene = Scene::new().await;
+    let (resident, _gate, rex) = scene.move_to_another_room(true).await;
+    let Scene { world, room, hub, rogue, ada, mallory, .. } = &scene;
+    let mut gone = world.wade().await;
+    let (grace, invented) = (gone.user("grace").await, invented_for(&gone));
+    gone.kill();
+    let levels = json!({ "users": { &grace.id: 100 }, "invite": 0 });
+    rex.set_state(room, "m.room.power_levels", levels).await;
+    ada.join(room, resident.name()).await;
+    converge(ada, &rex, room).await;
+    let (fay, parent) = (hub.user("fay").await, ada.say(room, "Hello").await);
+    mallory.sees(room, &parent).await;
+    let (key, invite) = (rogue.identity(), json!({ "membership": "invite" }));
+    let pen = Pen::forging(&key, &mallory.id, ada, room).await;
+    let invite = pen.event("m.room.member", Some(&fay.id), invite, &parent);
+    let target = format!("/_matrix/federation/v2/invite/{room}/{}", escape(invite.id().as_str()));
+    let body = json!({ "room_version": "12", "event": pdu(&invite), "invite_room_state": [] });
+    Puppet::in_place_of(world, rogue).put(hub.name(), &target, body.to_string()).await.ok();
+    fay.join(room, rogue.name()).await;
+    scene.rogues_gate.invent("/key/v2/query", json!({ "server_keys": [key_document(&invented)] }));
+    let pen = Pen::forging(&invented, &grace.id, ada, room).await.citing_join_rules(ada).await;
+    let join = json!({ "membership": "join" });
+    let join = pen.event("m.room.member", Some(&grace.id), join, &parent);
+    let pen = Pen::forging(&invented, &grace.id, ada, room).await.also_citing(&join);
+    let takeover = json!({ "users": { &grace.id: 100, &mallory.id: 100 } });
+    let takeover = pen.event("m.room.power_levels", Some(""), takeover, join.id().as_str());
+
+    scene.is_not_taken(hub, ada, &[&takeover, &join]).await;
+}
+
+/// An upgrade copies the power levels, with a moderator who was kicked and an administrator who is dead.
+#[tokio::test]
+async fn one_who_could_not_even_join_is_not_asked() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, rogue, ada, mallory, dan, .. } = &scene;
+    let (outsider, its_gate) = world.gated(Speaks::PlainMatrix).await;
+    vouch_for(&its_gate, &[&scene.invented]);
+    let users = json!({ &dan.id: 100, format!("@wendy:{}", outsider.name()): 50 });
+    ada.set_state(room, "m.room.power_levels", json!({ "users": users, "invite": 0 })).await;
+    let parent = ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    let (key, membership) = (rogue.identity(), |it| json!({ "membership": it }));
+    let pen = Pen::forging(&key, &mallory.id, ada, room).await;
+    let invite = pen.event("m.room.member", Some(&dan.id), membership("invite"), &parent);
+    let invite = invite.countersigned(RoomVersion::V12, &scene.invented);
+    push(&Puppet::in_place_of(world, rogue), hub, &[pdu(&invite)]).await.ok();
+    has_membership(ada, room, dan, "invite").await;
+    let pen = scene.pen().await.citing_join_rules(ada).await;
+    let join = pen.event("m.room.member", Some(&dan.id), membership("join"), invite.id().as_str());
+
+    scene.is_not_taken(hub, ada, &[&join]).await;
 }
