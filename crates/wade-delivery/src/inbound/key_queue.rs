@@ -151,3 +151,6 @@ enum Wait {
     GoesOn,
     Over,
 }
+
+#[cfg(test)]
+mod tests;

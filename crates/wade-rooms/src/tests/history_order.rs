@@ -46,6 +46,24 @@ fn so_it_is_whatever_the_forks_and_the_clocks() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a first scroll has an event before its ancestor")]
+fn so_it_is_on_the_first_scroll() {
+    let is_in_order = |seed| {
+        let case = &Case::chosen(seed, &[]);
+        let (mut server, model) = comes_and_goes(case, Talk::WithWrongClocks);
+        let shown = scroll_back(&mut server, &model, &mut case.rng());
+        shown.iter().enumerate().all(|(place, id)| {
+            model[id].event.prev_events().iter().all(|parent| !shown[place..].contains(parent))
+        })
+    };
+
+    assert!(
+        (0..200).all(is_in_order),
+        "known issue: a first scroll has an event before its ancestor"
+    );
+}
+
+#[test]
 fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others() {
     let mut model = room();
     let mut server = ada_joins(&mut model);

@@ -217,6 +217,27 @@ fn refused_events_that_lead_nowhere_make_way_for_one_that_leads_somewhere() {
     assert!(server.shown(Display::Live).ends_with(&missed));
 }
 
+/// Its sender takes it for delivered, so it comes again only as a head that repair has fetched.
+#[test]
+fn a_refused_change_that_junk_has_displaced_counts_when_it_comes_again_after_a_long_gap() {
+    let (mut server, mut model, _folder) = room();
+    fill_quota(&mut server, &mut model, FOUNDER);
+    let mut refused = Vec::from_iter(
+        (0..10).map(|n| junk(&mut model, FOUNDER, "prev_events", &[invented(1_000_000 + n)])),
+    );
+    (0..200).for_each(|_| _ = model.add(message(FOUNDER, "missed")));
+    let change = model.add(topic(FOUNDER, "Soldering"));
+    refused.insert(1, model[&change].event.clone());
+    for event in refused {
+        assert!(matches!(server.offer(event, Arrival::Pushed), Err(Error::Busy)));
+    }
+
+    server.offer(model[&change].event.clone(), Arrival::Pushed).unwrap_err();
+    fetch(&mut server, &model, 200);
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}
+
 #[test]
 fn a_full_quota_takes_a_page_whose_parents_only_wait_for_their_turn() {
     let (mut server, mut model, _folder) = room();
@@ -361,6 +382,14 @@ fn a_backlog_that_is_pushed_after_a_join_costs_few_states_and_counts_once_it_is_
     let asked_about = server.engine.status().boundary_events.len();
     assert!(asked_about < 50, "{asked_about}");
     assert!(backlog.iter().all(|id| server.view().find(id).unwrap().is_some()));
+    let mut states = 0;
+    while let Some((id, _)) = server.engine.status().boundary_events.get_min() {
+        states += 1;
+        assert!(states < 50, "one state leads to another");
+        server.supply_state(&model, id);
+        server.fetch_all(&model);
+    }
+    assert!(!server.engine.status().state.is_partial());
     let merge = model.add_after(message(BOB, "Welcome back"), &[join, beside], &[]);
     server.push(&model, &merge);
     server.resync(&model);

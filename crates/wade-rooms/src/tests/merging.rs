@@ -115,7 +115,8 @@ fn a_change_on_a_branch_that_is_shallower_than_our_join_counts() {
     follow(&mut server, &model, model.number(&change));
     server.resync(&model);
     server.cite_on_a_witnesses_word(&mut model, &change);
-    server.restart();
 
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+    server.restart();
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
 }

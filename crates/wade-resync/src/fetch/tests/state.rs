@@ -133,6 +133,34 @@ fn each_of_many_servers_is_asked_for_the_first_state_within_minutes_even_after_a
     }
 }
 
+/// Whichever is left out may be the one server that knows the state.
+#[test]
+#[should_panic(expected = "known issue: silent servers are waited for one after another")]
+fn each_of_many_servers_is_asked_for_the_first_state_within_ten_minutes_though_they_are_silent() {
+    let names = Vec::from_iter((0..100).map(|number| format!("s{number}")));
+    let mut unasked = Vec::from_iter(names.iter().map(String::as_str));
+    let mut story = Story::joined_through(&["resident"], &unasked);
+    let (end, mut open) = (story.now + Duration::from_mins(10), Vec::new());
+
+    let mut effects = story.boundary_event("parent", "resident");
+    while story.now < end {
+        for effect in effects {
+            if let Effect::Ask(request) = effect {
+                unasked.retain(|name| request.server != *name);
+                open.push((story.now + request.timeout, request));
+            }
+        }
+        story.now += Duration::from_millis(250);
+        effects = story.step(Input::Woke);
+        for (_, request) in open.extract_if(.., |(due, _)| *due <= story.now).collect::<Vec<_>>() {
+            effects.extend(story.step(Input::Ended(request, Outcome::TimedOut)));
+        }
+    }
+
+    assert!(unasked.len() < names.len());
+    assert!(unasked.is_empty(), "known issue: silent servers are waited for one after another");
+}
+
 #[test]
 fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_event() {
     let mut story = Story::just_joined();

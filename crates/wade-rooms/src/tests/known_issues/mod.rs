@@ -1,8 +1,10 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail in one particular way.
 //! Once it passes, move it among the ordinary tests and delete the README's line.
 
+mod costs;
 mod history;
 mod loss;
+mod outlived_heads;
 mod privacy;
 mod state;
 mod timeline;
