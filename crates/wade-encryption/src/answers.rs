@@ -94,4 +94,16 @@ mod tests {
         holder.complete(0).await;
         assert_eq!([first.take().await.is_some(), second.take().await.is_some()], [false, true]);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: many answers crowd out a larger one")]
+    async fn sixty_hostile_answers_leave_room_for_a_larger_honest_one() {
+        let holder = AnswerBudget::new().holder();
+        let answer = |bytes| to_raw_value(&"x".repeat(bytes)).unwrap();
+        let honest = holder.hold(server_name!("honest.test"), answer(800_000));
+        let names = (0..60).map(|number| ServerName::parse(format!("s{number}.test")).unwrap());
+        let _hostile = Vec::from_iter(names.map(|name| holder.hold(&name, answer(450_000))));
+        holder.complete(0).await;
+        assert!(honest.take().await.is_some(), "known issue: many answers crowd out a larger one");
+    }
 }

@@ -160,4 +160,25 @@ mod tests {
         rooms.push(room(&[(0, 3_000)], 3_000));
         assert_eq!(choose(&rooms, u64::MAX, 1), Some((2, LogIndex(952))));
     }
+
+    /// The room has 60 MB of a budget of 100 MB, and uploads have grown to 90 MB.
+    #[test]
+    #[should_panic(expected = "known issue: uploads cost a room its history")]
+    fn no_room_pays_for_uploads() {
+        let chosen = choose(&[room(&[(0, 60_000)], 60_000)], 50_000_000, 150_000_000);
+        assert_eq!(chosen, None, "known issue: uploads cost a room its history");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: whoever fills many rooms lowers the others' shares")]
+    fn a_flood_costs_no_more_in_many_rooms_than_in_one() {
+        let payer = |flooded_rooms: u64| {
+            let rows = 180_000 / flooded_rooms;
+            let mut rooms = vec![room(&[(0, 20_000)], 20_000)];
+            rooms.extend((0..flooded_rooms).map(|_| room(&[(0, rows)], rows)));
+            choose(&rooms, 100_000_000, 200_000_000).unwrap().0
+        };
+        assert_eq!(payer(1), 1);
+        assert_ne!(payer(20), 0, "known issue: whoever fills many rooms lowers the others' shares");
+    }
 }

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use serde_json::json;
 use wade_lab_faults::{DiskModel, Machine, ServerSpec, Unsynced};
 
-use crate::harness::{Server, World, eventually, texts};
+use crate::harness::{Puppet, Server, World, eventually, texts};
 
 pub(super) async fn start_under_the_lab(lab: &Path, home: &Server) -> wade_lab_faults::Server {
     let command = home.command("serve");
@@ -97,4 +97,31 @@ async fn a_device_with_many_messages_waiting_can_sync_on_a_full_disk() {
     process.free_disk();
     let next = ada.get(&format!("/sync?since={}", sync["next_batch"].as_str().unwrap())).await.ok();
     assert!(texts(&next["to_device"]["events"], "/content/n").is_empty());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: with over 32 MiB waiting, a full disk stops a sync")]
+async fn so_can_one_with_any_amount_waiting() {
+    let world = World::on_sqlite();
+    let (home, peer) = (Server::new(&world), Puppet::new(&world).await);
+    let process = start_under_the_lab(&world.folder("lab"), &home).await;
+    let ada = home.user("ada").await;
+    peer.join(&ada.create_public_room().await, home.name()).await;
+    for (number, bytes) in [9 << 20, 9 << 20, 9 << 20, 6 << 20, 1].into_iter().enumerate() {
+        let content = json!({
+            "sender": format!("@user{number}:{}", peer.name()),
+            "type": "org.example.note",
+            "message_id": number.to_string(),
+            "messages": { &ada.id: { "*": { "padding": "x".repeat(bytes) } } },
+        });
+        let edus = [json!({ "edu_type": "m.direct_to_device", "content": content })];
+        let body =
+            json!({ "origin": peer.name(), "origin_server_ts": 0, "pdus": [], "edus": edus });
+        let target = format!("/_matrix/federation/v1/send/{number}");
+        peer.put(home.name(), &target, body.to_string()).await.ok();
+    }
+
+    process.fill_disk();
+    let status = ada.get("/sync").await.status;
+    assert_ne!(status, 507, "known issue: with over 32 MiB waiting, a full disk stops a sync");
 }

@@ -2,7 +2,7 @@
 
 use ruma::TransactionId;
 use serde_json::{Value, json};
-use wade_limits::users;
+use wade_limits::{encryption::STRANGERS_WITH_TO_DEVICE_IDS, users};
 
 use super::{Syncs, encrypted_room, push_edu, upload_device_keys};
 use crate::harness::{Answer, PASSWORD, Puppet, Server, User, World, texts};
@@ -354,4 +354,44 @@ async fn a_device_that_syncs_lets_a_stranger_add_only_a_little_to_one_that_does_
         taken += usize::from(push_all(&stranger, &server, &edus).await.status == 200);
     }
     assert_eq!(taken, 10, "4 MiB may wait, and 1 MiB more comes each day");
+}
+
+/// All but one of the other strangers are written straight into the database.
+#[tokio::test]
+#[should_panic(expected = "known issue: thousands of strangers make a message come twice")]
+async fn a_strangers_repeat_is_recognized_however_many_strangers_there_are() {
+    let world = World::on_postgres();
+    let (server, honest, other) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (bob, cleo) = (server.user("bob").await, server.user("cleo").await);
+    let key = [direct(&honest, "ada", "1", json!({ &bob.id: { "*": { "text": "key" } } }))];
+    push_all(&honest, &server, &key).await.ok();
+    let (cluster, url) = server.postgres().unwrap();
+    let crowd = format!(
+        "INSERT INTO to_device_strangers SELECT 'stranger s' || n || '.test', position + 1
+         FROM to_device_strangers, generate_series(2, {STRANGERS_WITH_TO_DEVICE_IDS}) AS n"
+    );
+    cluster.sql(url, &crowd).unwrap();
+    let junk = direct(&other, "eve", "1", json!({ &cleo.id: { "*": {} } }));
+    push_all(&other, &server, &[junk]).await.ok();
+    push_all(&honest, &server, &key).await.ok();
+    let received = drained(&bob).await;
+    assert_eq!(received, ["key"], "known issue: thousands of strangers make a message come twice");
+}
+
+/// Synapse has one queue for each destination, and repeats a refused transaction before any other.
+#[tokio::test]
+#[should_panic(expected = "known issue: one user over the rate has a whole transaction refused")]
+async fn a_sender_over_the_rate_does_not_stop_a_server_that_has_one_queue() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    for id in (0..100).map(|number| number.to_string()) {
+        let junk = direct(&peer, "mallory", &id, json!({ &bob.id: { "*": padded("", 10 << 20) } }));
+        let key = direct(&peer, "honest", &format!("key {id}"), json!({ &bob.id: { "*": {} } }));
+        let status = push_all(&peer, &server, &[junk, key]).await.status;
+        assert_ne!(
+            status, 429,
+            "known issue: one user over the rate has a whole transaction refused"
+        );
+    }
 }

@@ -77,3 +77,32 @@ async fn the_quarantine_of_a_misspelt_upload_is_refused_but_not_of_one_that_is_y
     wade(&home, &format!("media quarantine {uri}")).await;
     wade(&home, "media quarantine mxc://other.test/unfetched").await;
 }
+
+#[tokio::test]
+async fn no_upload_that_a_quarantined_room_names_is_served() {
+    let home = World::new().wade().await;
+    let eve = home.user("eve").await;
+    let (room, mut files) = (eve.create_public_room().await, Vec::new());
+    for width in 1..=4 {
+        files.push(upload(&eve, "a.png", "image/png", &picture(width, 1, ImageFormat::Png)).await);
+    }
+    let [image, edit, inline, avatar] = [0, 1, 2, 3].map(|nth| format!("mxc://{}", files[nth]));
+    let first =
+        eve.send(&room, "m.room.message", json!({ "msgtype": "m.image", "url": image })).await;
+    let replaces = json!({ "rel_type": "m.replace", "event_id": first });
+    for content in [
+        json!({ "m.relates_to": replaces, "m.new_content": { "url": edit } }),
+        json!({ "formatted_body": format!(r#"<img src="{inline}">"#) }),
+    ] {
+        eve.send(&room, "m.room.message", content).await;
+    }
+    let member = format!("/rooms/{room}/state/m.room.member/{}", eve.id);
+    eve.put(&member, json!({ "membership": "join", "avatar_url": avatar })).await.ok();
+    for file in &files {
+        download(&eve, file).await;
+    }
+    wade(&home, &format!("media quarantine {room}")).await;
+    for file in &files {
+        is_gone_for(&eve, file).await;
+    }
+}

@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::{Scene, counts, unread};
-use crate::harness::{World, escape, texts};
+use crate::harness::{World, escape, eventually, texts};
 
 #[tokio::test]
 async fn counts_follow_receipts_redactions_and_the_users_own_messages() {
@@ -97,4 +97,17 @@ async fn open_invites_are_among_the_notifications() {
     ada.leave(&rooms[0]).await;
     let left = ada.get("/notifications").await.ok();
     assert_eq!(texts(&left["notifications"], "/event/sender"), [cat.id]);
+
+    let shared = bob.create_public_room().await;
+    ada.join(&shared, home.name()).await;
+    bob.say(&shared, "Come over").await;
+    let lists_both = async || {
+        let all = ada.get("/notifications").await.ok();
+        let types = texts(&all["notifications"], "/event/type");
+        ["m.room.member", "m.room.message"]
+            .iter()
+            .all(|it| types.contains(&it.to_string()))
+            .then_some(())
+    };
+    eventually("the invite is listed beside a message", lists_both).await;
 }

@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::harness::{World, escape};
 
@@ -77,6 +80,8 @@ async fn a_request_that_waits_for_a_rooms_state_holds_up_no_other_alias() {
     ada.join(&room, hub.name()).await;
     let alias = path(&format!("#big:{}", home.name()));
     let others = async {
+        // Nothing shows when Eve's request has begun to wait.
+        sleep(Duration::from_secs(1)).await;
         for number in 0..5 {
             ada.create_room(json!({ "room_alias_name": format!("garden{number}") })).await;
         }

@@ -101,7 +101,9 @@ async fn a_users_settings_follow_into_the_real_successor_and_into_no_impostor() 
 async fn an_upgrade_that_is_repeated_names_the_same_room() {
     let hub = World::new().wade().await;
     let ada = hub.user("ada").await;
-    let old = ada.create_room(json!({ "room_version": "10", "room_alias_name": "hall" })).await;
+    let options =
+        json!({ "room_version": "10", "room_alias_name": "hall", "visibility": "public" });
+    let old = ada.create_room(options).await;
     let (new, double_click) = tokio::join!(upgrade(&ada, &old, "11"), upgrade(&ada, &old, "11"));
     let closed = ada.state(&old).await;
     assert_eq!([double_click, upgrade(&ada, &old, "11").await], [&*new; 2]);
@@ -110,6 +112,9 @@ async fn an_upgrade_that_is_repeated_names_the_same_room() {
     assert_eq!(ada.state(&old).await, closed);
     let alias = format!("/directory/room/{}", escape(&format!("#hall:{}", hub.name())));
     assert_eq!(ada.get(&alias).await.text("room_id"), new);
+
+    assert_eq!(ada.content(&old, "m.room.tombstone").await.text("replacement_room"), new);
+    assert_eq!(texts(&ada.get("/publicRooms").await.ok()["chunk"], "/room_id"), [&*new]);
 
     // A replacement that has been given up is no obstacle.
     ada.leave(&new).await;
