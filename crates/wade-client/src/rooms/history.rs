@@ -205,7 +205,9 @@ impl Pager {
         remote: &Remote,
         range: Range<HistoryIndex>,
     ) -> Result<(HistoryPage, StreamPosition)> {
-        let (began, mut passed) = (Instant::now(), FIRST_PARTICIPATION);
+        // The range of a token from a sync has all history, of which only the later rows are wanted.
+        let mut passed = self.rows.start.participation().max(FIRST_PARTICIPATION);
+        let began = Instant::now();
         loop {
             let ahead = range.clone();
             let absence = self.room.read(move |view| next_absence(view, passed, &ahead)).await?;

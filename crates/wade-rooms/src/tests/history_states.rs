@@ -6,7 +6,7 @@ use wade_graph::Draft;
 
 use super::{
     cases::Case,
-    latecomers::{MALLORY, ada_joins, chatter, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
     returns::returns,
     server::Server,
@@ -264,6 +264,24 @@ fn a_join_that_the_current_state_has_replaced_did_not_lose() {
     server.resync(&model);
 
     read_page(&mut server, &model, &model.order[model.number(&said)..model.number(&reply)], &[]);
+
+    assert!(server.shown(Display::Quiet).contains(&said));
+}
+
+#[test]
+fn history_goes_on_beyond_another_users_join_that_our_join_follows() {
+    let mut model = room();
+    let said = model.add(message(FOUNDER, "Before both"));
+    let other = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+    let all = model.order.clone();
+    let join = model.add(member(ADA, ADA, "join"));
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join);
+    server.push(&model, &other);
+    assert!(server.engine.count_join(&other, ruma::server_name!("hub")).unwrap());
+    server.resync(&model);
+
+    read_page(&mut server, &model, &all, &[]);
 
     assert!(server.shown(Display::Quiet).contains(&said));
 }

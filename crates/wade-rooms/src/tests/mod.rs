@@ -3,6 +3,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
+mod after_an_absence;
 mod arrival;
 mod backfill_auth;
 mod cases;

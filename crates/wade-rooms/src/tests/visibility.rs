@@ -7,19 +7,17 @@ use serde_json::json;
 
 use super::{
     cases::Case,
-    history_states::read_page,
+    history_states::{read_page, visibility},
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, reissued},
+    returns::under_full_state,
     server::Server,
 };
-use crate::{Display, History, LogIndex, full_state::full};
+use crate::{Display, History, LogIndex, Members, full_state::full};
 
 /// The room's history is opened while, on another branch, two things are said in confidence: one
 /// before the opening by depth, and one after it. Gives those two, and a later, open message.
 fn an_opening_beside_secrets(model: &mut Model) -> ([OwnedEventId; 2], OwnedEventId) {
-    let visibility = |to| {
-        draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": to}))
-    };
     model.add(visibility("joined"));
     chatter(model);
     let fork = model.heads();
@@ -114,6 +112,9 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
     server.fetch_all(&model);
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&reply) && !seen.contains(&secret));
+    let latecomer = model.add(member("@bo:far", "@bo:far", "join"));
+    server.push(&model, &latecomer);
+    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
     server.wait_for(Duration::from_secs(10));
     let since = server.engine.status().position;
 
@@ -122,6 +123,7 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
 
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&beside) && !seen.contains(&secret));
+    assert!(server.serves("far", &beside) && !server.serves("far", &secret));
     assert!(server.view().noticed_from(since).unwrap().is_some());
 }
 
@@ -334,6 +336,68 @@ fn nor_to_a_user_whose_ban_is_missing() {
 
     let may_read = may_read(&server, ADA, &secret);
     assert!(!may_read, "known issue: a ban that has not reached us lets its user read on");
+}
+
+/// Its parent does not exist, and it claims a great depth. So nothing shows that it is older than Dee's join.
+#[test]
+#[should_panic(expected = "known issue: a false state across a gap decides who reads")]
+fn nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it() {
+    let (mut server, mut model) = among_members();
+    let invented = [model.add(message(MALLORY, "Never sent"))];
+    let lie = model.sign_after(message(MALLORY, "Psst"), &invented, &[]);
+    let lie = [model.adopt(reissued(model.oracle.version, &lie, "depth", json!(1000)))];
+    let secret = model.add_after(message("@bo:far", "Between us"), &lie, &[]);
+    [&lie[0], &secret].into_iter().for_each(|id| server.push(&model, id));
+    server.wait_for(Duration::from_secs(5));
+    let join = server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+
+    let mut told = model[&lie[0]].before.clone();
+    told.extend(model.oracle.state_of([join]));
+    assert!(server.is_told_state(&model, &lie[0], &told, "rogue"));
+
+    let may_read = may_read(&server, DEE, &secret);
+    assert!(!may_read, "known issue: a false state across a gap decides who reads");
+}
+
+#[test]
+fn a_waiting_message_is_not_for_a_later_server_if_a_stricter_setting_waits_before_it() {
+    for (setting, is_open) in [("world_readable", true), ("joined", false)] {
+        let (mut server, mut model, fork) = under_full_state();
+        model.add(message(FOUNDER, "slow"));
+        let start = model.order.len();
+        model.add(visibility(setting));
+        chatter(&mut model);
+        let said = model.add(message(FOUNDER, "Between us"));
+        model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+
+        model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+        assert_eq!(server.serves("far", &said), is_open);
+    }
+}
+
+#[test]
+fn an_assumed_state_gives_no_older_message_to_a_server_that_joined_after_it() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let (fork, secret) = (model.heads(), model.add(message(FOUNDER, "Between us")));
+    let mut heard = fork;
+    for draft in [message(FOUNDER, "Hello"), member("@bo:far", "@bo:far", "join")] {
+        heard = vec![model.add_after(draft, &heard, &[])];
+    }
+    let join = model.add_after(member(ADA, ADA, "join"), &heard, &[]);
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    let state = server.make_state(&model, &model[&join].before);
+    let (event, hub) = (model[&join].event.clone(), server_name!("hub").to_owned());
+    server.engine.join(event, hub, Vec::new(), state, Members::Doubted).unwrap();
+    server.run();
+
+    let reply = model.add(message(FOUNDER, "As I said"));
+    server.push(&model, &reply);
+    server.fetch_all(&model);
+
+    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
 }
 
 #[test]

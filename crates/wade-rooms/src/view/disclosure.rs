@@ -22,7 +22,10 @@ use wade_graph::{
 };
 use wade_store::rooms::Display;
 
-use crate::{LogEntry, Removal, Result, Status, View, engine::entry_time_field};
+use crate::{
+    LogEntry, Removal, Result, Status, View,
+    engine::{entry_time_field, may_predate_its_setting},
+};
 
 /// An event in the form in which one server may have it.
 #[derive(Clone, Debug)]
@@ -363,7 +366,15 @@ impl View {
             (None, None) if event.state_key().is_some() => return Ok(true),
             (None, None) => return self.may_see_without_state(server, event),
         };
-        let (visibility, members) = (visibility_in(state)?, state.known_on(self, server)?);
+        // The state at our join stands in for that of an older message, and may be far newer.
+        let is_assumed = state.is_partial()
+            && meta.below_join
+            && event.state_key().is_none()
+            && server != self.status.us;
+        let is_doubtful = is_assumed && may_predate_its_setting(self, event, &meta)?;
+        let visibility =
+            if is_doubtful { HistoryVisibility::Joined } else { visibility_in(state)? };
+        let members = state.known_on(self, server)?;
         // It may have other members, but only full state can show that.
         if state.is_partial() && self.seems_out_by(server, event, state)? {
             return Ok(visibility == HistoryVisibility::WorldReadable
@@ -377,8 +388,8 @@ impl View {
             && self.store().room_field(self.number(), &entry_time_field(server))?
                 <= Some(event.origin_server_ts());
         Ok(visibility >= HistoryVisibility::Shared
-            || members.joined > 0
-            || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))
+            || members.joined > 0 && (!is_assumed || self.has_joined_before(server, event)?)
+            || members.invited > 0 && !is_assumed && visibility.shows_to(Some(Membership::Invite))
             || is_presumed_in)
     }
 

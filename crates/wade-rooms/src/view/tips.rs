@@ -14,6 +14,8 @@ use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_tim
 const MAX_MEMBERS: usize = 4;
 const MAX_FORMER_MEMBERS: usize = 32;
 const MAX_CHANGES: usize = 16;
+/// Among how many ancestors of an event without a state its history visibility is sought.
+const MAX_ANCESTORS: usize = 32;
 /// With so few members, the IDs of a whole state are smaller than one event may be.
 const SMALL_STATE: u32 = 1000;
 /// How many heads, and how many changes of state, go with a join.
@@ -96,12 +98,40 @@ impl View {
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
         });
-        Ok(is_shared || self.has_joined_before(server, event)?)
+        Ok(is_shared && !self.follows_a_stricter_setting(event)?
+            || self.has_joined_before(server, event)?)
+    }
+
+    /// Whether one is among the nearest ancestors of `event` that have no state either, or is in force
+    /// after the first that have.
+    fn follows_a_stricter_setting(&self, event: &Pdu) -> Result<bool> {
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let mut ancestors = event.prev_events().to_vec();
+        for next in 0..MAX_ANCESTORS {
+            let Some(id) = ancestors.get(next) else { break };
+            let Some(ancestor) = self.find(id)? else { continue };
+            let meta = self.meta(ancestor.index)?;
+            let setting = match meta.state_after() {
+                Some(state) => state.event(self, slot)?,
+                None if ancestor.slot() == Some(slot) && !meta.fails_auth_events => Some(ancestor),
+                None => {
+                    for parent in ancestor.prev_events() {
+                        ancestors.extend((!ancestors.contains(parent)).then(|| parent.clone()));
+                    }
+                    None
+                }
+            };
+            if setting.is_some_and(|it| HistoryVisibility::set_by(&it) < HistoryVisibility::Shared)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A join can claim to be older than it is. So either our own clock must agree, or the state at a
     /// parent of `event` must have the join.
-    fn has_joined_before(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
+    pub(super) fn has_joined_before(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
         let mut joins = self.joins_of(server)?;
         joins.retain(|join| JoinBoundary::at(event).is_after(join));
         let entered = self.store().room_field(self.number(), &entry_time_field(server))?;

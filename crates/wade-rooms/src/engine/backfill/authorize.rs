@@ -278,10 +278,10 @@ impl Engine {
         let varies_below = self.visibility_varies_below(&mut auth, &events)?;
         for ((log_index, verdict), event) in doubtful.into_iter().zip(events) {
             let Some(row) = self.buffer.log_row(log_index)? else { continue };
-            if verdict.is_none() && event.depth() < varies_below {
+            let before = auth.state_before(row.event);
+            if verdict.is_none() && (before.is_none() || event.depth() < varies_below) {
                 self.ask_for_assumed_state(&event, log_index)?;
             }
-            let before = auth.state_before(row.event);
             match before.map(|before| RoomState::Full(full(before))) {
                 Some(state) if is_backfilled(log_index) => {
                     self.buffer.set_log_row(LogRow { state, ..row });

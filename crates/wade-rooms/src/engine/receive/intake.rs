@@ -254,6 +254,11 @@ impl Engine {
                 if is_news && self.may_be_a_members(&event)? {
                     self.keep_as_history(&event)?;
                 }
+                // It was shown before we left. If it is rejected, no history leads to it.
+                let meta = self.buffer.meta(event.index)?;
+                if meta.shown_early.is_some() && meta.log_index.is_none() {
+                    self.leave_to_backfill(&event)?;
+                }
             }
             Some(event) => {
                 self.add_or_request_parents(&event, &origin, arrival)?;

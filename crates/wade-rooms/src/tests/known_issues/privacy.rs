@@ -10,7 +10,7 @@ use crate::{
     Members,
     tests::{
         disclosure::{ada_says, partial_room},
-        latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, Model, draft, member, message},
         returns::leaves,
         server::Server,
@@ -133,4 +133,21 @@ fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile()
         !is_given,
         "known issue: after a rejoin our old message is given to all who are listed"
     );
+}
+
+/// It may have other members, whom our state omits. In a closed room it is refused all the same.
+#[test]
+#[should_panic(expected = "known issue: under partial state a removed server reads a public room")]
+fn a_server_whose_only_user_was_banned_is_given_no_later_message_under_partial_state() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    model.add(member(FOUNDER, "@bo:far", "ban"));
+    let said = model.add(message(FOUNDER, "He has gone"));
+
+    follow(&mut server, &model, start);
+
+    let is_served = server.serves("far", &said);
+    assert!(!is_served, "known issue: under partial state a removed server reads a public room");
 }

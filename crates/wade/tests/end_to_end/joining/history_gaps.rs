@@ -273,3 +273,25 @@ async fn a_scroll_ends_soon_when_every_peer_refuses_us() {
 
     assert!(asked() < 10, "{} requests", asked());
 }
+
+#[tokio::test]
+async fn scrolling_forward_from_after_an_absence_does_not_wait_for_it() {
+    let world = World::new();
+    let ([hub, _newcomer], gate, bob, room) = newcomer_behind(&world, |_| {}).await;
+    let cat = hub.user("cat").await;
+    cat.join(&room, hub.name()).await;
+    bob.leave(&room).await;
+    has_membership(&cat, &room, &bob, "leave").await;
+    for _ in 0..40 {
+        cat.say(&room, "Meanwhile").await;
+    }
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &cat, &room).await;
+    let from = escape(&bob.get("/sync").await.text("next_batch"));
+    bob.sees(&room, &cat.say(&room, "Next").await).await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=f&from={from}")).await.ok();
+
+    assert_eq!(texts(&page["chunk"], "/content/body"), ["Next"]);
+}
