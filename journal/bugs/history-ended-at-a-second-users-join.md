@@ -6,6 +6,6 @@
 
 **The fix.** What is known to be an ancestor of our join is never news to backfill.
 
-**The tests.** Only the simulator has shown it, in seed 188 of that build, which then passed. It has no test of its own yet.
+**The tests.** `history_goes_on_beyond_another_users_join_that_our_join_follows`. The simulator showed it first.
 
 **The cost.** None.

@@ -9,3 +9,6 @@
 **The tests.** `scrolling_forward_fills_an_absence_and_does_not_skip_it`.
 
 **The cost.** Backfill begins at the far end, so the user waits for the whole absence, two seconds of it with each request.
+
+**What failed.** At first a page from a sync's token waited for every earlier absence too, and was empty for as long as no peer served it
+(`scrolling_forward_from_after_an_absence_does_not_wait_for_it`).
