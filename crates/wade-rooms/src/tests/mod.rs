@@ -22,6 +22,7 @@ mod import;
 mod known_issues;
 mod late_boundary_events;
 mod latecomers;
+mod later_servers;
 mod long_gaps;
 mod merging;
 mod model;

@@ -1,0 +1,83 @@
+//! A server is not given a message from before its join, though we lack the state before that message.
+
+use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name};
+use wade_store::{Sqlite, Store};
+
+use super::{
+    disclosure::{ada_says, partial_room},
+    history_states::visibility,
+    latecomers::{ADA, ada_joins, chatter, room},
+    model::{FOUNDER, Model, member, message},
+    returns::leaves,
+    server::Server,
+};
+use crate::Members;
+
+const BOB: &str = "@bob:far";
+
+#[test]
+fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_server() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    model.add(message(FOUNDER, "Slow"));
+    let [setting, secret] =
+        [visibility("joined"), message(FOUNDER, "A secret")].map(|it| model.add(it));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+
+    [&join, &setting, &secret].iter().for_each(|id| server.push(&model, id));
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// Ada joins, and the resident lists Bob's server. Of the members, its answer has only `named`.
+fn ada_joins_beside_bob(server: &mut Server, model: &mut Model, named: &[&str]) {
+    let join = model.add(member(ADA, ADA, "join"));
+    let mut state = model[&join].before.clone();
+    state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || named.contains(&&**key));
+    server.store_outliers(model, model[&join].event.authorizers(model.oracle.version));
+    let state = server.make_state(model, &state);
+    let members = Members::Omitted {
+        servers_in_room: vec![owned_server_name!("far")],
+        unverified: [].into(),
+        has_only_settings: false,
+    };
+    let (join, resident) = (model[&join].event.clone(), owned_server_name!("hub"));
+    server.engine.join(join, resident, Vec::new(), state, members).unwrap();
+    server.run();
+}
+
+#[test]
+fn under_partial_state_a_message_from_below_our_join_is_not_given_to_a_later_server() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let fork = [model.add(message(FOUNDER, "Hello"))];
+    let secret = model.sign_after(message(FOUNDER, "A secret"), &fork, &[]);
+    model.add(member(BOB, BOB, "join"));
+    chatter(&mut model);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", &model);
+    ada_joins_beside_bob(&mut server, &mut model, &[BOB]);
+    let secret = model.adopt(secret);
+
+    server.push(&model, &secret);
+
+    assert!(!server.serves("far", &secret));
+}
+
+#[test]
+fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile() {
+    let (mut model, mut server) = partial_room();
+    let secret = ada_says(&mut model, &mut server);
+    leaves(&mut server, &mut model, ADA);
+    model.add(member(BOB, BOB, "join"));
+    chatter(&mut model);
+
+    ada_joins_beside_bob(&mut server, &mut model, &[ADA]);
+    // The writer does so in the turn of the join.
+    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
+    server.run();
+
+    assert!(!server.serves("far", &secret));
+}
