@@ -7,7 +7,7 @@ use wade_graph::Draft;
 use super::{
     cases::Case,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     returns::returns,
     server::Server,
     visibility::seen_by_ada,
@@ -272,7 +272,12 @@ fn a_join_that_the_current_state_has_replaced_did_not_lose() {
 fn history_goes_on_beyond_another_users_join_that_our_join_follows() {
     let mut model = room();
     let said = model.add(message(FOUNDER, "Before both"));
-    let other = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+    let other = member("@dee:newcomer", "@dee:newcomer", "join");
+    let other = model.sign_after(other, &model.heads(), &[]);
+    // It is dated after ours, so nothing but the graph says that it is the older.
+    let other = reissued(model.oracle.version, &other, "origin_server_ts", json!(u32::MAX));
+    let other = model.adopt(other);
+    model.add(message(FOUNDER, "Between them"));
     let all = model.order.clone();
     let join = model.add(member(ADA, ADA, "join"));
     let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
