@@ -13,10 +13,12 @@ and never a head if it was shallower than the first. Only a 403 started the dead
   One that is then overtaken is made again: it may be an ancestor of the other, and as a head it hid its own parents from backfill.
 - Other residents are held back while an answer flows at 250 kbit/s or more, and no longer.
 - A second user's join that does not count after 0.7 s is added on the current state, and a peer is asked for the true one. One that has lost is refused at once.
+  That takes [a server that the first user named](another-users-resident-silenced-us.md).
 - `M_UNABLE_TO_AUTHORISE_JOIN` and `M_UNABLE_TO_GRANT_JOIN` start the deadline too.
 - A plain resident is asked for its keys four times in the first 15 s, which is the one request that it always expects. If it fails, we push our join.
 
-**The test.** Those in `waiting::joins`, such as `a_join_does_not_wait_for_an_earlier_one_through_a_silent_server`.
+**The test.** Those in `waiting::joins`, such as `a_join_does_not_wait_for_an_earlier_one_through_a_silent_server`, and
+`a_join_that_the_one_with_which_we_came_in_has_overtaken_is_no_head`.
 
 **The cost.** Such a second join costs one more state from a peer. Many users who join at once no longer queue, and may meet the resident's rate limit. A server that
 could authorize a join, but needs over 2 s where another has said that it cannot, is not waited for.

@@ -31,7 +31,7 @@ use wade_resync::{
     large_answer::Spooled,
 };
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
-use wade_store::joins::BegunJoin;
+use wade_store::{joins::BegunJoin, rooms::Mark};
 use wade_tasks::{joined, spawn};
 
 pub(crate) use self::later::is_contested;
@@ -63,6 +63,8 @@ const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 /// How long a join waits for the room's earlier ones, which it had better follow. And how long a further
 /// user's join then waits for its ancestors, which spares us asking for the state there.
 const PATIENCE: Duration = Duration::from_millis(700);
+
+const HAS_LEFT: &str = "the user has been in the room and gone since this join began";
 
 /// A join that a resident has taken.
 struct Sent {
@@ -163,6 +165,7 @@ impl Remote {
         if self.is_deactivated(&join.user).await? {
             return Err(refusal("the account has been deactivated"));
         }
+        let departure = self.last_departure(&join.room, &join.user).await?;
         let wish =
             MembershipRequest::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;
@@ -177,10 +180,14 @@ impl Remote {
             self.make_join(wish, server).await
         };
         let asked = Instant::now();
-        let conclude = |sent| self.enter(sent, &via, asked);
-        let send = |join| {
+        let conclude = |sent| self.enter(sent, &via, asked, departure);
+        let on_sending = &on_sending;
+        let send = |signed| async move {
+            if self.has_left_since(&join.room, &join.user, departure).await? {
+                return Err(refusal(HAS_LEFT));
+            }
             on_sending();
-            self.send_join(join, flow)
+            self.send_join(signed, flow).await
         };
         let attempt = || self.handshake(wish, &servers, &make, &send, &conclude);
         match attempt().await {
@@ -197,6 +204,28 @@ impl Remote {
             room.send(leave, None).await?;
         }
         Ok(())
+    }
+
+    async fn last_departure(&self, room: &RoomId, user: &UserId) -> Result<Option<Mark>> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+        Ok(record.and_then(|record| record.departure))
+    }
+
+    /// Whether `user` has got in by another way since their last departure was `known`, and has gone
+    /// again. A resident chooses how long a join takes, and must not undo that.
+    async fn has_left_since(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        known: Option<Mark>,
+    ) -> Result<bool> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+        // A state that merely lacks the user is nobody's word that they are to stay out.
+        Ok(record.is_some_and(|it| {
+            it.departure != known && it.membership != Membership::Join && it.event_id.is_some()
+        }))
     }
 
     pub(super) async fn is_deactivated(&self, user: &UserId) -> Result<bool> {
@@ -219,7 +248,13 @@ impl Remote {
         Ok(Sent { signed, answer, prefetch })
     }
 
-    async fn enter(&self, sent: Sent, via: &[OwnedServerName], asked: Instant) -> Result<()> {
+    async fn enter(
+        &self,
+        sent: Sent,
+        via: &[OwnedServerName],
+        asked: Instant,
+        departure: Option<Mark>,
+    ) -> Result<()> {
         let Sent {
             signed: Signed { server: resident, version, event: join, .. },
             answer,
@@ -258,11 +293,14 @@ impl Remote {
             if self.rooms.get(&id).is_some() {
                 prepare().await?;
             }
+            if self.has_left_since(&id, join.sender(), departure).await? {
+                return Ok(None);
+            }
             let participation = room.status().log_end.participation();
             room.join(JoinAnswer { join, resident, via, state, members, asked }).await?;
-            Ok(room.status().log_end.participation() > participation)
+            Ok(Some(room.status().log_end.participation() > participation))
         };
-        let is_first = enter.await.map_err(blame)?;
+        let is_first = enter.await.map_err(blame)?.ok_or_else(|| refusal(HAS_LEFT))?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
         spawn(self.peer_clients.source(&room, resident.clone()).recover_settings());
         if room.status().state.is_partial() {

@@ -1,6 +1,6 @@
 //! A user's events descend from their earlier ones, also across a time outside the room (`order`).
 
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, server_name};
 use serde_json::json;
 use wade_graph::{Membership, Trust};
 use wade_store::{Batch, rooms::Outside};
@@ -440,4 +440,89 @@ fn a_correction_reaches_a_participation_that_ended_under_partial_state() {
     server.resync(&model);
 
     assert!(!is_rejected(&server));
+}
+
+/// Bob is back first, and Ada returns through a resident that lacks her leave and the levels before it.
+fn returns_as_a_further_user() -> (Server, Model, OwnedEventId) {
+    let mut model = room();
+    let heard = model.heads();
+    new_levels(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    leaves(&mut server, &mut model, ADA);
+    let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    let first = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+    server.join(&model, &first);
+    server.resync(&model);
+    let [join] = returns(&mut server, &mut model, &[first]);
+    (server, model, join)
+}
+
+#[test]
+fn the_join_that_outlasts_an_old_leave_does_not_undo_a_kick_that_came_first() {
+    let (mut server, mut model, join) = returns_as_a_further_user();
+    is_kicked(&mut server, &mut model, std::slice::from_ref(&join));
+
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+    server.run();
+
+    assert!(!server.view().is_joined(ADA.try_into().unwrap()).unwrap());
+}
+
+#[test]
+fn a_join_that_the_one_with_which_we_came_in_has_overtaken_is_no_head() {
+    let mut model = room();
+    let overtaken = model.add(member(BOB, BOB, "join"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    let heads = server.view().head_ids(10).unwrap();
+    server.join(&model, &overtaken);
+
+    let counted = server.engine.count_join(&overtaken, server_name!("hub"));
+    server.run();
+
+    assert!(matches!(counted, Err(Error::PartialState)), "{counted:?}");
+    assert_eq!(server.view().head_ids(10).unwrap(), heads);
+}
+
+#[test]
+fn a_message_follows_the_last_one_across_a_return_whose_join_we_had_to_push() {
+    let (mut server, mut model, mut heard) = under_full_state();
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    for _ in 0..3 {
+        heard = vec![model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    }
+    let join = returns(&mut server, &mut model, &heard);
+    server.engine.push_own_join().unwrap();
+    server.resync(&model);
+    let kick = is_kicked(&mut server, &mut model, &join);
+
+    returns(&mut server, &mut model, &kick);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
+
+/// We look for a user's last event only among those that we have sent since we came in.
+#[test]
+#[should_panic(expected = "known issue: a message does not follow one from before an empty disk")]
+fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
+    let mut model = room();
+    let heard = model.heads();
+    model.add(member(ADA, ADA, "join"));
+    let first = model.add(message(ADA, "Lost with a disk"));
+    let mut server = ada_joins(&mut model);
+    server.push(&model, &first);
+    server.resync(&model);
+    let ban = model.add(member(FOUNDER, ADA, "ban"));
+    server.push(&model, &ban);
+
+    returns(&mut server, &mut model, &heard);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(
+        descends(&model, &second, &first),
+        "known issue: a message does not follow one from before an empty disk"
+    );
 }

@@ -1,11 +1,12 @@
 //! A further user's join that a resident has taken, in a room that we are in already.
 //!
 //! It is received like any event, and its parents are nearly always here or soon fetched. If not, its
-//! user must not wait for them.
+//! user must not wait for them. But all our users' events will follow it, and are lost if its parents
+//! are invented. So that takes the word of a server that we came in by, or could have.
 
 use ruma::{EventId, ServerName};
 use wade_graph::{Graph, Slot};
-use wade_store::rooms::Verdict;
+use wade_store::rooms::{Provenance, Verdict};
 
 use crate::{
     Error, Result,
@@ -18,12 +19,17 @@ impl Engine {
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };
         let (join, mode, current) = (self.buffer.event(index)?, self.mode(), self.current.state());
         let has_its_place = current.get(&self.buffer, Slot::member(join.sender()))? == join.entry();
+        let is_trusted = self.join.via().iter().any(|server| server == resident);
         let added = match mode.auth_result(&meta) {
             _ if has_its_place => None,
             // It was overtaken by the join with which we came in, and may be an ancestor of that.
             _ if self.is_boundary_event(&join) => return Err(Error::PartialState),
             // A resident that lags behind makes a shallow join, which is no ancestor of our first one.
-            Some((result, _)) if meta.below_join && result.verdict == Verdict::Accepted => {
+            Some((result, provenance))
+                if meta.below_join
+                    && result.verdict == Verdict::Accepted
+                    && (is_trusted || provenance == Provenance::Join) =>
+            {
                 let result = self.add_as_head(&join, Basis::firm(result.before))?;
                 if self.has_assumed_state(index) {
                     self.seek_true_state(&join, resident)?;
@@ -31,6 +37,7 @@ impl Engine {
                 Some(result)
             }
             Some(_) => None,
+            None if !is_trusted => return Ok(false),
             None if self.join.is_partial()
                 && self.check_at(mode, &join, &join.auth, current)?.is_ok() =>
             {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Slot, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Pdu, Slot, State};
 use wade_store::rooms::OutboxIndex;
 
 use crate::{
@@ -59,6 +59,12 @@ impl Engine {
         let mut last = BTreeMap::<_, Arc<Event>>::new();
         for index in cache.outbox(start..end)? {
             let event = self.buffer.event(index)?;
+            // A resident chose the parents of a join, so it need not follow what is still uncited.
+            if event.membership() == Some(Membership::Join)
+                && self.last_sent.0.get(event.sender()).is_some_and(|sent| sent.cited_by.is_none())
+            {
+                continue;
+            }
             // A join, or an event that was lost with a disk, can be queued after its descendants.
             if event.sender().server_name() == self.identity.server_name
                 && last.get(event.sender()).is_none_or(|it| it.depth() <= event.depth())

@@ -19,7 +19,11 @@ impl Engine {
     /// that could undo it. Only a public room lets in somebody who has left.
     pub(crate) fn outlast_own_leave(&mut self, join: &Event) -> Result<()> {
         let Some(leave) = self.leave_that_may_undo(join)? else { return Ok(()) };
-        if !self.was_public_at(&leave)? {
+        // Whatever else has taken the user's place, such as a kick, must stand.
+        let standing = self.current.state().get(&self.buffer, Slot::member(join.sender()))?;
+        if standing.is_some_and(|it| ![join.index, leave.index].contains(&it.event))
+            || !self.was_public_at(&leave)?
+        {
             return Ok(());
         }
         let mut parents = self.heads.to_cite();

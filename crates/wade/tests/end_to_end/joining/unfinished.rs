@@ -1,9 +1,14 @@
 //! What happens to a user while their join is under way, or after it has failed.
 
+use std::{future, sync::Arc, time::Duration};
+
+use axum::{Json, Router, routing::any};
+use futures_util::FutureExt;
 use ruma::{MilliSecondsSinceUnixEpoch, api::federation::event::get_event};
 use serde_json::json;
+use tokio::{sync::Notify, time};
 
-use super::{has_membership, public_room, push};
+use super::{converge, has_membership, public_room, push};
 use crate::harness::{PASSWORD, Puppet, Server, Speaks, User, World, eventually};
 
 async fn deactivate(user: &User) {
@@ -108,4 +113,83 @@ async fn a_name_that_is_changed_before_a_join_is_made_again_reaches_the_room() {
         (ada.content(&room, &member).await.body["displayname"] == "Anonymous").then_some(())
     };
     eventually("the room has the new name", has_name).await;
+}
+
+#[tokio::test]
+async fn a_slow_resident_does_not_put_back_a_user_who_has_come_and_gone_through_another() {
+    for held in ["/make_join/", "/send_join/"] {
+        let world = World::new();
+        let (hub, (slow, gate), home) =
+            tokio::join!(world.wade(), world.gated_wade(), world.wade());
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&hub), home.user("bob"), slow.user("cleo"));
+        cleo.join(&room, hub.name()).await;
+        converge(&cleo, &ada, &room).await;
+        gate.hold(held);
+
+        let (answer, ()) = tokio::join!(bob.try_join(&room, slow.name()), async {
+            gate.is_asked(held).await;
+            bob.join(&room, hub.name()).await;
+            bob.leave(&room).await;
+            has_membership(&cleo, &room, &bob, "leave").await;
+            gate.release();
+        });
+
+        assert_ne!(answer.status, 200, "{held}");
+        assert_eq!(bob.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+        cleo.sees(&room, &ada.say(&room, "Has he gone?").await).await;
+        has_membership(&cleo, &room, &bob, "leave").await;
+    }
+}
+
+#[tokio::test]
+async fn another_users_resident_cannot_hang_our_messages_on_an_invented_parent() {
+    let story = async |is_partial: bool, depth: u64| {
+        let world = World::new();
+        let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+        let mut offer = Puppet::new(&world).await.make_join(&room, hub.name()).await.ok();
+        (offer["event"]["sender"], offer["event"]["state_key"]) = (json!(cleo.id), json!(cleo.id));
+        offer["event"]["prev_events"] = json!([format!("${}", "A".repeat(43))]);
+        offer["event"]["depth"] = json!(depth);
+        let state = Vec::from_iter(ada.state(&room).await.into_values());
+        let state = json!({ "pdu_ids": state, "auth_chain_ids": state });
+        let answer = json!({ "state": [], "auth_chain": [], "members_omitted": true });
+        let [is_asked, may_offer] = [(); 2].map(|()| Arc::new(Notify::new()));
+        let (asked, offering) = (is_asked.clone(), may_offer.clone());
+        let make_join = async move || {
+            asked.notify_one();
+            offering.notified().await;
+            Json(offer)
+        };
+        let routes = Router::new()
+            .route("/_matrix/federation/v1/make_join/{*rest}", any(make_join))
+            .route("/_matrix/federation/v1/state_ids/{*rest}", any(async move || Json(state)))
+            .route("/_matrix/federation/v2/send_join/{*rest}", any(async move || Json(answer)));
+        let liar = Puppet::serving(&world, routes).await;
+        if is_partial {
+            gate.hold("/state");
+        }
+
+        let bob_speaks = async {
+            is_asked.notified().await;
+            bob.join(&room, hub.name()).await;
+            if !is_partial {
+                converge(&bob, &ada, &room).await;
+            }
+            may_offer.notify_one();
+            // Longer than a join waits for its ancestors.
+            time::sleep(Duration::from_secs(3)).await;
+            let said = bob.say(&room, "Hello").await;
+            ada.sees(&room, &said).await;
+            gate.release();
+            converge(&bob, &ada, &room).await;
+        };
+        tokio::select! {
+            _ = cleo.try_join(&room, liar.name()).then(|_| future::pending::<()>()) => {}
+            () = bob_speaks => {}
+        }
+    };
+    tokio::join!(story(true, 1), story(true, 100), story(false, 1), story(false, 100));
 }
