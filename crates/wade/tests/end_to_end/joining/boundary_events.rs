@@ -177,6 +177,8 @@ async fn an_old_event_whose_state_no_peer_tells_does_not_stop_the_room_that_has_
     let pen = Pen::of(&rogue, &hub, &ada, &room).await;
     let old = pen.at_depth(2).message("Long ago", &ada.say(&room, "Go on").await);
     ada.say(&room, "Time passes").await;
+    // Or the newcomer would work the state out from the room's short history.
+    gate.forbid(&["/backfill/"]);
     bob.join(&room, hub.name()).await;
     converge(&bob, &ada, &room).await;
     gate.falsify(&format!("event_id=%24{}", &old.id().as_str()[1..]), |answer| {
