@@ -13,6 +13,7 @@ mod display;
 mod early_messages;
 mod expiry;
 mod false_states;
+mod forged_gaps;
 mod forks;
 mod gaps;
 mod history_order;

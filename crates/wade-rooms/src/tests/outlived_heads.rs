@@ -102,7 +102,8 @@ fn a_ban_beside_the_gap_does_not_give_way_to_what_crossed_it() {
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
 }
 
-/// Bob's second name is newer than the ban and loses to his first, so the ban is outlived.
+/// Bob's second name and a join rule are newer than the ban, and the name loses to his first, so
+/// the ban is outlived.
 #[test]
 fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() {
     let mut model = room();
@@ -117,7 +118,8 @@ fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() 
     follow(&mut server, &model, start);
     let second = model.sign_after(member(BOB, BOB, "join"), &fork, &[]);
     let second = model.adopt(reissued(model.oracle.version, &second, "depth", json!(1000)));
-    let lost = model.add_after(message(BOB, "Lost"), std::slice::from_ref(&second), &[]);
+    let opening = model.add_after(rule("public"), std::slice::from_ref(&second), &[]);
+    let lost = model.add_after(message(BOB, "Lost"), std::slice::from_ref(&opening), &[]);
     let after = model.add_after(message(BOB, "After"), std::slice::from_ref(&lost), &[]);
     let is_banned = |server: &Server| {
         server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == ban)
@@ -128,7 +130,7 @@ fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() 
     assert_eq!(server.view().head_ids(10).unwrap(), [after]);
     server.restart();
     assert!(is_banned(&server));
-    for id in [lost, second] {
+    for id in [lost, opening, second] {
         server.push(&model, &id);
         assert!(is_banned(&server));
     }

@@ -3,11 +3,16 @@
 //! While the gap is open we cannot see that it does. To resolve such a head with its own future can
 //! undo what has happened since: it puts out whoever joined a room that has been closed again. So
 //! where that would change the state, the head is *outlived*, and is a tip until the gap is filled.
+//!
+//! The harm comes from power events, which resolution replays before all else. So a head gives way
+//! only to one that seems newer and wins. A member without power has no say in its depth or time.
 
 use std::collections::BTreeMap;
 
-use ruma::events::StateEventType::RoomPowerLevels;
-use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, Slot, State, cites};
+use ruma::events::StateEventType::{RoomJoinRules, RoomPowerLevels};
+use wade_graph::{
+    Entry, Event, EventHash, EventIndex, Graph, Membership, Prefix, Slot, State, cites,
+};
 use wade_store::rooms::LogIndex;
 
 use super::{authorize::AuthMode, heads::Heads, resolve::Merge};
@@ -51,20 +56,36 @@ impl Engine {
         candidates: Vec<(EventIndex, State)>,
     ) -> Result<()> {
         let Some(result) = self.buffer.meta(bridge.index)?.under_full_state else { return Ok(()) };
-        let (mut past, mut states) = (Vec::new(), vec![result.before]);
+        let (mut earlier, mut states) = (Vec::new(), vec![result.before]);
         for (head, state) in candidates {
             let head = self.buffer.event(head)?;
-            if seems_newer(bridge, &head) && self.is_wholly_before(&head, state, result.before)? {
-                past.push(head);
+            if seems_newer(bridge, &head)
+                && let Some(power_events) = self.power_events_since(&head, state, result.before)?
+            {
+                earlier.push((head, power_events));
                 states.push(state);
             }
         }
-        if past.is_empty()
-            || past.len() == heads.indexes().count()
+        if earlier.is_empty()
+            || earlier.len() == heads.indexes().count()
             || self.parents(AuthMode::Full, bridge)?.is_some()
-            || self.resolve_now(&Merge::from_iter(states))?.digest(&self.buffer)?
-                == result.before.digest(&self.buffer)?
         {
+            return Ok(());
+        }
+        let resolved = self.resolve_now(&Merge::from_iter(states))?;
+        if resolved.digest(&self.buffer)? == result.before.digest(&self.buffer)? {
+            return Ok(());
+        }
+        let mut past = Vec::new();
+        for (head, power_events) in earlier {
+            for entry in power_events {
+                if resolved.get(&self.buffer, entry.slot)? == Some(entry) {
+                    past.push(head);
+                    break;
+                }
+            }
+        }
+        if past.is_empty() {
             return Ok(());
         }
         heads.give_up(&Vec::from_iter(past.iter().map(|head| head.index)));
@@ -79,26 +100,35 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether `later` differs from the `state` after `head`, and only by events that seem newer.
-    fn is_wholly_before(&self, head: &Event, state: State, later: State) -> Result<bool> {
+    /// The power events by which `later` differs from the `state` after `head`. `None` if there are
+    /// none, or if any of the differences does not seem newer.
+    fn power_events_since(
+        &self,
+        head: &Event,
+        state: State,
+        later: State,
+    ) -> Result<Option<Vec<Entry>>> {
         let changes = state.diff(&self.buffer, later, Prefix::ALL)?;
-        if changes.is_empty() || changes.len() > MOST_CHANGES {
-            return Ok(false);
+        if changes.len() > MOST_CHANGES {
+            return Ok(None);
         }
+        let mut power_events = Vec::new();
         for change in changes {
-            let Some(new) = change.new else { return Ok(false) };
+            let Some(new) = change.new else { return Ok(None) };
             // These cite what they replace. A ban must not give way to what merely crossed it.
             let is_citing = new.slot.is_member() || new.slot == Slot::of(RoomPowerLevels);
             if let Some(old) = change.old.filter(|_| is_citing)
                 && !cites(&self.buffer, new, old)?
             {
-                return Ok(false);
+                return Ok(None);
             }
-            if !seems_newer(&*self.buffer.event(new.event)?, head) {
-                return Ok(false);
+            let event = self.buffer.event(new.event)?;
+            if !seems_newer(&event, head) {
+                return Ok(None);
             }
+            power_events.extend(is_power_event(&event, new.slot).then_some(new));
         }
-        Ok(true)
+        Ok(Some(power_events).filter(|found| !found.is_empty()))
     }
 
     /// Once the parents of `bridge` are here, those heads that they do not lead to count again.
@@ -113,4 +143,10 @@ impl Engine {
         }
         Ok(())
     }
+}
+
+fn is_power_event(event: &Event, slot: Slot) -> bool {
+    let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
+    [RoomPowerLevels, RoomJoinRules].map(Slot::of).contains(&slot)
+        || is_removal && slot.is_member() && slot != Slot::member(event.sender())
 }

@@ -1,0 +1,57 @@
+//! A member without power cannot make us take an honest head for an ancestor of its own event.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+
+use super::{
+    latecomers::ADA,
+    model::{FOUNDER, Model, member, message, reissued},
+    returns::{descends, says, under_full_state},
+    server::Server,
+};
+
+const BOB: &str = "@bob:north";
+
+/// Bob has postdated his first change of name. With the head, which is that change.
+fn with_a_postdated_name() -> (Server, Model, [OwnedEventId; 1]) {
+    let (mut server, mut model, _) = under_full_state();
+    let join = model.add(member(BOB, BOB, "join"));
+    let now = std::mem::replace(&mut model.clock, 2_000_000_000);
+    let name = model.add(member(BOB, BOB, "join"));
+    model.clock = now;
+    [&join, &name].into_iter().for_each(|id| server.push(&model, id));
+    (server, model, [name])
+}
+
+/// Bob's second name is falsely deep and loses to his first. He withholds the event that follows it.
+fn bob_forks_behind_a_gap(server: &mut Server, model: &mut Model, fork: &[OwnedEventId]) {
+    let name = model.sign_after(member(BOB, BOB, "join"), fork, &[]);
+    let name = model.adopt(reissued(model.oracle.version, &name, "depth", json!(1000)));
+    let withheld = model.add_after(message(BOB, "Withheld"), &[name], &[]);
+    let bridge = model.add_after(message(BOB, "After"), &[withheld], &[]);
+    server.push(model, &bridge);
+    assert!(server.is_told_state(model, &bridge, &model[&bridge].before, "hub"));
+}
+
+#[test]
+fn our_reply_follows_a_message_that_a_member_has_forked_around() {
+    let (mut server, mut model, fork) = with_a_postdated_name();
+    let question = model.add(message(FOUNDER, "Anybody there?"));
+    server.push(&model, &question);
+    bob_forks_behind_a_gap(&mut server, &mut model, &fork);
+
+    let reply = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &reply, &question));
+}
+
+#[test]
+fn our_user_follows_their_own_message_that_a_member_has_forked_around() {
+    let (mut server, mut model, fork) = with_a_postdated_name();
+    let first = says(&mut server, &mut model, ADA);
+    bob_forks_behind_a_gap(&mut server, &mut model, &fork);
+
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
