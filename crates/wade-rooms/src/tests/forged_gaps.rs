@@ -13,7 +13,7 @@ use super::{
 const BOB: &str = "@bob:north";
 
 /// Bob has postdated his first change of name. With the head, which is that change.
-fn with_a_postdated_name() -> (Server, Model, [OwnedEventId; 1]) {
+pub(super) fn with_a_postdated_name() -> (Server, Model, [OwnedEventId; 1]) {
     let (mut server, mut model, _) = under_full_state();
     let join = model.add(member(BOB, BOB, "join"));
     let now = std::mem::replace(&mut model.clock, 2_000_000_000);
@@ -24,7 +24,11 @@ fn with_a_postdated_name() -> (Server, Model, [OwnedEventId; 1]) {
 }
 
 /// Bob's second name is falsely deep and loses to his first. He withholds the event that follows it.
-fn bob_forks_behind_a_gap(server: &mut Server, model: &mut Model, fork: &[OwnedEventId]) {
+pub(super) fn bob_forks_behind_a_gap(
+    server: &mut Server,
+    model: &mut Model,
+    fork: &[OwnedEventId],
+) {
     let name = model.sign_after(member(BOB, BOB, "join"), fork, &[]);
     let name = model.adopt(reissued(model.oracle.version, &name, "depth", json!(1000)));
     let withheld = model.add_after(message(BOB, "Withheld"), &[name], &[]);

@@ -1,65 +1,29 @@
-//! Honest heads that a member makes us take for ancestors of its own event.
+//! Honest heads that we take for ancestors of a power event that crossed them.
 
-use ruma::OwnedEventId;
 use serde_json::json;
 
 use crate::tests::{
+    forged_gaps::{bob_forks_behind_a_gap, with_a_postdated_name},
     latecomers::ADA,
-    model::{FOUNDER, Model, member, message, reissued},
-    returns::{descends, says, under_full_state},
-    server::Server,
+    model::{FOUNDER, draft, message},
+    returns::{descends, says},
 };
 
-const BOB: &str = "@bob:north";
-
-/// Bob has postdated his first change of name. With the head, which is that change.
-fn with_a_postdated_name() -> (Server, Model, [OwnedEventId; 1]) {
-    let (mut server, mut model, _) = under_full_state();
-    let join = model.add(member(BOB, BOB, "join"));
-    let now = std::mem::replace(&mut model.clock, 2_000_000_000);
-    let name = model.add(member(BOB, BOB, "join"));
-    model.clock = now;
-    [&join, &name].into_iter().for_each(|id| server.push(&model, id));
-    (server, model, [name])
-}
-
-/// Bob's second name is falsely deep and loses to his first. He withholds the event that follows it.
-fn bob_forks_behind_a_gap(server: &mut Server, model: &mut Model, fork: &[OwnedEventId]) {
-    let name = model.sign_after(member(BOB, BOB, "join"), fork, &[]);
-    let name = model.adopt(reissued(model.oracle.version, &name, "depth", json!(1000)));
-    let withheld = model.add_after(message(BOB, "Withheld"), &[name], &[]);
-    let bridge = model.add_after(message(BOB, "After"), &[withheld], &[]);
-    server.push(model, &bridge);
-    assert!(server.is_told_state(model, &bridge, &model[&bridge].before, "hub"));
-}
-
 #[test]
-#[should_panic(expected = "known issue: our reply skips a message that a member has had outlived")]
-fn our_reply_follows_a_message_that_a_member_has_forked_around() {
-    let (mut server, mut model, fork) = with_a_postdated_name();
-    let question = model.add(message(FOUNDER, "Anybody there?"));
-    server.push(&model, &question);
-    bob_forks_behind_a_gap(&mut server, &mut model, &fork);
-
-    let reply = says(&mut server, &mut model, ADA);
-
-    assert!(
-        descends(&model, &reply, &question),
-        "known issue: our reply skips a message that a member has had outlived"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a member makes our user's message skip their last")]
-fn our_user_follows_their_own_message_that_a_member_has_forked_around() {
+#[should_panic(expected = "known issue: a message that a power event crossed is skipped")]
+fn our_user_follows_their_own_message_that_a_hidden_power_event_has_crossed() {
     let (mut server, mut model, fork) = with_a_postdated_name();
     let first = says(&mut server, &mut model, ADA);
-    bob_forks_behind_a_gap(&mut server, &mut model, &fork);
+    model.clock = 1_900_000_000;
+    let beside = model.add_after(message(FOUNDER, "Closing"), &fork, &[]);
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let closing = model.add_after(rule, &[beside], &[]);
+    bob_forks_behind_a_gap(&mut server, &mut model, &[closing]);
 
     let second = says(&mut server, &mut model, ADA);
 
     assert!(
         descends(&model, &second, &first),
-        "known issue: a member makes our user's message skip their last"
+        "known issue: a message that a power event crossed is skipped"
     );
 }
