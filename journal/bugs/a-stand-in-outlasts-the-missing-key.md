@@ -9,8 +9,9 @@ named the stand-in. So resolution did not know that one cites the other, and ord
 Their records cannot be rewritten, since the real event has a higher number than they, and much relies on the numbers being in the order of the auth graph. So
 `state/late_auth.rs` keeps the true edges beside the records, with an order that fits them, and resolution reads through that. Messages are not listed:
 any that is older than the last such event has its auth events looked up again when it is authorized.
+At first the real event could also reject its citers, which [was a worse bug](a-late-key-undid-what-had-counted.md).
 
-**Tests.** `any_keys_that_come_late_leave_no_trace`, `once_the_key_has_come_events_are_resolved_by_what_they_cite`, `an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected`.
+**Tests.** `any_keys_that_come_late_leave_no_trace`, `once_the_key_has_come_events_are_resolved_by_what_they_cite`.
 
 **The cost.** Three new fields of a room. In a room that has had a stand-in replaced, the mainline since then is not kept between resolutions. Beyond 16,384 such changes
 in one room, a stand-in stays. The auth chains that we serve still follow the records.

@@ -5,7 +5,8 @@
 //!
 //! Servers that lack the event reject whatever cites it. So a change of state gets a stand-in only if
 //! the event has some [`Credence`]. If the key turns up, that change is authorized and resolved by
-//! [what it really cites](wade_graph::LateAuth).
+//! [what it really cites](wade_graph::LateAuth), unless that would reject it: whoever held the key
+//! back could otherwise undo all that has been built on it.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -100,10 +101,7 @@ impl Engine {
         }
         let (citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
         if !citers.is_empty() {
-            let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
-            late_auth.add(&self.buffer, event, &citers)?;
-            *self.buffer.late_auth = Arc::new(late_auth);
-            self.merges.forget();
+            Arc::make_mut(&mut self.buffer.late_auth).add(event.index, &citers);
         }
         *self.last_late_auth = event.index.0;
         self.buffer.allowed.clear();
@@ -111,6 +109,44 @@ impl Engine {
             self.buffer.amend(event.index, |meta| meta.first_cited = Some(since))?;
         }
         self.cascade(event.index)
+    }
+
+    /// Has each change of state with a stand-in for `late` go by what it really cites if that allows it,
+    /// and by its stand-ins if not. `late` may be rejected long after it was stored.
+    pub(super) fn review_stand_ins_for(&mut self, late: EventIndex) -> Result<()> {
+        let mut changes = Vec::new();
+        for citer in Vec::from_iter(self.buffer.late_auth.citers(late)) {
+            let citer = self.buffer.event(citer)?;
+            let real = self.with_late_auth_events(&citer)?;
+            let auth = self.check_cited(&citer, &real)?.is_ok().then_some(real);
+            if auth.as_deref().unwrap_or(&citer.auth) != self.buffer.late_auth.of(&citer) {
+                changes.push((citer.index, auth));
+            }
+        }
+        if !changes.is_empty() {
+            let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
+            late_auth.correct(&self.buffer, changes)?;
+            *self.buffer.late_auth = Arc::new(late_auth);
+            self.merges.forget();
+        }
+        Ok(())
+    }
+
+    /// The auth events in its record, with each that has come late in the place of its stand-in.
+    fn with_late_auth_events(&mut self, citer: &Event) -> Result<Vec<EventIndex>> {
+        let (mut auth, mut slots) = (Vec::new(), Vec::new());
+        for id in citer.auth_events() {
+            if let Some(late) = self.buffer.find(id)?
+                && self.buffer.late_auth.has(late, citer.index)
+            {
+                auth.push(late);
+                slots.push(self.buffer.event(late)?.slot());
+            }
+        }
+        for &cited in &citer.auth {
+            auth.extend((!slots.contains(&self.buffer.event(cited)?.slot())).then_some(cited));
+        }
+        Ok(auth)
     }
 
     fn note_stand_in(&mut self, cited: EventHash, citer: &Event) {
@@ -132,12 +168,27 @@ impl Engine {
         event.state_key().is_none() && event.index.0 < *self.last_late_auth
     }
 
-    /// What `event` cites, with stand-ins only for what has yet to come.
+    /// What `event` cites, with stand-ins only for what has yet to come or would reject it.
     pub(super) fn true_auth_events(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
-        Ok(match self.may_have_outlasted_a_key(event) {
-            true => self.authorizers(event)?.unwrap_or_else(|_| event.auth.clone()),
-            false => self.buffer.late_auth.of(event).to_vec(),
-        })
+        if self.may_have_outlasted_a_key(event)
+            && let Ok(real) = self.authorizers(event)?
+            && real != event.auth
+            && self.check_cited(event, &real)?.is_ok()
+        {
+            return Ok(real);
+        }
+        Ok(self.buffer.late_auth.of(event).to_vec())
+    }
+
+    /// `event` has been checked against `auth`. If it has kept a stand-in, that verdict must not be
+    /// reused for a new message that cites the same events.
+    pub(super) fn forget_if_stood_in(&mut self, event: &Event, auth: &[EventIndex]) -> Result<()> {
+        if self.may_have_outlasted_a_key(event)
+            && self.authorizers(event)?.is_ok_and(|it| it != auth)
+        {
+            self.buffer.allowed.clear();
+        }
+        Ok(())
     }
 }
 
