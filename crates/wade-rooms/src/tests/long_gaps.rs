@@ -10,7 +10,7 @@ use wade_store::Store;
 use super::{
     cases::for_seeds,
     history_order,
-    model::{FOUNDER, Model, member, message, reissued, topic},
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
     random,
     server::Server,
 };
@@ -477,4 +477,57 @@ fn a_message_that_is_taken_for_a_backlog_is_shown_on_scrolling_though_nothing_ci
         let shown = server.shown(Display::Quiet);
         assert_eq!(twigs.iter().filter(|id| !shown.contains(id)).count(), 0, "{is_late}");
     }
+}
+
+/// Shuts somebody out with `closing`, and pushes what `backdate` builds on an earlier event in the midst
+/// of a backlog. Counts how many of those events are shown on scrolling.
+fn shown_of_backdated(
+    closing: wade_graph::Draft,
+    is_partial: bool,
+    backdate: impl Fn(&mut Model, OwnedEventId, usize) -> Vec<OwnedEventId>,
+) -> usize {
+    let ((_, mut model, _), folder) = (room(), tempfile::tempdir().unwrap());
+    model.add(member("@ada:home", "@ada:home", "leave"));
+    model.add(member(FOUNDER, "@ada:home", "invite"));
+    let fork = model.add(message(BOB, "Before"));
+    model.add(closing);
+    let trunk = Vec::from_iter((0..60).map(|_| model.add(message(BOB, "Meanwhile"))));
+    let backdated = Vec::from_iter((0..5).flat_map(|n| backdate(&mut model, fork.clone(), n)));
+    let join = model.add_after(member("@ada:home", "@ada:home", "join"), &trunk[59..], &[]);
+    let mut server = Server::new(&Store::open_in(folder.path()).unwrap(), "home", &model);
+    server.join(&model, &join);
+    if !is_partial {
+        server.resync(&model);
+    }
+
+    trunk[..40].iter().step_by(2).for_each(|id| server.push(&model, id));
+    server.fetch_all(&model);
+    backdated.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    while history_order::backfill(&mut server, &model, 1, &mut StdRng::seed_from_u64(0)) {}
+
+    server.shown(Display::Quiet).iter().filter(|id| backdated.contains(id)).count()
+}
+
+#[test]
+fn a_banned_users_backdated_messages_are_not_taken_for_a_backlog() {
+    let shown = [false, true].map(|is_partial| {
+        shown_of_backdated(member(FOUNDER, ROGUES[0], "ban"), is_partial, |model, fork, n| {
+            vec![model.add_after(message(ROGUES[0], &format!("Spam {n}")), &[fork], &[])]
+        })
+    });
+    assert_eq!(shown, [0, 0]);
+}
+
+#[test]
+fn an_outsiders_backdated_joins_and_messages_are_not_taken_for_a_backlog() {
+    let shown = [false, true].map(|is_partial| {
+        let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+        shown_of_backdated(closing, is_partial, |model, fork, n| {
+            let user = format!("@spammer{n}:outside");
+            let join = model.add_after(member(&user, &user, "join"), &[fork], &[]);
+            vec![join.clone(), model.add_after(message(&user, "Spam"), &[join], &[])]
+        })
+    });
+    assert_eq!(shown, [0, 0]);
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use wade_graph::{Event, EventHash};
+use wade_graph::{Event, EventHash, Graph};
 
 use super::history::FRONTIER_LIMIT;
 use crate::{Result, engine::Engine};
@@ -21,6 +21,25 @@ impl Engine {
         self.backlog.len() < MOST_LISTED
     }
 
+    /// Backfill judges an event by the state at the depth that it claims. So it must pass the current
+    /// state first, or whoever once could send could add to history for ever. A partial state may
+    /// omit a ban or hold a forged one, so the test then waits for [`Self::sift_backlog`].
+    pub(crate) fn may_join_backlog(&mut self, event: &Event) -> Result<bool> {
+        Ok(self.join.is_partial() || !self.soft_fails_against(event, self.current.state())?)
+    }
+
+    /// The state has become full. What it does not allow is left until something cites it.
+    pub(crate) fn sift_backlog(&mut self) -> Result<()> {
+        for entry @ (_, _, hash) in Vec::from_iter(self.backlog.iter().copied()) {
+            if let Some((index, _)) = self.buffer.find_meta_of(hash)?
+                && !self.may_join_backlog(&*self.buffer.event(index)?)?
+            {
+                self.backlog.remove(&entry);
+            }
+        }
+        self.hand_backlog_to_backfill(self.log.participation())
+    }
+
     pub(crate) fn add_to_backlog(&mut self, event: &Event) -> Result<()> {
         let participation = self.log.participation();
         self.backlog.insert((participation, event.depth(), event.hash()));
@@ -28,7 +47,7 @@ impl Engine {
     }
 
     pub(super) fn hand_backlog_to_backfill(&mut self, participation: u32) -> Result<()> {
-        if self.backlog.is_empty() {
+        if self.backlog.is_empty() || self.join.is_partial() {
             return Ok(());
         }
         let frontier = self.gap(participation)?.frontier.len();

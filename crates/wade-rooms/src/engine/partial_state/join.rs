@@ -369,6 +369,7 @@ impl Engine {
         self.lift_seals_that_lead_to(after)?;
         self.add_leftovers_to_tips(after)?;
         self.reconsider_never_admitted()?;
+        self.sift_backlog()?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())

@@ -73,6 +73,8 @@ impl Engine {
         if (below_join || self.is_boundary_event(event))
             && !self.is_join_parent(event)
             && self.parents(mode, event)?.is_none()
+            // An outsider's event would lead backfill to its own backdated join.
+            && (!soft_fails || self.lets_in(mode, self.current.state(), event)?)
         {
             self.widen_gap(event)?;
         }

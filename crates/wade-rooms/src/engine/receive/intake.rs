@@ -386,11 +386,11 @@ impl Engine {
             self.push_out_if_lost(event, auth_result)?;
         } else if !deserves_work {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
-        } else if self.is_backlog(event, &meta) {
+        } else if self.is_backlog(event, &meta) && self.may_join_backlog(event)? {
             self.pending.remove(event.id());
             self.pending.release_waiters(event.id());
             if self.may_be_a_members(event)? {
-                self.keep_as_history(event)?;
+                self.add_lasting_tip(event)?;
                 self.add_to_backlog(event)?;
             }
         } else if meta.supplied_state.is_some()
