@@ -9,7 +9,7 @@ named the stand-in. So resolution did not know that one cites the other, and ord
 Their records cannot be rewritten, since the real event has a higher number than they, and much relies on the numbers being in the order of the auth graph. So
 `state/late_auth.rs` keeps the true edges beside the records, with an order that fits them, and resolution reads through that. Messages are not listed:
 any that is older than the last such event has its auth events looked up again when it is authorized.
-At first the real event could also reject its citers, which [was a worse bug](a-late-key-undid-what-had-counted.md).
+The real event can also reject its citers, which a member without power [could at first abuse](a-late-key-undid-what-had-counted.md).
 
 **Tests.** `any_keys_that_come_late_leave_no_trace`, `once_the_key_has_come_events_are_resolved_by_what_they_cite`.
 

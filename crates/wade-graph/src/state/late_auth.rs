@@ -24,7 +24,7 @@ pub struct LateAuth {
 }
 
 impl LateAuth {
-    /// What `event` cites, with stand-ins only for what has yet to come or would reject it.
+    /// What `event` cites, with stand-ins only for what has yet to come.
     pub fn of<'a>(&'a self, event: &'a Event) -> &'a [EventIndex] {
         self.corrected(event.index).unwrap_or(&event.auth)
     }
@@ -35,32 +35,25 @@ impl LateAuth {
         self.citations.range(range).map(|&(_, citer)| citer)
     }
 
-    /// How many stand-ins are for an event that has come.
+    /// How many stand-ins have been replaced.
     pub fn count(&self) -> usize {
         self.citations.len()
     }
 
-    /// Notes that each of `citers` is stored with a stand-in for `late`.
-    pub fn add(&mut self, late: EventIndex, citers: &[EventIndex]) {
-        self.citations.extend(citers.iter().map(|&citer| (late, citer)));
-    }
-
-    /// Whether `citer` is noted as having a stand-in for `late`.
-    pub fn has(&self, late: EventIndex, citer: EventIndex) -> bool {
-        self.citations.contains(&(late, citer))
-    }
-
-    /// Has each citer go by these auth events, or by its record again if there are none.
-    pub fn correct<G: Graph>(
+    /// Puts `late` in the place of its stand-in for each of `citers`.
+    pub fn add<G: Graph>(
         &mut self,
         graph: &G,
-        citers: Vec<(EventIndex, Option<Vec<EventIndex>>)>,
+        late: &Event,
+        citers: &[EventIndex],
     ) -> Result<(), G::Error> {
-        for (citer, auth) in citers {
-            match auth {
-                Some(auth) => self.auth.insert(citer, auth),
-                None => self.auth.remove(&citer),
-            };
+        for &citer in citers {
+            let mut auth = vec![late.index];
+            for &cited in self.of(&*graph.event(citer)?) {
+                auth.extend((graph.event(cited)?.slot() != late.slot()).then_some(cited));
+            }
+            self.auth.insert(citer, auth);
+            self.citations.insert((late.index, citer));
         }
         self.put_in_order(graph)
     }

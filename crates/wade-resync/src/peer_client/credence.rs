@@ -29,12 +29,12 @@ impl PeerClient {
         if sightings.iter().any(|it| !matches!(it, Sighting::Denied | Sighting::Silent)) {
             return Ok(Credence::Witnessed);
         }
-        // A member event concerns only those events that are by or about its user.
+        // Anybody can make a member event, so only a witness speaks for one.
         let is_plausible = author != us
             && author != self.server
-            && (copy.claimed().membership().is_some()
-                || self.is_allowed_now(copy).await?
-                    && matches!(ask(&author).await, Sighting::Silent));
+            && copy.claimed().membership().is_none()
+            && self.is_allowed_now(copy).await?
+            && matches!(ask(&author).await, Sighting::Silent);
         Ok(if is_plausible { Credence::Plausible } else { Credence::None })
     }
 

@@ -103,7 +103,6 @@ fn once_the_key_has_come_events_are_resolved_by_what_they_cite() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an event counts that others reject")]
 fn an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected() {
     let (mut model, mut server) = with_an_admin(RoomVersion::V11);
     let fork = model.heads();
@@ -114,14 +113,14 @@ fn an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected() {
 
     server.push(&model, &rejected);
 
-    assert!(!is_accepted(&server, &citer), "known issue: an event counts that others reject");
+    assert!(!is_accepted(&server, &citer));
     server.assert_agrees(&model);
 }
 
 fn is_accepted(server: &Server, id: &OwnedEventId) -> bool {
     let view = server.view();
-    let meta = view.meta(view.find(id).unwrap().unwrap().index).unwrap();
-    meta.under_full_state.is_some() && !meta.is_rejected()
+    let meta = view.find(id).unwrap().map(|event| view.meta(event.index).unwrap());
+    meta.is_some_and(|meta| meta.under_full_state.is_some() && !meta.is_rejected())
 }
 
 #[test]
@@ -145,13 +144,16 @@ fn a_late_event_that_is_valid_but_does_not_allow_its_citer_undoes_nothing() {
 }
 
 /// Cy's invite of Dee cites a keyless event as Dee's membership. Dee becomes an admin, and acts.
+/// On Cy's word alone none of that ever counts, so there is nothing to undo. On a witness's it counts
+/// until the key comes. Either way we end with the state of the servers that had the key.
 fn assert_undoes_nothing(make_late: fn(&mut Model, &[OwnedEventId]) -> OwnedEventId) {
-    for version in RECENT_VERSIONS {
+    let credences = [Credence::Plausible, Credence::Witnessed];
+    for (version, credence) in RECENT_VERSIONS.into_iter().flat_map(|v| credences.map(|c| (v, c))) {
         let (mut model, mut server) = with_an_admin(version);
         let (fork, start) = (model.heads(), model.order.len());
         let late = make_late(&mut model, &fork);
         let withheld = model.order[start..].to_vec();
-        go_on_without(&mut server, &model, &late, Credence::Plausible);
+        go_on_without(&mut server, &model, &late, credence);
         let mut built = vec![model.add_after(member(CY, DEE, "invite"), &fork, &[late])];
         let levels = model.levels(FOUNDER, json!({BO: 100, DEE: 100}));
         for draft in [member(DEE, DEE, "join"), levels, member(DEE, CY, "ban"), message(DEE, "Hi")]
@@ -161,14 +163,15 @@ fn assert_undoes_nothing(make_late: fn(&mut Model, &[OwnedEventId]) -> OwnedEven
             built.push(model.add_after(draft, &built[built.len() - 1..], changes));
         }
         built.iter().for_each(|id| server.push(&model, id));
-        assert!(built.iter().all(|id| is_accepted(&server, id)), "nothing was built");
+        for id in &built {
+            assert_eq!(is_accepted(&server, id), credence == Credence::Witnessed);
+        }
+        server.restart();
 
         withheld.iter().for_each(|id| server.push(&model, id));
 
         for _ in 0..2 {
-            assert!(built.iter().all(|id| is_accepted(&server, id)), "it was rejected");
-            let state = server.whole(&model, server.engine.status().state.known());
-            assert!(built[2..4].iter().all(|id| state.values().any(|it| it == id)), "it lost");
+            server.assert_agrees(&model);
             server.restart();
             let beside = model.add_after(topic(FOUNDER, "Beside"), &fork, &[]);
             server.push(&model, &beside);
@@ -177,19 +180,21 @@ fn assert_undoes_nothing(make_late: fn(&mut Model, &[OwnedEventId]) -> OwnedEven
 }
 
 #[test]
-fn a_message_outlasts_a_late_event_that_forbids_it_but_the_next_does_not() {
+fn a_message_falls_if_a_late_event_forbids_it() {
     let (mut model, mut server) = with_an_admin(RoomVersion::V11);
     let fork = model.heads();
     let ban = [model.add(member(BO, CY, "ban"))];
     go_on_without(&mut server, &model, &ban[0], Credence::Witnessed);
     let said = model.add_after(message(CY, "Hello"), &fork, &ban);
     server.push(&model, &said);
+    assert!(is_accepted(&server, &said));
 
     server.push(&model, &ban[0]);
     let next = model.add_after(message(CY, "Again"), &ban, &ban);
     server.push(&model, &next);
 
-    assert!(is_accepted(&server, &said) && !is_accepted(&server, &next));
+    assert!(!is_accepted(&server, &said) && !is_accepted(&server, &next));
+    server.assert_agrees(&model);
 }
 
 #[test]
@@ -226,15 +231,9 @@ fn let_keys_come_late(case: &Case) {
     }
     let mut server = Server::founding(&case.store, "watcher", &model);
     model.order[..start].iter().for_each(|id| server.push(&model, id));
-    // Such a citer may go on counting: see `an_event_falls_if_the_one_that_it_cites_proves_to_be_rejected`.
-    let has_rejected_citer = |id: &OwnedEventId| {
-        let mut rejected = model.order.iter().map(|it| &model[it]).filter(|it| !it.accepted);
-        rejected.any(|it| it.event.auth_events().contains(id))
-    };
     let mut keyless = Vec::new();
     for id in &model.order[start..] {
-        if model[id].event.state_key().is_some() && rng.random_bool(0.3) && !has_rejected_citer(id)
-        {
+        if model[id].event.state_key().is_some() && rng.random_bool(0.3) {
             go_on_without(&mut server, &model, id, Credence::Witnessed);
             keyless.push(id);
         } else {

@@ -25,9 +25,6 @@ impl Engine {
             if let Some(first) = self.buffer.meta(cited)?.first_cited {
                 self.reauthorize_from(first);
             }
-            if after == cited {
-                self.review_stand_ins_for(cited)?;
-            }
             let mut citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));
             for late in
@@ -62,7 +59,6 @@ impl Engine {
         let fails_auth_events = self.forgeries.contains(&event.index)
             || self.disowned.contains_key(&event.index)
             || self.check_cited(event, &auth)?.is_err();
-        self.forget_if_stood_in(event, &auth)?;
         let before = self.buffer.meta(event.index)?;
         if before.fails_auth_events != fails_auth_events {
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = fails_auth_events)?;

@@ -5,15 +5,18 @@
 //!
 //! Servers that lack the event reject whatever cites it. So a change of state gets a stand-in only if
 //! the event has some [`Credence`]. If the key turns up, that change is authorized and resolved by
-//! [what it really cites](wade_graph::LateAuth), unless that would reject it: whoever held the key
-//! back could otherwise undo all that has been built on it.
+//! [what it really cites](wade_graph::LateAuth), and falls if that rejects it. Whoever holds the key back
+//! can thus undo all that has been built on it, so that must not be a member without power.
 
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
-use ruma::{OwnedEventId, events::StateEventType};
+use ruma::{
+    OwnedEventId,
+    events::StateEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels},
+};
 use wade_graph::{Event, EventHash, EventIndex, Graph, LateAuth, Listed, Pdu, Slot};
 use wade_store::rooms::LogIndex;
 
@@ -101,7 +104,10 @@ impl Engine {
         }
         let (citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
         if !citers.is_empty() {
-            Arc::make_mut(&mut self.buffer.late_auth).add(event.index, &citers);
+            let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
+            late_auth.add(&self.buffer, event, &citers)?;
+            *self.buffer.late_auth = Arc::new(late_auth);
+            self.merges.forget();
         }
         *self.last_late_auth = event.index.0;
         self.buffer.allowed.clear();
@@ -109,44 +115,6 @@ impl Engine {
             self.buffer.amend(event.index, |meta| meta.first_cited = Some(since))?;
         }
         self.cascade(event.index)
-    }
-
-    /// Has each change of state with a stand-in for `late` go by what it really cites if that allows it,
-    /// and by its stand-ins if not. `late` may be rejected long after it was stored.
-    pub(super) fn review_stand_ins_for(&mut self, late: EventIndex) -> Result<()> {
-        let mut changes = Vec::new();
-        for citer in Vec::from_iter(self.buffer.late_auth.citers(late)) {
-            let citer = self.buffer.event(citer)?;
-            let real = self.with_late_auth_events(&citer)?;
-            let auth = self.check_cited(&citer, &real)?.is_ok().then_some(real);
-            if auth.as_deref().unwrap_or(&citer.auth) != self.buffer.late_auth.of(&citer) {
-                changes.push((citer.index, auth));
-            }
-        }
-        if !changes.is_empty() {
-            let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
-            late_auth.correct(&self.buffer, changes)?;
-            *self.buffer.late_auth = Arc::new(late_auth);
-            self.merges.forget();
-        }
-        Ok(())
-    }
-
-    /// The auth events in its record, with each that has come late in the place of its stand-in.
-    fn with_late_auth_events(&mut self, citer: &Event) -> Result<Vec<EventIndex>> {
-        let (mut auth, mut slots) = (Vec::new(), Vec::new());
-        for id in citer.auth_events() {
-            if let Some(late) = self.buffer.find(id)?
-                && self.buffer.late_auth.has(late, citer.index)
-            {
-                auth.push(late);
-                slots.push(self.buffer.event(late)?.slot());
-            }
-        }
-        for &cited in &citer.auth {
-            auth.extend((!slots.contains(&self.buffer.event(cited)?.slot())).then_some(cited));
-        }
-        Ok(auth)
     }
 
     fn note_stand_in(&mut self, cited: EventHash, citer: &Event) {
@@ -168,36 +136,23 @@ impl Engine {
         event.state_key().is_none() && event.index.0 < *self.last_late_auth
     }
 
-    /// What `event` cites, with stand-ins only for what has yet to come or would reject it.
+    /// What `event` cites, with stand-ins only for what has yet to come.
     pub(super) fn true_auth_events(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
-        if self.may_have_outlasted_a_key(event)
-            && let Ok(real) = self.authorizers(event)?
-            && real != event.auth
-            && self.check_cited(event, &real)?.is_ok()
-        {
-            return Ok(real);
-        }
-        Ok(self.buffer.late_auth.of(event).to_vec())
-    }
-
-    /// `event` has been checked against `auth`. If it has kept a stand-in, that verdict must not be
-    /// reused for a new message that cites the same events.
-    pub(super) fn forget_if_stood_in(&mut self, event: &Event, auth: &[EventIndex]) -> Result<()> {
-        if self.may_have_outlasted_a_key(event)
-            && self.authorizers(event)?.is_ok_and(|it| it != auth)
-        {
-            self.buffer.allowed.clear();
-        }
-        Ok(())
+        Ok(match self.may_have_outlasted_a_key(event) {
+            true => self.authorizers(event)?.unwrap_or_else(|_| event.auth.clone()),
+            false => self.buffer.late_auth.of(event).to_vec(),
+        })
     }
 }
 
 fn may_do_without(citer: &Pdu, slot: Slot, credence: Credence) -> bool {
     let needed = match citer.state_key() {
         None => Credence::None,
-        // Its server can be reached, and could make this one up. Our ban of that user would cite it.
-        Some(_) if slot == Slot::member(citer.sender()) => Credence::Witnessed,
-        Some(_) => Credence::Plausible,
+        Some(_) if [RoomPowerLevels, RoomJoinRules].map(Slot::of).contains(&slot) => {
+            Credence::Plausible
+        }
+        // Any member can fill the other slots, under a second server name.
+        Some(_) => Credence::Witnessed,
     };
-    credence >= needed && slot != Slot::of(StateEventType::RoomCreate)
+    credence >= needed && slot != Slot::of(RoomCreate)
 }
