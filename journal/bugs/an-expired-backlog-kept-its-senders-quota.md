@@ -5,7 +5,7 @@
 **The cause.** Only fetched events could leave memory while they waited.
 
 **The fix.** When over 2,048 pushed events are overdue at a review, those that a bridge leads to are shelved as fetched ones are. They are stored, and a restart walks
-back to them from the bridge.
+back to them from the bridge. They have [a quota of their own](shelved-events-were-held-to-no-quota.md) there.
 
 **Test.** `a_backlog_whose_states_have_expired_gives_its_senders_quota_back_and_is_not_forgotten`.
 

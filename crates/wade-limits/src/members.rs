@@ -35,6 +35,10 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 
+/// Each room's pushed events that still wait, but only on disk, since the room has gone on without them.
+/// Beyond this they stay in memory, and so go on counting as [`PENDING`].
+pub const SHELVED: Quota = Quota { name: "member_shelved", ..PENDING };
+
 /// Each room's fetched events that wait in memory, weighed likewise. Beyond the total, those of
 /// whoever has most make way. When all rooms together are full, a room has only a share.
 pub const FETCHED: Quota = Quota { name: "member_fetched", each: 2048, light: 128, total: 20_000 };

@@ -53,6 +53,7 @@ use self::{
         resolve::Merges,
         sender_order::SenderOrder,
         shelf::Shelf,
+        shelf_quota::ShelfQuota,
         soft_failure::SoftFailures,
         stalled_timeline::StalledMessages,
         stand_ins::{Keyless, StandIns},
@@ -111,6 +112,7 @@ pub(crate) struct Engine {
     // Receiving.
     pending: Pending,
     shelf: Shelf,
+    shelf_quota: ShelfQuota,
     heads: RoomHeads,
     tips: TipTracker,
     outsiders: Outsiders,
@@ -174,6 +176,7 @@ impl Engine {
                 Quotas::new(&cache, outbox.destinations().clone()),
             ),
             shelf: Shelf::default(),
+            shelf_quota: ShelfQuota::load(&cache)?,
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
             outsiders: Outsiders::default(),
@@ -241,7 +244,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
@@ -249,7 +252,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }

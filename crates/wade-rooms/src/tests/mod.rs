@@ -38,6 +38,7 @@ mod removals;
 mod returns;
 mod round_trips;
 mod server;
+mod shelf_quota;
 mod soft_failure;
 mod stalled_timeline;
 mod stand_ins;

@@ -450,6 +450,7 @@ impl Engine {
         self.history_order.put_parents_before(event, log_index);
         let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
         tracing::debug!(%id, shown, has_state, "added an event to history");
+        self.shelf_quota.refund(event.index);
         // A hidden one too, since it may be hidden for what it cites.
         self.record_reliance(event, log_index)?;
         if display == Display::Hidden && self.buffer.meta(event.index)?.log_index.is_some() {

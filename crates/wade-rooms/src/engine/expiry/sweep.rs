@@ -151,6 +151,7 @@ impl Engine {
             batch.remove_room_field(room, &too_late_field(message.index));
             batch.remove_room_field(room, &inherited_field(message.index));
         }
+        self.shelf_quota.refund(message.index);
         edits.remove(&message);
         self.forget_refusal(message.id())
     }

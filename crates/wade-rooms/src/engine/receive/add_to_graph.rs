@@ -130,6 +130,7 @@ impl Engine {
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");
+        self.shelf_quota.refund(event.index);
         self.unshelve_children_of(event)?;
         self.pending.in_graph(event.id());
         Ok(auth_result)

@@ -25,6 +25,7 @@ pub(super) mod redacted_levels;
 pub(super) mod resolve;
 pub(super) mod sender_order;
 pub(super) mod shelf;
+pub(super) mod shelf_quota;
 pub(super) mod soft_failure;
 pub(super) mod stalled_timeline;
 pub(super) mod stand_ins;

@@ -72,6 +72,13 @@ pub(crate) struct Waiting {
     reviews: u8,
 }
 
+impl Waiting {
+    /// Whether a peer or a client has been told that we have it.
+    pub(super) fn is_acknowledged(&self) -> bool {
+        self.arrival == Arrival::Pushed || self.is_kept
+    }
+}
+
 impl Pending {
     /// With the events that were pending at the last commit.
     pub(crate) fn load(mut records: Vec<PendingRecord>, quotas: Quotas) -> Self {
@@ -182,7 +189,7 @@ impl Pending {
             return;
         }
         // One that has been acknowledged since, or that another event needs, stays.
-        let may_go = |it: &Waiting| it.arrival == Arrival::Fetched && !it.is_kept && !it.is_needed;
+        let may_go = |it: &Waiting| !it.is_acknowledged() && !it.is_needed;
         let kept = self.refused.entry(origin.to_owned()).or_default();
         kept.retain(|id| self.events.get(id).is_some_and(may_go));
         kept.push_back(id.clone());
@@ -363,7 +370,7 @@ impl Pending {
 
     /// The events that nobody was told we have, oldest first, each with its payer.
     pub(super) fn evictable(&self) -> Vec<(OwnedServerName, OwnedEventId)> {
-        let may_go = |it: &&Waiting| it.arrival == Arrival::Fetched && !it.is_kept;
+        let may_go = |it: &&Waiting| !it.is_acknowledged();
         let mut all = Vec::from_iter(self.events.values().filter(may_go));
         all.sort_unstable_by_key(|it| (it.event.depth(), it.event.hash()));
         all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()

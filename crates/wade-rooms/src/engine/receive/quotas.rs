@@ -33,6 +33,11 @@ impl Charge {
         &self.payer
     }
 
+    /// The payer, unless it is one of the strangers, who share a quota.
+    pub(super) fn member(&self) -> Option<OwnedServerName> {
+        (self.account != Account::Strangers).then(|| self.payer.clone())
+    }
+
     pub(super) fn is_overdraft(&self) -> bool {
         self.account == Account::Overdraft
     }

@@ -18,7 +18,7 @@ use ruma::{EventId, OwnedServerName, ServerName};
 use wade_graph::{Event, EventIndex, Pdu, Verified};
 use wade_store::Batch;
 
-use super::intake::Arrival;
+use super::{intake::Arrival, quotas::weight};
 use crate::{
     NeededAs, Result,
     cache::ReadCache,
@@ -134,6 +134,7 @@ impl Engine {
 
     /// For pushed events that the room has gone on without. They may wait for good, and would use their
     /// senders' quotas meanwhile. They are stored, and a restart walks back to them from the bridge.
+    /// The shelf has [a quota of its own](super::shelf_quota) for them.
     pub(super) fn shelve_behind_bridges(&mut self, overdue: &[Arc<Verified>]) -> Result<()> {
         let bridged = overdue.iter().filter(|event| self.is_bridged(event.hash()));
         let mut unvisited = Vec::from_iter(bridged.map(|event| event.id().to_owned()));
@@ -156,6 +157,10 @@ impl Engine {
             && let Some(parent) = self.parent_to_wait_for(&event)?
             && let page = self.shelf.page_of(parent, &mut self.buffer)?
             && page.len() < MOST_ON_A_PAGE
+            && self.pending.get(id).is_none_or(|it| {
+                !it.is_acknowledged()
+                    || self.shelf_quota.charge(it.charge.member(), index, weight(&event))
+            })
         {
             if self.pending.is_needed(id) {
                 page.insert((parent, index));

@@ -2,10 +2,9 @@
 
 use serde_json::json;
 use wade_graph::Listed;
-use wade_limits::members;
 
 use crate::{
-    Arrival, Credence,
+    Credence,
     tests::{
         latecomers::{MALLORY, chatter, follow},
         model::{FOUNDER, draft, member, message},
@@ -13,31 +12,6 @@ use crate::{
         server::Urgency,
     },
 };
-
-/// Each chain fits in the quota, and is shelved once its last event has been bridged.
-#[test]
-#[should_panic(expected = "known issue: shelved events are held to no quota")]
-fn what_a_member_pushes_behind_parents_that_never_come_stays_within_its_quota() {
-    const BYTES: usize = 60_000;
-    let (mut server, mut model, _) = under_full_state();
-    let mut waiting = Vec::new();
-    for _ in 0..3 {
-        model.add(message(MALLORY, "Withheld"));
-        let mut chain =
-            Vec::from_iter((0..125).map(|_| model.add(message(MALLORY, &"x".repeat(BYTES)))));
-        chain.retain(|id| server.offer(model[id].event.clone(), Arrival::Pushed).is_ok());
-        chain.pop().inspect(|bridge| server.supply_state(&model, bridge));
-        (0..8).for_each(|_| server.engine.review_waiting().unwrap());
-        server.run();
-        waiting.extend(chain);
-    }
-
-    let view = server.view();
-    waiting.retain(|id| view.find(id).unwrap().is_some());
-    assert!(waiting.iter().all(|id| !view.is_in_graph(model[id].event.hash()).unwrap()));
-    let kibibytes = waiting.len() * BYTES / 1024;
-    assert!(kibibytes <= members::PENDING.each, "known issue: shelved events are held to no quota");
-}
 
 #[test]
 #[should_panic(expected = "known issue: a former moderator has the log authorized again")]
