@@ -9,4 +9,5 @@
 **Tests.** `our_user_follows_their_own_message_that_a_member_has_forked_around`, `our_reply_follows_a_message_that_a_member_has_forked_around`.
 
 **The cost.** Where a gap has no power event, wrong clocks can make resolution with our old head undo a change, as on other servers.
-A head can still be skipped if a moderator's power event really crossed it, is deeper and later, and lies behind a gap. A member who sees such a crossing can make that gap.
+A head can still be skipped if a moderator's power event really crossed it, is deeper and later, and lies behind a gap. A member who sees such a crossing can make that gap,
+but that now works only [until the event reaches us](a-member-hid-a-power-event-that-we-had.md).

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{
     latecomers::ADA,
-    model::{FOUNDER, Model, member, message, reissued},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     returns::{descends, says, under_full_state},
     server::Server,
 };
@@ -58,4 +58,33 @@ fn our_user_follows_their_own_message_that_a_member_has_forked_around() {
     let second = says(&mut server, &mut model, ADA);
 
     assert!(descends(&model, &second, &first));
+}
+
+/// A moderator closes the room on top of `fork`, in two events that seem newer than all others.
+pub(super) fn close_beside(model: &mut Model, fork: &[OwnedEventId]) -> [OwnedEventId; 2] {
+    model.clock = 1_900_000_000;
+    let beside = model.add_after(message(FOUNDER, "Closing"), fork, &[]);
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    [beside.clone(), model.add_after(rule, &[beside], &[])]
+}
+
+#[test]
+fn our_user_follows_their_own_message_that_a_power_event_is_seen_to_have_crossed() {
+    for (is_before_the_gap, restarts) in [(true, false), (false, false), (false, true)] {
+        let (mut server, mut model, fork) = with_a_postdated_name();
+        let first = says(&mut server, &mut model, ADA);
+        let crossing = close_beside(&mut model, &fork);
+        if is_before_the_gap {
+            crossing.iter().for_each(|id| server.push(&model, id));
+        }
+        bob_forks_behind_a_gap(&mut server, &mut model, &crossing[1..]);
+        if restarts {
+            server.restart();
+        }
+        crossing.iter().for_each(|id| server.push(&model, id));
+
+        let second = says(&mut server, &mut model, ADA);
+
+        assert!(descends(&model, &second, &first), "{is_before_the_gap}, {restarts}");
+    }
 }

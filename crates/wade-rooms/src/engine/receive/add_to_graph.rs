@@ -127,6 +127,7 @@ impl Engine {
             self.check_states_used_by(event)?;
             self.note_parent_of_outsider(event);
             self.check_bridges_from(event)?;
+            self.restore_outlived_if_crossed(event)?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");

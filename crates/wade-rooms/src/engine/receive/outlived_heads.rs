@@ -6,6 +6,7 @@
 //!
 //! The harm comes from power events, which resolution replays before all else. So a head gives way
 //! only to one that seems newer and wins. A member without power has no say in its depth or time.
+//! It can hide one behind a gap, though, so that holds only until the event has come by another way.
 
 use std::collections::BTreeMap;
 
@@ -79,7 +80,9 @@ impl Engine {
         let mut past = Vec::new();
         for (head, power_events) in earlier {
             for entry in power_events {
-                if resolved.get(&self.buffer, entry.slot)? == Some(entry) {
+                if resolved.get(&self.buffer, entry.slot)? == Some(entry)
+                    && !self.is_seen_to_cross(entry.event, &head)?
+                {
                     past.push(head);
                     break;
                 }
@@ -129,6 +132,38 @@ impl Engine {
             power_events.extend(is_power_event(&event, new.slot).then_some(new));
         }
         Ok(Some(power_events).filter(|found| !found.is_empty()))
+    }
+
+    /// Whether `event` is in the graph with its ancestors, and `head` is none of them.
+    fn is_seen_to_cross(&mut self, event: EventIndex, head: &Event) -> Result<bool> {
+        let (meta, since) = (self.buffer.meta(event)?, self.buffer.meta(head.index)?.log_index);
+        let is_in_graph = meta.under_full_state.is_some() && meta.log_index.is_some();
+        let Some(since) = since.filter(|_| is_in_graph) else { return Ok(false) };
+        let trace = self.trace(&*self.buffer.event(event)?, since)?.filter(|it| !it.is_broken);
+        Ok(trace.is_some_and(|it| it.in_graph.iter().all(|(_, its)| its.index != head.index)))
+    }
+
+    /// `event` has been added to the graph. If heads gave way to it that it has crossed, they count again.
+    pub(super) fn restore_outlived_if_crossed(&mut self, event: &Event) -> Result<()> {
+        let Some(entry) = event.entry().filter(|it| is_power_event(event, it.slot)) else {
+            return Ok(());
+        };
+        for (bridge, heads) in Outlived::clone(&self.outlived) {
+            let meta = self.buffer.meta(bridge)?;
+            let Some((result, row)) = meta.under_full_state.zip(meta.log_index) else { continue };
+            if result.before.get(&self.buffer, entry.slot)? != Some(entry) {
+                continue;
+            }
+            for head in heads {
+                if self.tips.lasting().server_of(head).is_some()
+                    && let Some((head, _)) = self.buffer.find_meta_of(head)?
+                    && self.is_seen_to_cross(event.index, &*self.buffer.event(head)?)?
+                {
+                    self.reauthorize_from(row);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Once the parents of `bridge` are here, those heads that they do not lead to count again.
