@@ -15,3 +15,4 @@ and is tested when the state is full. Neither a backlog that has not passed, nor
 and not at all if its sender is out by then.
 
 **What is left.** Nothing soft-fails under partial state. So an old event that is pushed then and is not taken for a backlog, such as one of the first 16, can still be shown.
+It [is withdrawn](a-banned-user-wrote-history-under-partial-state.md) if its sender was banned before our join.

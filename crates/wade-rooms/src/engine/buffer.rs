@@ -19,7 +19,7 @@ use wade_store::{
 };
 
 use super::{
-    outside_marks::OutsideMarks,
+    flags::{Flags, OUTSIDE},
     saved::{Part, Saved},
 };
 use crate::{
@@ -40,7 +40,7 @@ pub(crate) struct WriteBuffer {
     pub(super) allowed: Cache<Standpoint, ()>,
     pub(super) late_auth: Saved<Arc<LateAuth>>,
     counters: Saved<Counters>,
-    outside: OutsideMarks,
+    outside: Flags,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
     recent_bodies: Cache<EventIndex, Body>,
@@ -91,7 +91,7 @@ impl WriteBuffer {
             cache,
             batch: Batch::default(),
             allowed: Cache::new(RECENT_SENDERS),
-            outside: OutsideMarks::default(),
+            outside: Flags::named(OUTSIDE),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
             recent_bodies: Cache::new(RECENT_BODIES),
@@ -174,7 +174,7 @@ impl WriteBuffer {
         Ok(())
     }
 
-    /// See [`OutsideMarks`], as for the next two.
+    /// See [`OUTSIDE`], as for the next two.
     pub(super) fn is_from_outside(&mut self, event: EventIndex) -> Result<bool> {
         self.outside.has(&self.cache, event)
     }

@@ -32,6 +32,7 @@ impl Engine {
         let full_verdict = meta.under_full_state.map(|it| it.verdict);
         Ok(match (full_verdict, finding) {
             (Some(Verdict::Rejected), _) => false,
+            _ if self.is_backdated(event.index)? => false,
             // That has looked at its auth events anew, which may have been cleared since it failed them.
             (None, Finding::Exact { is_allowed }) => is_allowed,
             _ if meta.fails_auth_events => false,

@@ -12,11 +12,11 @@ mod buffer;
 mod copying;
 mod display;
 mod expiry;
+mod flags;
 mod gap_notices;
 mod history_order;
 mod loader;
 mod log;
-mod outside_marks;
 mod partial_state;
 mod receive;
 mod recovery;
@@ -30,6 +30,7 @@ use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
 use self::{
     backfill::history::Gaps,
     buffer::WriteBuffer,
+    flags::Flags,
     gap_notices::GapNotices,
     history_order::HistoryOrder,
     log::Log,
@@ -80,8 +81,8 @@ pub(crate) use self::{
     },
     buffer::{Demand, stored_counts},
     copying::Copier,
+    flags::outside_field,
     loader::Loader,
-    outside_marks::outside_field,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::{
         early_readers::{Readers, readers_field},
@@ -148,6 +149,8 @@ pub(crate) struct Engine {
 
     // Backfill.
     gaps: Gaps,
+    /// See [`backfill::backdated`].
+    unanchored: Flags,
 
     // Sending.
     announced: Announced,
@@ -207,6 +210,7 @@ impl Engine {
             forgeries: Saved::load(&cache, "forgeries")?,
             seals: Saved::load(&cache, "seals")?,
             gaps: Gaps::load(&cache, log.participation())?,
+            unanchored: Flags::named("no known ancestor"),
             announced: Announced::load(&cache, state, &identity.server_name)?,
             outbox,
             transactions: Transactions::default(),
@@ -242,7 +246,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits,
+            exits, unanchored,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
@@ -250,7 +254,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits,
+            exits, unanchored,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         ];

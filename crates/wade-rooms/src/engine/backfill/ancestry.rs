@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::OwnedEventId;
+use ruma::{EventId, OwnedEventId};
 use serde::{Deserialize, Serialize};
 use wade_graph::Pdu;
 
@@ -21,7 +21,7 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     pub(crate) fn of(join: &Pdu) -> Self {
         let mut ancestry = Self::default();
-        ancestry.add_parents(join);
+        ancestry.add(join.prev_events());
         ancestry
     }
 
@@ -36,12 +36,21 @@ impl Ancestry {
 
     /// Gives those of its parents that this shows to be ancestors.
     pub(crate) fn pass<'a>(&mut self, event: &'a Pdu) -> Vec<&'a OwnedEventId> {
-        if self.next.contains(event.id()) { self.add_parents(event) } else { Vec::new() }
+        self.pass_to(event.id(), event.prev_events())
     }
 
-    fn add_parents<'a>(&mut self, child: &'a Pdu) -> Vec<&'a OwnedEventId> {
-        let parents = child.prev_events().iter();
-        parents.filter(|&id| self.next.insert(id.clone())).collect()
+    /// The same for an event of which only the ID and the parents are known.
+    pub(crate) fn pass_to<'a>(
+        &mut self,
+        id: &EventId,
+        parents: &'a [OwnedEventId],
+    ) -> Vec<&'a OwnedEventId> {
+        if self.next.contains(id) { self.add(parents) } else { Vec::new() }
+    }
+
+    /// Gives those of `ancestors` that are new.
+    pub(crate) fn add<'a>(&mut self, ancestors: &'a [OwnedEventId]) -> Vec<&'a OwnedEventId> {
+        ancestors.iter().filter(|&id| self.next.insert(id.clone())).collect()
     }
 
     pub(crate) fn keep_only(&mut self, frontier: &[OwnedEventId]) {

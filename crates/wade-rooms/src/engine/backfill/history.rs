@@ -184,6 +184,13 @@ impl Engine {
         Ok(())
     }
 
+    /// Has backfill go on from `ids`, which a lost event has cut off from our join.
+    pub(super) fn resume_at(&mut self, participation: u32, ids: &[OwnedEventId]) -> Result<()> {
+        self.gaps.get(&self.buffer.cache, participation)?.0.ancestry.add(ids);
+        let in_force = self.levels_in(self.current.state())?;
+        self.add_to_frontier(participation, ids, in_force)
+    }
+
     /// Has history fetched back to the previous participation, or for [`MOST_UNASKED`] events.
     pub(crate) fn request_recent_history(&mut self) -> Result<()> {
         self.gaps.get(&self.buffer.cache, self.log.participation())?.0.ancestry.want_all();
@@ -247,6 +254,9 @@ impl Engine {
             self.pass_unusable(&mut gap, &mut levels, &mut unusable)?;
             newest(&gap, &events)
         } {
+            if gap.ancestry.includes(&event) {
+                self.anchor(event.index)?;
+            }
             let is_done = self.is_shown_as_history(event.id(), participation)?;
             if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
                 let in_force = levels.at(&self.buffer, &event)?;
@@ -291,6 +301,9 @@ impl Engine {
                 let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
+                }
+                if !gap.ancestry.includes(&event) && participation == self.log.participation() {
+                    self.note_unanchored(&event)?;
                 }
                 let finding = backfill_auth.finding(&event, is_allowed);
                 if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
@@ -354,11 +367,12 @@ impl Engine {
         levels: &mut LevelsInForce,
         unusable: &mut BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
     ) -> Result<()> {
-        let met = gap.frontier.iter().filter_map(|id| unusable.remove(id));
-        let mut parents = Vec::from_iter(met.flatten());
-        while let Some(id) = parents.pop() {
-            if let Some(earlier) = unusable.remove(&id) {
-                parents.extend(earlier);
+        let mut unvisited = gap.frontier.clone();
+        unvisited.retain(|id| unusable.contains_key(id));
+        while let Some(id) = unvisited.pop() {
+            if let Some(parents) = unusable.remove(&id) {
+                gap.ancestry.pass_to(&id, &parents);
+                unvisited.extend(parents);
             } else if !gap.frontier.contains(&id)
                 && gap.frontier.len() < FRONTIER_LIMIT
                 && self.buffer.find_meta(&id)?.is_none_or(|(_, meta)| meta.log_index.is_none())
@@ -403,15 +417,18 @@ impl Engine {
     /// A side branch may have been walked first, past the point where it left the join's branch.
     fn extend_ancestry(&mut self, gap: &mut Gap, event: &Arc<Event>) -> Result<()> {
         let start = LogIndex::start_of(gap.oldest.participation());
-        let walked = gap.oldest.max(LogIndex(start.0 - MOST_UNASKED))..start;
+        let walked = gap.oldest..start.min(LogIndex(gap.oldest.0 + MOST_UNASKED));
         let mut unvisited = vec![event.clone()];
         while let Some(event) = unvisited.pop() {
             for parent in gap.ancestry.pass(&event) {
                 if !gap.frontier.contains(parent)
                     && let Some((index, meta)) = self.buffer.find_meta(parent)?
-                    && meta.log_index.is_some_and(|log_index| walked.contains(&log_index))
                 {
-                    unvisited.push(self.buffer.event(index)?);
+                    if self.anchor(index)? {
+                        gap.frontier.push(parent.clone());
+                    } else if meta.log_index.is_some_and(|log_index| walked.contains(&log_index)) {
+                        unvisited.push(self.buffer.event(index)?);
+                    }
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 pub(super) mod ancestry;
 pub(super) mod authorize;
+pub(super) mod backdated;
 pub(super) mod backlog;
 mod crossed_redactions;
 pub(super) mod history;

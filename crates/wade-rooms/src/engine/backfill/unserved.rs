@@ -48,8 +48,7 @@ impl Engine {
         }
         beyond.sort_by_key(|event| Reverse(event.depth()));
         let ids = Vec::from_iter(beyond.iter().take(RESUMED_AT_ONCE).map(|it| it.id().to_owned()));
-        let in_force = self.levels_in(self.current.state())?;
-        self.add_to_frontier(participation, &ids, in_force)?;
+        self.resume_at(participation, &ids)?;
         Ok(!ids.is_empty())
     }
 

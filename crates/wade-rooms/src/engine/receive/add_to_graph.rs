@@ -41,6 +41,9 @@ impl Engine {
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
+        if self.is_boundary_event(event) && !self.is_join_parent(event) {
+            self.note_unanchored(event)?;
+        }
         let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         let verdict = auth_result.verdict;

@@ -113,6 +113,9 @@ impl Engine {
         if self.mode() == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
+        if self.is_boundary_event(message) {
+            self.note_unanchored(message)?;
+        }
         self.record_skip(message);
         self.limit_readers(message)?;
         self.append_row(message.index, Display::Live);

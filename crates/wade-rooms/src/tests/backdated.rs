@@ -1,0 +1,105 @@
+//! A user who was banned before our join cannot add to the history, and keeps what they truly said.
+
+use rand::{SeedableRng, rngs::StdRng};
+use ruma::OwnedEventId;
+
+use super::{
+    history_order::backfill,
+    latecomers::{ADA, MALLORY, chatter, room},
+    model::{FOUNDER, Model, member, message},
+    server::Server,
+};
+use crate::{Display, LogIndex};
+
+/// Mallory has `said` some things and been banned, and has made up a `backdated` chain since.
+struct Story {
+    model: Model,
+    server: Server,
+    said: Vec<OwnedEventId>,
+    backdated: Vec<OwnedEventId>,
+}
+
+fn story() -> Story {
+    let mut model = room();
+    let said = Vec::from_iter((0..5).map(|_| model.add(message(MALLORY, "Hello"))));
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    chatter(&mut model);
+    let trunk = model.heads();
+    let mut backdated = vec![model.add_after(message(MALLORY, "Spam"), &said[3..4], &[])];
+    for n in 0..3 {
+        backdated.push(model.add_after(message(MALLORY, "Spam"), &backdated[n..], &[]));
+    }
+    let join = model.add_after(member(ADA, ADA, "join"), &trunk, &[]);
+    let store = wade_store::Store::new(wade_store::Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", &model);
+    server.join(&model, &join);
+    Story { model, server, said, backdated }
+}
+
+fn scroll_back(server: &mut Server, model: &Model, seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    while backfill(server, model, 1, rng) {}
+}
+
+fn count_shown(server: &Server, ids: &[OwnedEventId]) -> usize {
+    server.shown(Display::Quiet).iter().filter(|id| ids.contains(id)).count()
+}
+
+#[test]
+fn what_a_banned_user_backdates_under_partial_state_is_not_in_the_history() {
+    for case in 0..8 {
+        let (scrolls_first, pushes_all, restarts) = (case & 1 > 0, case & 2 > 0, case & 4 > 0);
+        let Story { model, mut server, said, backdated } = story();
+        let pushed = if pushes_all { &backdated[..] } else { &backdated[3..] };
+        said[4..].iter().chain(pushed).for_each(|id| server.push(&model, id));
+        if scrolls_first {
+            scroll_back(&mut server, &model, case);
+        }
+        if restarts {
+            server.restart();
+        }
+
+        server.resync(&model);
+
+        assert_eq!(count_shown(&server, &backdated), 0, "{case}");
+        scroll_back(&mut server, &model, case);
+        server.engine.reauthorize_from(LogIndex::start_of(1));
+        server.run();
+        assert_eq!([&backdated, &said].map(|it| count_shown(&server, it)), [0, 5], "{case}");
+    }
+}
+
+#[test]
+fn what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_first() {
+    for is_partial in [false, true] {
+        let Story { model, mut server, said, backdated } = story();
+        server.push(&model, &backdated[3]);
+        if !is_partial {
+            server.resync(&model);
+        }
+        let events = Vec::from_iter(backdated.iter().chain(&said[..4]).cloned());
+        server.store_outliers(&model, events.clone());
+        server.engine.backfill(1, &crate::History { events, ..Default::default() }).unwrap();
+        server.resync(&model);
+
+        scroll_back(&mut server, &model, 0);
+
+        assert_eq!([&backdated, &said].map(|it| count_shown(&server, it)), [0, 5], "{is_partial}");
+    }
+}
+
+#[test]
+fn so_it_is_behind_an_event_that_cannot_be_stored() {
+    let Story { model, mut server, said, .. } = story();
+    server.resync(&model);
+    let keyless = model.order[model.number(&said[4]) + 5].clone();
+    let mut history = model.history();
+    history.events.retain(|id| *id != keyless);
+    history.unusable.insert(keyless.clone(), model[&keyless].event.prev_events().to_vec());
+    server.store_outliers(&model, history.events.clone());
+
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+
+    assert_eq!(count_shown(&server, &said), 5);
+}
