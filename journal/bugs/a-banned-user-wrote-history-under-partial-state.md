@@ -13,7 +13,7 @@ and from the state events at which backfill resumes after a lost one.
 `so_it_is_behind_an_event_that_cannot_be_stored`.
 
 **The cost.** New fields of the room, which are empty in older databases. Such a message is shown until the state is full. An honest message of a user who was then banned is hidden
-if our join does not descend from it.
+if our join does not descend from it, or if backfill cannot see that it does.
 
 **What is left.** The rule goes by bans in the state at our join. A later ban would also hide what its user had honestly said beside the join, and a user who has merely left is owed their messages.
 A message that does not claim to be older than our join is news, and stays as on Synapse.
