@@ -1,5 +1,7 @@
 //! The room aliases on this server.
 
+use std::ops::Range;
+
 use ruma::{OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomAliasId, RoomId, UserId};
 
 use crate::{Batch, Result, Store, StreamPosition, value::params};
@@ -8,6 +10,15 @@ use crate::{Batch, Result, Store, StreamPosition, value::params};
 pub struct Alias {
     pub room_id: OwnedRoomId,
     pub creator: OwnedUserId,
+}
+
+/// A time during which an alias led to a room.
+#[derive(Clone, Debug)]
+pub struct AliasSpan {
+    pub alias: OwnedRoomAliasId,
+    pub added: StreamPosition,
+    /// `None` if it still does.
+    pub removed: Option<StreamPosition>,
 }
 
 impl Store {
@@ -20,32 +31,36 @@ impl Store {
         self.values("SELECT alias FROM aliases WHERE room_id = ?1 ORDER BY alias", params![room])
     }
 
-    /// The aliases that stopped leading to a room after `since`, and when.
-    pub fn former_aliases_of(
+    /// The aliases that led to a room at any time after one position and before another.
+    pub fn alias_spans(
         &self,
         room: &RoomId,
-        since: StreamPosition,
-    ) -> Result<Vec<(OwnedRoomAliasId, StreamPosition)>> {
-        let sql = "SELECT alias, position FROM former_aliases WHERE room_id = ?1 AND position > ?2";
-        self.rows(sql, params![room, since])
+        positions: &Range<StreamPosition>,
+    ) -> Result<Vec<AliasSpan>> {
+        let sql = "SELECT alias, added, removed FROM alias_spans
+                   WHERE room_id = ?1 AND removed > ?2 AND added < ?3
+                   UNION ALL SELECT alias, added, NULL FROM aliases WHERE room_id = ?1 AND added < ?3";
+        let rows = self.rows(sql, params![room, positions.start, positions.end])?.into_iter();
+        Ok(rows.map(|(alias, added, removed)| AliasSpan { alias, added, removed }).collect())
     }
 }
 
 impl Batch {
     /// The batch ends in a conflict if the alias is taken.
     pub fn add_alias(&mut self, alias: &RoomAliasId, room: &RoomId, creator: &UserId) {
-        self.push("INSERT INTO aliases VALUES (?1, ?2, ?3)", params![alias, room, creator]);
+        let sql = "INSERT INTO aliases VALUES (?1, ?2, ?3, ?4)";
+        self.push_at_position(sql, params![alias, room, creator]);
     }
 
     pub fn move_aliases(&mut self, from: &RoomId, to: &RoomId) {
         self.retire_aliases_of(from);
-        self.push("UPDATE aliases SET room_id = ?2 WHERE room_id = ?1", params![from, to]);
+        let sql = "UPDATE aliases SET room_id = ?2, added = ?3 WHERE room_id = ?1";
+        self.push_at_position(sql, params![from, to]);
     }
 
     pub fn remove_alias(&mut self, alias: &RoomAliasId) {
         self.push_at_position(
-            "INSERT INTO former_aliases SELECT room_id, alias, ?2 FROM aliases WHERE alias = ?1
-             ON CONFLICT (room_id, alias) DO UPDATE SET position = excluded.position",
+            "INSERT INTO alias_spans SELECT room_id, alias, added, ?2 FROM aliases WHERE alias = ?1",
             params![alias],
         );
         self.push("DELETE FROM aliases WHERE alias = ?1", params![alias]);
@@ -58,8 +73,7 @@ impl Batch {
 
     fn retire_aliases_of(&mut self, room: &RoomId) {
         self.push_at_position(
-            "INSERT INTO former_aliases SELECT room_id, alias, ?2 FROM aliases WHERE room_id = ?1
-             ON CONFLICT (room_id, alias) DO UPDATE SET position = excluded.position",
+            "INSERT INTO alias_spans SELECT room_id, alias, added, ?2 FROM aliases WHERE room_id = ?1",
             params![room],
         );
     }

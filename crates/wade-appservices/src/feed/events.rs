@@ -65,13 +65,13 @@ impl<'a> Window<'a> {
         step: &mut Step,
     ) -> Result<Option<LogIndex>> {
         let view = &self.view;
-        let named_until = interest.by_name_until(view, self.positions.start)?;
+        let named = interest.rows_by_name(view, &self.positions)?;
         let before = self.start.map_or(State::EMPTY, |mark| mark.state.known());
         let member_changes =
             |it: &Interest| it.member_changes(view, before, self.end.state.known());
         // The usual case for a room that is none of its business. No event is read.
         if from == LogIndex::MIN
-            && named_until == LogIndex::MIN
+            && named.is_empty()
             && member_changes(interest)?.is_empty()
             && !interest.by_members(view, self.end.state, self.end.log_end)?
         {
@@ -79,7 +79,7 @@ impl<'a> Window<'a> {
         }
 
         let mut offer = |LogEntry { log_index, event, state }, step: &mut Step| -> Result<()> {
-            if (log_index < named_until
+            if (named.iter().any(|rows| rows.contains(&log_index))
                 || interest.by_event(&event)
                 || interest.by_members(view, state, log_index)?)
                 && view.is_for_clients(&event)?

@@ -1,6 +1,6 @@
 //! Which rooms an application service is interested in. Everything here blocks.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Range};
 
 use ruma::OwnedRoomId;
 use wade_graph::{Change, Entry, Graph, Membership, Pdu, Prefix, RoomState, State};
@@ -40,17 +40,25 @@ impl Interest {
             && view.store().aliases_of(view.id())?.iter().any(|it| self.appservice.has_alias(it)))
     }
 
-    /// The rows before this came while the room had such a name, as far as they came after `since`.
-    pub(super) fn by_name_until(&self, view: &View, since: StreamPosition) -> Result<LogIndex> {
-        if self.by_name(view)? {
-            return Ok(LogIndex::MAX);
-        } else if self.appservice.registration.namespaces.aliases.is_empty() {
-            return Ok(LogIndex::MIN);
+    /// The rows that came while the room had such a name, as far as they came between `positions`.
+    pub(super) fn rows_by_name(
+        &self,
+        view: &View,
+        positions: &Range<StreamPosition>,
+    ) -> Result<Vec<Range<LogIndex>>> {
+        let (namespaces, mut rows) = (&self.appservice.registration.namespaces, Vec::new());
+        let row = |at| view.mark(at).map(|mark| mark.map_or(LogIndex::MIN, |it| it.log_end));
+        if namespaces.rooms.contains(view.id().as_str()) {
+            rows.push(LogIndex::MIN..LogIndex::MAX);
+        } else if !namespaces.aliases.is_empty() {
+            for span in view.store().alias_spans(view.id(), positions)? {
+                if self.appservice.has_alias(&span.alias) {
+                    rows.push(row(span.added)?..span.removed.map_or(Ok(LogIndex::MAX), row)?);
+                }
+            }
         }
-        let former = view.store().former_aliases_of(view.id(), since)?.into_iter();
-        let until = former.filter(|(it, _)| self.appservice.has_alias(it)).map(|(_, at)| at).max();
-        let mark = until.map(|position| view.mark(position)).transpose()?.flatten();
-        Ok(mark.map_or(LogIndex::MIN, |mark| mark.log_end))
+        rows.retain(|rows| !rows.is_empty());
+        Ok(rows)
     }
 
     /// Whether one of its users has sent the event, or is its target.

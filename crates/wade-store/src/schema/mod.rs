@@ -51,6 +51,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("to_device_strangers.sql"),
     include_str!("unrecorded_readers.sql"),
     include_str!("handshakes.sql"),
+    include_str!("alias_spans.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -70,8 +70,6 @@ fixed! { disks:
 }
 
 known_issues! { reviews:
-    a_bridge_is_sent_messages_from_before_an_alias
-        => "the bridge was sent a message from before the alias",
     a_crafted_change_of_state_counts_only_elsewhere
         => "the room goes on, but without the change of profile",
     a_crash_hides_a_knock_from_its_user

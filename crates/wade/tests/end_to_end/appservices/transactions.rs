@@ -351,3 +351,27 @@ async fn after_an_outage_it_is_sent_a_room_up_to_where_its_alias_went() {
         assert_eq!(messages, ["With the alias"]);
     }
 }
+
+#[tokio::test]
+async fn after_an_outage_it_is_sent_only_what_was_said_while_a_room_had_its_alias() {
+    let mut scene = Scene::new("").await;
+    let alias = format!("/directory/room/{}", escape(&scene.id("#irc_weir")));
+    let Scene { bridge, bot, ada, .. } = &scene;
+    let ((other, _), room) = (scene.bridged_room().await, ada.create_public_room().await);
+    bridge.set_failing(true);
+    ada.set_topic(&other, "Held up").await;
+    bridge.fails_once_more().await;
+
+    for text in ["First", "Second", "Third"] {
+        ada.say(&room, "Without the alias").await;
+        bot.put(&alias, json!({ "room_id": room })).await.ok();
+        ada.say(&room, text).await;
+        if text != "Third" {
+            bot.delete(&alias).await.ok();
+        }
+    }
+    scene.server.crash_and_restart().await;
+    scene.bridge.set_failing(false);
+    scene.bridge.receives_event(&scene.ada.say(&room, "Last").await).await;
+    assert_eq!(scene.bridge.messages(), ["First", "Second", "Third", "Last"]);
+}
