@@ -11,3 +11,5 @@ get `soft_logout`.
 **Test.** `a_replaced_token_is_a_soft_logout_for_as_long_as_its_device_is_logged_in`
 
 **Cost.** A new table, `retired_tokens`.
+
+Tokens now [name their device](an-old-disk-made-a-client-discard-its-keys.md) instead.

@@ -9,3 +9,5 @@
 **Test.** `a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost`.
 
 **Cost.** None.
+
+Tokens now [name their device](an-old-disk-made-a-client-discard-its-keys.md) instead.

@@ -11,11 +11,11 @@ use wade_http::{MatrixError, Result};
 use wade_limits::{Address, users};
 use wade_store::{
     Batch, Store,
-    devices::{Device, TokenHash},
+    devices::{Device, TokenFamily, TokenHash},
 };
 use wade_tasks::spawn;
 
-use crate::tokens::{Tokens, hash, now};
+use crate::tokens::{Tokens, family, hash, now};
 
 /// More than the devices that a large server has online.
 const TOKENS_KEPT: usize = 20_000;
@@ -73,10 +73,12 @@ impl Sessions {
 
     pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
         let device_id = new.device_id.unwrap_or_else(DeviceId::new);
-        let (devices, mut batch) = (self.devices(user).await?, Batch::default());
-        if !devices.iter().any(|device| device.device_id == device_id) {
+        let mut batch = Batch::default();
+        let (owner, id) = (user.to_owned(), device_id.clone());
+        let family = self.store.read(move |store| store.token_family(&owner, &id)).await?;
+        if family.is_none() {
             check_device_id(&device_id)?;
-            if devices.len() >= users::DEVICES {
+            if self.devices(user).await?.len() >= users::DEVICES {
                 let owner = user.to_owned();
                 let oldest =
                     self.store.read(move |store| store.oldest_empty_device(&owner)).await?;
@@ -85,8 +87,8 @@ impl Sessions {
             }
             batch.change_device_list(user, Some(&device_id));
         }
-        let tokens = Tokens::new(new.wants_refresh_token.then_some(self.token_lifetime));
-        batch.retire_tokens(user, &device_id, users::RETIRED_TOKENS);
+        let family = family.unwrap_or_else(|| TokenFamily(rand::random()));
+        let tokens = Tokens::new(family, new.wants_refresh_token.then_some(self.token_lifetime));
         batch.log_in(
             user,
             &device_id,
@@ -102,7 +104,7 @@ impl Sessions {
     /// The device that an access token stands for.
     pub async fn authenticate(&self, token: &str, address: Address) -> Result<Authenticated> {
         let (hash, now) = (hash(token), now());
-        let Some(device) = self.find(hash).await? else { return Err(self.refusal(hash).await?) };
+        let Some(device) = self.find(hash).await? else { return Err(self.refusal(token).await?) };
         if device.token_expiry.is_some_and(|expiry| expiry <= now) {
             return Err(unknown_token(true));
         }
@@ -139,9 +141,10 @@ impl Sessions {
     }
 
     /// The answer to a token that does not work. Its successor may not have reached the client, or
-    /// not this request, and a hard logout would have it discard the keys of a device that lives on.
-    async fn refusal(&self, token: TokenHash) -> Result<MatrixError> {
-        Ok(unknown_token(self.store.read(move |store| store.is_retired_token(token)).await?))
+    /// our disk may be older than it. A hard logout would cost a device that lives on its keys.
+    async fn refusal(&self, token: &str) -> Result<MatrixError> {
+        let (hash, family) = (hash(token), family(token));
+        Ok(unknown_token(self.store.read(move |store| store.has_device_of(hash, family)).await?))
     }
 
     async fn find(&self, hash: TokenHash) -> Result<Option<Device>> {
@@ -164,9 +167,9 @@ impl Sessions {
     pub async fn refresh(&self, refresh_token: &str) -> Result<Tokens> {
         let used = hash(refresh_token);
         let owner = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
-        let Some((user, device)) = owner else { return Err(self.refusal(used).await?) };
-        let (tokens, mut batch) = (Tokens::new(Some(self.token_lifetime)), Batch::default());
-        batch.retire_tokens(&user, &device, users::RETIRED_TOKENS);
+        let Some((user, family)) = owner else { return Err(self.refusal(refresh_token).await?) };
+        let (tokens, mut batch) =
+            (Tokens::new(family, Some(self.token_lifetime)), Batch::default());
         batch.refresh_tokens(used, tokens.hashes());
         self.commit(&user, batch).await?;
         Ok(tokens)

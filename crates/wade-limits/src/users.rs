@@ -31,9 +31,6 @@ pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::fr
 /// everybody encrypt for thousands of dead devices.
 pub const DEVICES: usize = 500;
 
-/// Replaced tokens of one device that are remembered, so that they get only a soft logout.
-pub const RETIRED_TOKENS: u32 = 200;
-
 /// Rooms put into the public directory. Every search of it reads the state of every room in it.
 pub const PUBLISHED_ROOMS: u64 = 200;
 

@@ -14,6 +14,13 @@ pub struct TokenHash(pub [u8; 32]);
 
 column_type!(TokenHash as Blob: |hash| hash.0.into(), |bytes| bytes.try_into().ok().map(Self));
 
+/// What all the tokens of one device have in common, from its first login until its logout.
+/// Unlike a token, it is also in a copy of the disk that is older than the last refresh.
+#[derive(Clone, Copy, Debug)]
+pub struct TokenFamily(pub [u8; 32]);
+
+column_type!(TokenFamily as Blob: |it| it.0.into(), |bytes| bytes.try_into().ok().map(Self));
+
 /// Times are in milliseconds since 1970.
 #[derive(Clone, Debug)]
 pub struct Device {
@@ -31,6 +38,7 @@ pub struct Device {
 
 #[derive(Clone, Copy, Debug)]
 pub struct TokenHashes {
+    pub family: TokenFamily,
     pub access: TokenHash,
     /// With the time at which the access token expires.
     pub refresh: Option<(TokenHash, u64)>,
@@ -100,41 +108,30 @@ impl Store {
     pub fn owner_of_refresh_token(
         &self,
         token: TokenHash,
-    ) -> Result<Option<(OwnedUserId, OwnedDeviceId)>> {
-        let sql = "SELECT user_id, device_id FROM devices
+    ) -> Result<Option<(OwnedUserId, TokenFamily)>> {
+        let sql = "SELECT user_id, family FROM devices
                    WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1";
         self.row(sql, params![token])
     }
 
-    /// Whether `token` was [retired](Batch::retire_tokens), and its device is still logged in.
-    pub fn is_retired_token(&self, token: TokenHash) -> Result<bool> {
-        let sql = "SELECT user_id FROM retired_tokens WHERE token_hash = ?1";
-        Ok(self.value::<OwnedUserId>(sql, params![token])?.is_some())
+    pub fn token_family(&self, user: &UserId, device: &DeviceId) -> Result<Option<TokenFamily>> {
+        let sql = "SELECT family FROM devices WHERE user_id = ?1 AND device_id = ?2";
+        self.value(sql, params![user, device])
+    }
+
+    /// Whether the device that was given `token`, which names `family`, is still logged in.
+    pub fn has_device_of(&self, token: TokenHash, family: Option<TokenFamily>) -> Result<bool> {
+        let sql = "SELECT user_id FROM retired_tokens WHERE token_hash = ?1
+                   UNION SELECT user_id FROM devices WHERE family = ?2";
+        Ok(self.value::<OwnedUserId>(sql, params![token, family])?.is_some())
     }
 }
 
 impl Batch {
-    /// Remembers a device's tokens, which are about to be replaced, among its last `kept`. The pair
-    /// that it last refreshed with stays, since it may have had no answer since.
-    pub fn retire_tokens(&mut self, user: &UserId, device: &DeviceId, kept: u32) {
-        self.push(
-            "DELETE FROM retired_tokens WHERE user_id = ?1 AND device_id = ?2
-             AND token_hash NOT IN (SELECT token_hash FROM retired_tokens
-                WHERE user_id = ?1 AND device_id = ?2 ORDER BY position DESC LIMIT ?3)
-             AND position NOT IN (SELECT r.position FROM devices d
-                JOIN retired_tokens r ON r.token_hash = d.previous_refresh_hash
-                WHERE d.user_id = ?1 AND d.device_id = ?2)",
-            params![user, device, kept],
-        );
-        for sql in [
-            "INSERT INTO retired_tokens SELECT token_hash, user_id, device_id, ?3 FROM devices
-             WHERE user_id = ?1 AND device_id = ?2 ON CONFLICT DO NOTHING",
-            "INSERT INTO retired_tokens SELECT refresh_hash, user_id, device_id, ?3 FROM devices
-             WHERE user_id = ?1 AND device_id = ?2 AND refresh_hash IS NOT NULL
-             ON CONFLICT DO NOTHING",
-        ] {
-            self.push_at_position(sql, params![user, device]);
-        }
+    /// Remembers whose a token is that names no family, for when it has been replaced.
+    pub fn add_foreign_token(&mut self, user: &UserId, device: &DeviceId, token: TokenHash) {
+        let sql = "INSERT INTO retired_tokens VALUES (?1, ?2, ?3, 0) ON CONFLICT DO NOTHING";
+        self.push(sql, params![token, user, device]);
     }
 
     /// A device that exists keeps its name, and its earlier tokens stop working.
@@ -149,12 +146,22 @@ impl Batch {
     ) {
         let (refresh, expiry) = tokens.refresh.unzip();
         self.push(
-            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL)
+            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9)
              ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,
                 last_seen = excluded.last_seen, last_address = excluded.last_address,
-                token_expiry = excluded.token_expiry,
+                token_expiry = excluded.token_expiry, family = excluded.family,
                 refresh_hash = excluded.refresh_hash, previous_refresh_hash = NULL",
-            params![user, device, name, tokens.access, now, address, expiry, refresh],
+            params![
+                user,
+                device,
+                name,
+                tokens.access,
+                now,
+                address,
+                expiry,
+                refresh,
+                tokens.family
+            ],
         );
     }
 

@@ -2,7 +2,7 @@
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedDeviceId, OwnedUserId};
 use wade_accounts::hash_token;
-use wade_store::devices::{TokenHash, TokenHashes};
+use wade_store::devices::{TokenFamily, TokenHash, TokenHashes};
 
 use super::accounts::has_sessions;
 use crate::{Result, steps::Steps};
@@ -34,12 +34,19 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     steps.copy("devices", &sql, |row: DeviceRow, batch| {
         let (user, device, name, last_seen, address, may_log_in) = row;
         let tokens = steps.source.first(TOKENS, &[(&*user).into(), (&*device).into()])?;
-        let logged_out = (TokenHashes { access: unknown_token(), refresh: None }, None);
-        let (tokens, previous) = tokens.filter(|_| may_log_in).map_or(logged_out, hashes);
+        let family = TokenFamily(rand::random());
+        let logged_out = (TokenHashes { family, access: unknown_token(), refresh: None }, None);
+        let (tokens, previous) =
+            tokens.filter(|_| may_log_in).map_or(logged_out, |row| hashes(row, family));
         let first = previous.map_or(tokens, |it| TokenHashes { refresh: Some((it, 0)), ..tokens });
         batch.log_in(&user, &device, name, first, last_seen.unwrap_or(0), address);
         if let Some(previous) = previous {
             batch.refresh_tokens(previous, tokens);
+        }
+        for token in
+            [Some(tokens.access), tokens.refresh.map(|(it, _)| it), previous].into_iter().flatten()
+        {
+            batch.add_foreign_token(&user, &device, token);
         }
         Ok(())
     })?;
@@ -54,7 +61,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
 }
 
 /// Also gives the previous refresh token.
-fn hashes(row: TokenRow) -> (TokenHashes, Option<TokenHash>) {
+fn hashes(row: TokenRow, family: TokenFamily) -> (TokenHashes, Option<TokenHash>) {
     let (access, expiry, refresh, refresh_expiry, previous) = row;
     let now = MilliSecondsSinceUnixEpoch::now().get().into();
     let is_good = |_: &String| refresh_expiry.is_none_or(|expiry| expiry > now);
@@ -62,7 +69,7 @@ fn hashes(row: TokenRow) -> (TokenHashes, Option<TokenHash>) {
     // Here only a token with a refresh token can expire.
     let refresh = refresh.or(expiry.map(|_| unknown_token()));
     let refresh = refresh.map(|hash| (hash, expiry.unwrap_or(u64::MAX)));
-    (TokenHashes { access: hash_token(&access), refresh }, previous)
+    (TokenHashes { family, access: hash_token(&access), refresh }, previous)
 }
 
 /// The hash of a token that nobody has.

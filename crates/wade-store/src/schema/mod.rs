@@ -52,6 +52,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("unrecorded_readers.sql"),
     include_str!("handshakes.sql"),
     include_str!("alias_spans.sql"),
+    include_str!("token_families.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

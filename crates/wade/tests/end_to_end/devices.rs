@@ -5,7 +5,10 @@ use ruma::{api::federation::openid::get_openid_userinfo::v1 as user_info, serde:
 use serde_json::{Value, json};
 use sha1::Sha1;
 
-use crate::harness::{Answer, Client, PASSWORD, Puppet, Server, User, World, eventually, texts};
+use crate::{
+    disks::{copy_disk, go_back_to},
+    harness::{Answer, Client, PASSWORD, Puppet, Server, User, World, eventually, texts},
+};
 
 fn password(user: &User, password: &str) -> Value {
     let identifier = json!({ "type": "m.id.user", "user": user.id });
@@ -242,7 +245,7 @@ async fn a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost() {
     server.user("ada").await;
     let login = json!({ "type": "m.login.password", "user": "ada", "password": PASSWORD, "refresh_token": true });
     let tokens = server.client().post("/login", login).await.ok();
-    for _ in 0..=wade_limits::users::RETIRED_TOKENS {
+    for _ in 0..=200 {
         let refresh = json!({ "refresh_token": tokens["refresh_token"] });
         server.client().post("/refresh", refresh).await.ok();
     }
@@ -252,4 +255,37 @@ async fn a_token_is_a_soft_logout_however_many_answers_to_a_refresh_are_lost() {
         refusal["soft_logout"], true,
         "after many lost refreshes a token gets a hard logout"
     );
+}
+
+#[tokio::test]
+async fn after_an_old_disk_a_newer_token_is_a_soft_logout_unless_its_device_is_gone() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let (ada, client) = (server.user("ada").await, server.client());
+    let log_in = async |device: &str| {
+        let mut login = password(&ada, PASSWORD);
+        (login["refresh_token"], login["device_id"]) = (true.into(), device.into());
+        client.post("/login", login).await.ok()
+    };
+    let refresh = async |tokens: &Value| {
+        client.post("/refresh", json!({ "refresh_token": tokens["refresh_token"] })).await
+    };
+    let with = |tokens: &Value| client.with_token(tokens["access_token"].as_str().unwrap());
+    let are_soft = async |tokens: &Value| {
+        [whoami(&with(tokens)).await, refresh(tokens).await]
+            .map(|answer| answer.refused(401, "M_UNKNOWN_TOKEN")["soft_logout"] == true)
+    };
+    let first = log_in("PHONE").await;
+    let copy = copy_disk(&world, &mut server).await;
+    let refreshed = refresh(&refresh(&first).await.ok()).await.ok();
+    let (logged_in_again, lost) = (log_in("PHONE").await, log_in("LOST").await);
+
+    go_back_to(&copy, &mut server).await;
+
+    assert_eq!(are_soft(&refreshed).await, [true; 2]);
+    assert_eq!(are_soft(&logged_in_again).await, [true; 2]);
+    assert_eq!(are_soft(&lost).await, [false; 2]);
+    with(&log_in("PHONE").await).post("/logout", json!({})).await.ok();
+    log_in("PHONE").await;
+    assert_eq!(are_soft(&refreshed).await, [false; 2], "that is another device of the same name");
 }

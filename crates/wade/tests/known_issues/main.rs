@@ -96,8 +96,6 @@ known_issues! { reviews:
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current
         => "the state of the old disk is shown as current",
-    an_old_disk_logs_out_a_client_that_refreshed
-        => "the refreshed token gets a hard logout",
 }
 
 fixed! { stand_ins:
