@@ -6,8 +6,8 @@
 **Cause.** The bounds were on what we read, after we had acknowledged it.
 
 **Fix.** An EDU of any size is read, in memory of about that size, and a malformed receipt is passed over alone. A sync has 10,000 receipts
-of a room. That bound stays, since members choose how many there are and every client would be sent them all. Paging would need a further
-part in the tokens of both kinds of sync, and has not been built.
+of a room. That bound stays, since members choose how many there are and every client would be sent them all. The rest now
+[come in further syncs](a-sync-dropped-older-receipts.md).
 
 **Test.** `an_edu_that_is_too_large_is_either_taken_or_refused`, `every_receipt_of_a_large_edu_reaches_a_client`.
 

@@ -41,6 +41,6 @@ pub const SEARCH_MATCHES: usize = 1000;
 /// Searches that run at once. They have threads of their own, so they delay only each other.
 pub const SEARCHES_AT_ONCE: usize = 2;
 
-/// The public receipts of one room that a sync, or a round of a bridge's transactions, carries: the
-/// newest. Members choose how many there are, and each of our clients would be sent them all.
+/// The public receipts of one room that a sync, or a round of a bridge's transactions, carries, since
+/// members choose how many there are. Further syncs have the rest. A bridge gets only the newest.
 pub const RECEIPTS_PER_ROOM: u32 = 10_000;

@@ -60,6 +60,30 @@ impl Store {
         let rows = self.database.query_each(sql, &each)?;
         rows.into_iter().map(|row| Row::read(row).map(receipt)).collect()
     }
+
+    /// For each room, the oldest `limit` public receipts that came after `since`, and the others of
+    /// the last one's commit. Also gives the earliest position after which a room may have more.
+    pub fn page_of_public_receipts<'r>(
+        &self,
+        rooms: impl IntoIterator<Item = &'r RoomId>,
+        since: StreamPosition,
+        limit: u32,
+    ) -> Result<(Vec<Receipt>, Option<StreamPosition>)> {
+        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time, page_end
+                   FROM receipts, (SELECT (SELECT position FROM receipts
+                       WHERE room_id = ?1 AND is_private = 0 AND position > ?2
+                       ORDER BY position LIMIT 1 OFFSET ?3) AS page_end) AS page
+                   WHERE room_id = ?1 AND is_private = 0 AND position > ?2
+                   AND position <= COALESCE(page_end, 9223372036854775807)";
+        let each = Vec::from_iter(rooms.into_iter().map(|id| params![id, since, limit - 1]));
+        let (mut receipts, mut earliest) = (Vec::new(), None);
+        for mut row in self.database.query_each(sql, &each)? {
+            let (end,): (Option<StreamPosition>,) = Row::read(Vec::from_iter(row.pop()))?;
+            earliest = earliest.into_iter().chain(end).min();
+            receipts.push(receipt(Row::read(row)?));
+        }
+        Ok((receipts, earliest))
+    }
 }
 
 impl Batch {

@@ -11,6 +11,7 @@ mod page;
 mod scrolling;
 mod since;
 mod token;
+mod unsent;
 mod viewer;
 
 pub(crate) use self::{
@@ -21,5 +22,6 @@ pub(crate) use self::{
     page::{Page, Scan},
     since::Since,
     token::{Bookmark, Token},
+    unsent::Unsent,
     viewer::Viewer,
 };

@@ -8,7 +8,7 @@ use wade_http::MatrixError;
 use wade_rooms::{Result, View};
 use wade_store::{Loss, Store, StreamPosition, change_index::MemoryPosition};
 
-use super::Token;
+use super::{Token, Unsent};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Since {
@@ -16,12 +16,14 @@ pub(crate) struct Since {
     pub token: Token,
     pub loss: Option<Loss>,
     pub is_lost: bool,
+    pub unsent: Unsent,
 }
 
 impl Since {
     /// Any other kind of token is as for [`Token::parse`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
-        let (text, suffix) = Token::split_off_loss(text.unwrap_or_default());
+        let (text, unsent) = Unsent::split_off(text.unwrap_or_default());
+        let (text, suffix) = Token::split_off_loss(text);
         let earlier = suffix.and_then(|suffix| {
             let (shared, time) = suffix.split_once('_')?;
             Some(Loss { shared: StreamPosition(shared.parse().ok()?), time: time.parse().ok()? })
@@ -33,10 +35,11 @@ impl Since {
             let mut loss = store.loss_of(moment);
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
-            return Ok(Some(Self { token: shared(loss, store), loss: Some(loss), is_lost: true }));
+            let (token, unsent) = (shared(loss, store), Unsent::default());
+            return Ok(Some(Self { token, loss: Some(loss), is_lost: true, unsent }));
         }
         let token = Token::parse(Some(text), store)?;
-        Ok(token.map(|token| Self { token, loss: earlier, is_lost: false }))
+        Ok(token.map(|token| Self { token, loss: earlier, is_lost: false, unsent }))
     }
 
     /// The loss, if the client has not been given the room since that last caught up.
@@ -60,11 +63,12 @@ fn shared(loss: Loss, store: &Store) -> Token {
 
 impl Serialize for Since {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { token, unsent, .. } = self;
         match self.loss {
             Some(Loss { shared, time }) => {
-                serializer.collect_str(&format_args!("{}L{}_{time}", self.token, shared.0))
+                serializer.collect_str(&format_args!("{token}L{}_{time}{unsent}", shared.0))
             }
-            None => self.token.serialize(serializer),
+            None => serializer.collect_str(&format_args!("{token}{unsent}")),
         }
     }
 }

@@ -11,6 +11,8 @@ use wade_store::{
     change_index::{Cursor, MemoryPosition},
 };
 
+use super::Unsent;
+
 /// Any kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Token {
@@ -60,8 +62,9 @@ impl Token {
         Ok(Some(token))
     }
 
-    /// The token itself, and what [`super::Since`] has added to it.
+    /// The token itself, and what [`super::Since`] has added to it about a loss.
     pub(super) fn split_off_loss(text: &str) -> (&str, Option<&str>) {
+        let text = Unsent::split_off(text).0;
         text.split_once('L').map_or((text, None), |(token, loss)| (token, Some(loss)))
     }
 

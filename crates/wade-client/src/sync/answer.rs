@@ -22,7 +22,7 @@ use super::{
     typing,
     update::{JoinedUpdate, RoomUpdate, has_moved},
 };
-use crate::reading::{Since, Token, allows_room, allows_type};
+use crate::reading::{Since, Token, Unsent, allows_room, allows_type};
 
 /// This blocks.
 pub(super) fn answer(
@@ -43,14 +43,20 @@ pub(super) fn answer(
         ask,
         ignored: sources.notifications.ignored_by(user)?,
         account_data: AccountDataUpdate::read(store, user, ask.acknowledged(), of_user)?,
-        receipts: ReceiptsUpdate::read(store, user, since, changed, is_joined)?,
+        receipts: ReceiptsUpdate::read(
+            store,
+            user,
+            (since, ask.unsent.receipts_after),
+            snapshot,
+            is_joined,
+        )?,
     };
     let mut updates = answer.updates(sent)?;
     answer.add_unread_counts(&mut updates)?;
     let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
     let rooms = answer.sections(updates, presence.as_mut())?;
 
-    let Answer { account_data, ignored, .. } = answer;
+    let Answer { account_data, ignored, receipts, .. } = answer;
     let filter = &ask.filter.account_data;
     let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
     Ok(Response {
@@ -58,6 +64,7 @@ pub(super) fn answer(
             token: Token::Stream(snapshot.now, snapshot.cursor.memory),
             loss: ask.after_loss.and_then(|since| since.loss),
             is_lost: false,
+            unsent: Unsent { receipts_after: receipts.unsent_after() },
         },
         is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),

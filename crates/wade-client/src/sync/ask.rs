@@ -17,7 +17,7 @@ use wade_store::{Store, StreamPosition, change_index::Cursor};
 use super::required_state::RequiredState;
 use crate::{
     filters::Filters,
-    reading::{Format, Since},
+    reading::{Format, Since, Unsent},
     session::Session,
 };
 
@@ -29,6 +29,7 @@ pub(super) struct Ask {
     pub since: Option<Cursor>,
     /// The client's token, if it or an earlier one was [lost](super::lost).
     pub after_loss: Option<Since>,
+    pub unsent: Unsent,
     pub filter: FilterDefinition,
     pub format: Format,
     /// Only sliding sync narrows the state in this way.
@@ -80,7 +81,8 @@ impl Ask {
             (false, true) => Style::UnstableStateAfter,
             (false, false) => Style::StateBefore,
         };
-        let may_wait = since.is_some() && !full_state;
+        let unsent = token.map(|it| it.unsent).unwrap_or_default();
+        let may_wait = since.is_some() && !full_state && unsent.is_empty();
         let timeout = request.timeout.filter(|_| may_wait).unwrap_or_default().min(MAX_TIMEOUT);
         Ok(Self {
             session,
@@ -89,6 +91,7 @@ impl Ask {
             filter,
             full_state,
             after_loss: token.filter(|it| it.loss.is_some()),
+            unsent,
             required_state: None,
             style,
             timeout,
@@ -116,6 +119,7 @@ impl Ask {
             required_state: Some(required_state),
             full_state: false,
             after_loss: None,
+            unsent: Unsent::default(),
             style: Style::StateAfter,
             timeout: Duration::ZERO,
         }

@@ -1,11 +1,16 @@
 //! The receipts that an answer carries.
+//!
+//! Members choose how many a room has, so they come in pages, the oldest first. The next answer goes on
+//! from the earliest place at which a room's page ended. Other rooms' may then come twice, which does
+//! no harm, since each is its user's latest.
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use ruma::{EventId, OwnedRoomId, RoomId, UserId};
 use serde_json::{Value, json};
 use wade_limits::reading::RECEIPTS_PER_ROOM;
-use wade_poll::Changed;
+use wade_poll::Snapshot;
 use wade_store::{Result, Store, StreamPosition, change_index::Kind, receipts::Receipt};
 
 use super::response::BasicEvent;
@@ -15,44 +20,69 @@ use super::response::BasicEvent;
 pub(super) struct ReceiptsUpdate {
     by_room: BTreeMap<OwnedRoomId, Vec<Receipt>>,
     is_complete: bool,
+    unsent_after: Mutex<Option<StreamPosition>>,
 }
 
 impl ReceiptsUpdate {
-    /// Reads the user's own, and the public ones of those changed rooms that are `wanted`.
+    /// Reads the user's own, and the public ones of those rooms that are `wanted`.
     pub(super) fn read(
         store: &Store,
         user: &UserId,
-        since: Option<StreamPosition>,
-        changed: &Changed,
+        (since, unsent_after): (Option<StreamPosition>, Option<StreamPosition>),
+        Snapshot { rooms, changed, .. }: &Snapshot,
         wanted: impl Fn(&RoomId) -> bool,
     ) -> Result<Self> {
-        let after = since.unwrap_or_default();
-        let rooms = changed.rooms.iter().filter(|(id, it)| it.has(Kind::Receipts) && wanted(id));
-        let mut all =
-            store.public_receipts(rooms.map(|(id, _)| (&**id, after)), RECEIPTS_PER_ROOM)?;
+        let (after, is_complete) = (since.unwrap_or_default(), since.is_none());
+        let mut update = match unsent_after {
+            Some(unsent_after) => {
+                let rooms = rooms.by_id.keys().filter(|id| wanted(id));
+                Self::public(store, rooms.map(|id| &**id), unsent_after.min(after))?
+            }
+            None => {
+                let rooms =
+                    changed.rooms.iter().filter(|(id, it)| it.has(Kind::Receipts) && wanted(id));
+                Self::public(store, rooms.map(|(id, _)| &**id), after)?
+            }
+        };
         if changed.user.has(Kind::Receipts) {
-            all.extend(store.receipts_of(user, after)?);
+            update.add(store.receipts_of(user, after)?);
         }
-        Ok(Self::of(all, since.is_none()))
+        Ok(Self { is_complete, ..update })
     }
 
-    /// All the receipts of some rooms.
+    /// The receipts of some rooms, from the beginning.
     pub(super) fn all(store: &Store, user: &UserId, rooms: &[&RoomId]) -> Result<Self> {
         let start = StreamPosition::default();
-        let mut all =
-            store.public_receipts(rooms.iter().map(|&id| (id, start)), RECEIPTS_PER_ROOM)?;
+        let mut update = Self::public(store, rooms.iter().copied(), start)?;
         match rooms {
             [] => {}
-            [room] => all.extend(store.receipts_in(user, room)?),
-            _ => all.extend(store.receipts_of(user, start)?),
+            [room] => update.add(store.receipts_in(user, room)?),
+            _ => update.add(store.receipts_of(user, start)?),
         }
-        Ok(Self::of(all, true))
+        Ok(Self { is_complete: true, ..update })
     }
 
-    fn of(all: Vec<Receipt>, is_complete: bool) -> Self {
-        let mut by_room = BTreeMap::<_, Vec<_>>::new();
-        all.into_iter().for_each(|it| by_room.entry(it.room_id.clone()).or_default().push(it));
-        Self { by_room, is_complete }
+    fn public<'r>(
+        store: &Store,
+        rooms: impl Iterator<Item = &'r RoomId>,
+        after: StreamPosition,
+    ) -> Result<Self> {
+        let (receipts, unsent_after) =
+            store.page_of_public_receipts(rooms, after, RECEIPTS_PER_ROOM)?;
+        let mut update = Self { unsent_after: unsent_after.into(), ..Self::default() };
+        update.add(receipts);
+        Ok(update)
+    }
+
+    fn add(&mut self, receipts: Vec<Receipt>) {
+        for receipt in receipts {
+            self.by_room.entry(receipt.room_id.clone()).or_default().push(receipt);
+        }
+    }
+
+    /// Where the next answer must go on from, if a room may have more than this one has read.
+    pub(super) fn unsent_after(&self) -> Option<StreamPosition> {
+        *self.unsent_after.lock()
     }
 
     pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
@@ -73,7 +103,9 @@ impl ReceiptsUpdate {
         if self.is_complete {
             return Ok(self.changes_in(room));
         }
-        Ok(Self::all(store, user, &[room])?.changes_in(room))
+        let (all, mut unsent_after) = (Self::all(store, user, &[room])?, self.unsent_after.lock());
+        *unsent_after = unsent_after.iter().copied().chain(all.unsent_after()).min();
+        Ok(all.changes_in(room))
     }
 }
 

@@ -45,6 +45,7 @@ impl Response {
             && self.presence.is_empty()
             && self.to_device.events.is_empty()
             && self.keys.device_lists.is_empty()
+            && self.next_batch.unsent.is_empty()
     }
 
     /// This blocks.

@@ -58,6 +58,8 @@ pub(super) struct Connection {
     pub account_data: Followed,
     pub receipts: Followed,
     pub typing: Followed,
+    /// One of the rooms in `receipts` has more after this, for which the answer had no room.
+    pub unsent_receipts_after: Option<StreamPosition>,
 }
 
 pub(super) type Followed = Arc<BTreeSet<OwnedRoomId>>;

@@ -7,7 +7,10 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_encryption::PartialRooms;
 use wade_rooms::Result;
-use wade_store::change_index::{Kinds, MemoryPosition};
+use wade_store::{
+    StreamPosition,
+    change_index::{Kinds, MemoryPosition},
+};
 
 use super::{
     Context,
@@ -87,8 +90,10 @@ impl Extensions {
                 Some(account_data(context, &rooms, connection.has_global_account_data)?);
         }
         connection.has_global_account_data = asked.account_data.is_enabled();
+        let mut unsent_after = connection.unsent_receipts_after.take();
         if let Some(rooms) = scope(context, &asked.receipts, selected, &mut connection.receipts) {
-            all.receipts = Some(receipts(context, &rooms)?);
+            all.receipts = Some(receipts(context, &rooms, &mut unsent_after)?);
+            connection.unsent_receipts_after = unsent_after;
         }
         if let Some(rooms) = scope(context, &asked.typing, selected, &mut connection.typing) {
             all.typing = Some(typing(context, &rooms));
@@ -149,15 +154,20 @@ fn account_data(context: &Context, rooms: &Scope, has_global: bool) -> Result<Ac
     Ok(AccountData { global: if has_global { changes.global } else { all.global }, rooms })
 }
 
-fn receipts(context: &Context, rooms: &Scope) -> Result<ByRoom> {
+fn receipts(
+    context: &Context,
+    rooms: &Scope,
+    unsent_after: &mut Option<StreamPosition>,
+) -> Result<ByRoom> {
     let Context { store, snapshot, request, since, .. } = context;
     let (user, since) = (&request.session.user_id, since.map(|since| since.position));
     let is_followed = |id: &RoomId| rooms.get(id) == Some(&false);
-    let changes =
-        since.map(|_| ReceiptsUpdate::read(store, user, since, &snapshot.changed, is_followed));
+    let changes = since
+        .map(|_| ReceiptsUpdate::read(store, user, (since, *unsent_after), snapshot, is_followed));
     let new = Vec::from_iter(rooms.iter().filter(|(_, is_new)| **is_new).map(|(&id, _)| id));
     let (changes, all) =
         (changes.transpose()?.unwrap_or_default(), ReceiptsUpdate::all(store, user, &new)?);
+    *unsent_after = changes.unsent_after().into_iter().chain(all.unsent_after()).min();
 
     let events = rooms.iter().filter_map(|(&id, &is_new)| {
         let mut receipts = if is_new { &all } else { &changes }.changes_in(id);

@@ -49,7 +49,9 @@ pub(crate) async fn sync(
     let (poll, mut seen) =
         (poller.poll(user_id, Some(device_id), request.timeout), request.since());
     // A request that asks for more than the last one may have an answer though nothing has changed.
-    let mut may_wait = before.asked == Some(request.fingerprint()) && request.is_level();
+    let mut may_wait = before.asked == Some(request.fingerprint())
+        && request.is_level()
+        && before.unsent_receipts_after.is_none();
     loop {
         let (asked, sources, mut after) = (request.clone(), sources.clone(), before.clone());
         let read = move |store: &Store, snapshot: &Snapshot| {
@@ -110,7 +112,10 @@ fn answer(
     let Selection { counts, rooms: selected } = Selection::of(&context)?;
     let rooms = rooms::results(&context, &selected, connection)?;
     let extensions = Extensions::of(&context, &selected, connection)?;
-    let is_empty = rooms.is_empty() && extensions.is_empty() && connection.counts == counts;
+    let is_empty = rooms.is_empty()
+        && extensions.is_empty()
+        && connection.counts == counts
+        && connection.unsent_receipts_after.is_none();
 
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();

@@ -1,7 +1,11 @@
-use serde_json::{Map, Value, json};
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
 
 use super::{Scene, ephemeral, send_edu};
 use crate::harness::{Puppet, World, content};
+
+const PER_SYNC: usize = wade_limits::reading::RECEIPTS_PER_ROOM as usize;
 
 #[tokio::test]
 async fn public_receipts_cross_servers_and_private_ones_reach_only_their_user() {
@@ -79,9 +83,10 @@ async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
     assert!(events[1]["content"]["odd"].is_object(), "{events}");
 }
 
-/// How many of the receipts in one EDU of `count` a running client is given. The room has partial
-/// state, in which any user of a member may have one.
-async fn receipts_shown_of(count: usize) -> usize {
+/// How many of the receipts in one EDU of `count` clients are given in so many `syncs`: a running one,
+/// a new one, and one with sliding sync. The room has partial state, in which any user of a member may
+/// have one.
+async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
     let world = World::new();
     let (home, (hub, gate), peer) =
         tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
@@ -98,19 +103,43 @@ async fn receipts_shown_of(count: usize) -> usize {
     let mut read = Value::from_iter(read);
     read[peer.user().as_str()] = "malformed".into();
     send_edu(&peer, &home, "m.receipt", json!({ &room: { "m.read": read } })).await;
-    let sync = ada.sync(Some(&since)).await;
-    ephemeral(&sync, &room, "m.receipt")[&said]["m.read"].as_object().map_or(0, Map::len)
+
+    let readers = |content: &Value| {
+        let read = content[&said]["m.read"].as_object();
+        assert!(read.is_none_or(|it| it.len() <= PER_SYNC + 500), "a sync is bounded");
+        Vec::from_iter(read.into_iter().flat_map(|it| it.keys().cloned()))
+    };
+    let mut shown: [BTreeSet<String>; 3] = Default::default();
+    for (shown, mut since) in shown.iter_mut().zip([Some(since), None]) {
+        for _ in 0..syncs {
+            let sync = ada.sync(since.as_deref()).await;
+            shown.extend(readers(ephemeral(&sync, &room, "m.receipt")));
+            since = sync["next_batch"].as_str().map(String::from);
+            ada.get(&format!(
+                "/rooms/{room}/messages?dir=b&limit=1&from={}",
+                since.as_ref().unwrap()
+            ))
+            .await
+            .ok();
+        }
+    }
+    let mut query = String::new();
+    for _ in 0..syncs {
+        let body = json!({ "room_subscriptions": { &room: {} }, "extensions": { "receipts": { "enabled": true } } });
+        let path = format!("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync{query}");
+        let sync = ada.post(&path, body).await.ok();
+        shown[2].extend(readers(&sync["extensions"]["receipts"]["rooms"][&room]["content"]));
+        query = format!("?pos={}", sync["pos"].as_str().unwrap());
+    }
+    shown.map(|it| it.len())
 }
 
 #[tokio::test]
 async fn every_receipt_of_a_large_edu_reaches_a_client() {
-    assert_eq!(receipts_shown_of(3000).await, 3000);
+    assert_eq!(receipts_shown_of(3000, 1).await, [3000; 3]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a sync has only so many of a room's receipts")]
 async fn a_client_is_given_any_number_of_receipts() {
-    let count = wade_limits::reading::RECEIPTS_PER_ROOM as usize + 1;
-    let shown = receipts_shown_of(count).await;
-    assert_eq!(shown, count, "known issue: a sync has only so many of a room's receipts");
+    assert_eq!(receipts_shown_of(PER_SYNC + 1000, 2).await, [PER_SYNC + 1000; 3]);
 }

@@ -1,0 +1,35 @@
+//! The end of a token, which says what its answer had no room for. Nearly every token is without one.
+
+use std::fmt;
+
+use wade_store::StreamPosition;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Unsent {
+    /// Some room has public receipts after this that the client has not been given.
+    pub receipts_after: Option<StreamPosition>,
+}
+
+impl Unsent {
+    /// The rest of a token, and this part of it.
+    pub(crate) fn split_off(text: &str) -> (&str, Self) {
+        let (text, receipts_after) = split_off_number(text, 'R');
+        (text, Self { receipts_after: receipts_after.map(StreamPosition) })
+    }
+
+    pub(crate) fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+}
+
+fn split_off_number(text: &str, letter: char) -> (&str, Option<u64>) {
+    let split =
+        text.rsplit_once(letter).and_then(|(rest, it)| Some((rest, it.parse::<i64>().ok()?)));
+    split.map_or((text, None), |(rest, number)| (rest, number.try_into().ok()))
+}
+
+impl fmt::Display for Unsent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.receipts_after.map_or(Ok(()), |position| write!(f, "R{}", position.0))
+    }
+}
