@@ -30,7 +30,8 @@ pub(super) fn add_messages(
 ) -> Result<()> {
     let (since, until, mut found) = (changes.since.position, &mut changes.until.position, vec![]);
     for (user, device) in &changes.devices {
-        let (messages, next) = store.to_device(user, device, since, MESSAGES_PER_STEP as u32)?;
+        let (messages, next) =
+            store.to_device(user, device, since.into(), MESSAGES_PER_STEP as u32)?;
         if let Some(last) = messages.last().filter(|_| next.is_some()) {
             *until = last.position.min(*until);
         }

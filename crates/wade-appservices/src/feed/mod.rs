@@ -100,7 +100,7 @@ impl Feed {
                 let (mut batch, id) = (Batch::default(), self.appservice.id());
                 batch.advance_appservice(id, &reader.cursor(), last_id, &transactions);
                 for (user, device, until) in &step.handed_over {
-                    batch.remove_to_device(user, device, *until);
+                    batch.remove_to_device(user, device, (*until).into());
                 }
                 self.store.commit(batch).await?;
                 saved_at = Instant::now();

@@ -8,13 +8,16 @@ use wade_store::StreamPosition;
 pub(crate) struct Unsent {
     /// Some room has public receipts after this that the client has not been given.
     pub receipts_after: Option<StreamPosition>,
+    /// The number of the first to-device message that a full disk kept us from postponing.
+    pub to_device_from: Option<u64>,
 }
 
 impl Unsent {
     /// The rest of a token, and this part of it.
     pub(crate) fn split_off(text: &str) -> (&str, Self) {
+        let (text, to_device_from) = split_off_number(text, 'D');
         let (text, receipts_after) = split_off_number(text, 'R');
-        (text, Self { receipts_after: receipts_after.map(StreamPosition) })
+        (text, Self { receipts_after: receipts_after.map(StreamPosition), to_device_from })
     }
 
     pub(crate) fn is_empty(self) -> bool {
@@ -30,6 +33,7 @@ fn split_off_number(text: &str, letter: char) -> (&str, Option<u64>) {
 
 impl fmt::Display for Unsent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.receipts_after.map_or(Ok(()), |position| write!(f, "R{}", position.0))
+        self.receipts_after.map_or(Ok(()), |position| write!(f, "R{}", position.0))?;
+        self.to_device_from.map_or(Ok(()), |number| write!(f, "D{number}"))
     }
 }

@@ -10,6 +10,7 @@ use wade_rooms::Result;
 use wade_store::{
     Store,
     change_index::{Kind, Kinds},
+    encryption::Received,
 };
 
 use super::{
@@ -59,18 +60,26 @@ pub(super) fn answer(
     let Answer { account_data, ignored, receipts, .. } = answer;
     let filter = &ask.filter.account_data;
     let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
+    let received = Received {
+        until: ask.acknowledged().unwrap_or_default(),
+        unsent_from: ask.unsent.to_device_from,
+    };
+    let to_device = sources.encryption.to_device(snapshot, &ask.session, received)?;
     Ok(Response {
         next_batch: Since {
             token: Token::Stream(snapshot.now, snapshot.cursor.memory),
             loss: ask.after_loss.and_then(|since| since.loss),
             is_lost: false,
-            unsent: Unsent { receipts_after: receipts.unsent_after() },
+            unsent: Unsent {
+                receipts_after: receipts.unsent_after(),
+                to_device_from: to_device.unsent_from,
+            },
         },
         is_lost: ask.is_lost(),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
         rooms,
-        to_device: sources.encryption.to_device(snapshot, &ask.session, ask.acknowledged())?,
+        to_device,
         keys: sources.encryption.keys(snapshot, &ask.session, since, partial_rooms)?,
     })
 }

@@ -13,6 +13,7 @@ use wade_rooms::Result;
 use wade_store::{
     StreamPosition,
     change_index::{Kind, Kinds},
+    encryption::Received,
 };
 
 use crate::session::Session;
@@ -27,6 +28,8 @@ pub(crate) struct EncryptionSync {
 #[derive(Serialize)]
 pub(super) struct ToDeviceSection {
     pub events: Vec<Box<RawValue>>,
+    #[serde(skip)]
+    pub unsent_from: Option<u64>,
 }
 
 /// The counts are in every answer, because some clients take a missing one for zero.
@@ -43,18 +46,18 @@ impl EncryptionSync {
         Self { device_lists, one_time_keys, to_device }
     }
 
-    /// The messages after `since`, which acknowledges those before it. The device's next `since`
-    /// must be the snapshot's position.
+    /// The messages after those that were `received`. The device's next token must have the snapshot's
+    /// position, and the section's `unsent_from`.
     pub(super) fn to_device(
         &self,
         snapshot: &Snapshot,
         session: &Session,
-        since: Option<StreamPosition>,
+        received: Received,
     ) -> Result<ToDeviceSection> {
         let device = (&*session.user_id, &*session.device_id);
-        Ok(ToDeviceSection {
-            events: self.to_device.messages(device, since, snapshot.now.position)?,
-        })
+        let (events, unsent_from) =
+            self.to_device.messages(device, received, snapshot.now.position)?;
+        Ok(ToDeviceSection { events, unsent_from })
     }
 
     pub(super) fn keys(

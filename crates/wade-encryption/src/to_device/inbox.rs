@@ -2,12 +2,12 @@
 //!
 //! A sync at some position has every message up to that position, so its token acknowledges exactly
 //! those. If they are too many for one answer, the rest are first moved to a later position. The
-//! token thus needs no part of its own for them.
+//! token thus needs no part of its own for them, unless the disk is too full for that move.
 
 use ruma::{DeviceId, UserId};
 use serde_json::value::RawValue;
 use wade_limits::encryption as limits;
-use wade_store::{Batch, Error, Result, StreamPosition};
+use wade_store::{Batch, Error, Result, StreamPosition, encryption::Received};
 
 use super::ToDevice;
 
@@ -15,41 +15,41 @@ use super::ToDevice;
 const MOST_ON_A_FULL_DISK: (u32, u64) = (100_000, 32 << 20);
 
 impl ToDevice {
-    /// The messages for a sync from `since` to `until`. Those up to `since` have been received, and
-    /// are removed. This blocks.
+    /// The messages for a sync at `until`, and the number of the first that its token must not
+    /// acknowledge, if there is one. Those that were `received` are removed. This blocks.
     pub fn messages(
         &self,
         (user, device): (&UserId, &DeviceId),
-        since: Option<StreamPosition>,
+        received: Received,
         until: StreamPosition,
-    ) -> Result<Vec<Box<RawValue>>> {
-        let (store, since) = (&self.store, since.unwrap_or_default());
+    ) -> Result<(Vec<Box<RawValue>>, Option<u64>)> {
+        let (store, mut unsent_from) = (&self.store, None);
         let oldest = self
             .oldest
             .get(store, (user, device).into(), || store.oldest_to_device(user, device))?;
-        let Some(oldest) = oldest else { return Ok(Vec::new()) };
-        if oldest <= since {
+        let Some(oldest) = oldest else { return Ok((Vec::new(), None)) };
+        if oldest <= received.until {
             let mut batch = Batch::default();
-            batch.remove_to_device(user, device, since);
+            batch.remove_to_device(user, device, received);
             if let Err(error) = store.commit_blocking(batch) {
                 tracing::warn!(%error, "messages that a device has received are kept until its next sync");
             }
         }
 
         let (mut messages, next) =
-            store.to_device(user, device, since, limits::TO_DEVICE_PER_SYNC)?;
+            store.to_device(user, device, received, limits::TO_DEVICE_PER_SYNC)?;
         if let Some((first_too_many, _)) = next.filter(|(_, position)| *position <= until) {
             let mut batch = Batch::default();
             batch.postpone_to_device(user, device, first_too_many);
             match store.commit_blocking(batch) {
                 Ok(_) => {}
-                // Reading must go on, and the token will acknowledge them all.
+                // Reading must go on.
                 Err(Error::Full) => {
                     let (count, bytes) = MOST_ON_A_FULL_DISK;
-                    let (all, next) = store.to_device_within(user, device, since, count, bytes)?;
-                    if next.is_some_and(|(_, position)| position <= until) {
-                        return Err(Error::Full);
-                    }
+                    let (all, next) =
+                        store.to_device_within(user, device, received, count, bytes)?;
+                    unsent_from =
+                        next.filter(|(_, position)| *position <= until).map(|(number, _)| number);
                     messages = all;
                 }
                 Err(error) => return Err(error),
@@ -57,6 +57,6 @@ impl ToDevice {
         }
         messages.retain(|message| message.position <= until);
         let events = messages.into_iter().map(|message| RawValue::from_string(message.json));
-        events.collect::<Result<_, _>>().map_err(Error::damaged)
+        Ok((events.collect::<Result<_, _>>().map_err(Error::damaged)?, unsent_from))
     }
 }

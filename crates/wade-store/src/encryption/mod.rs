@@ -11,7 +11,7 @@ pub use self::{
     device_lists::{DeviceListVersion, Reader},
     identity_keys::{CrossSigningKeys, DeviceIdentity, UserSignature},
     one_time_keys::OneTimeKey,
-    to_device::ToDevice,
+    to_device::{Received, ToDevice},
 };
 use crate::{Batch, value::params};
 

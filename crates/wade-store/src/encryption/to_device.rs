@@ -20,6 +20,20 @@ pub struct ToDevice {
     pub json: String,
 }
 
+/// The messages that a device has received: those of the syncs up to a position.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Received {
+    pub until: StreamPosition,
+    /// The number of the first that the last of those syncs left out.
+    pub unsent_from: Option<u64>,
+}
+
+impl From<StreamPosition> for Received {
+    fn from(until: StreamPosition) -> Self {
+        Self { until, unsent_from: None }
+    }
+}
+
 /// Some messages, and the number and position of the first that is not among them.
 type Page = (Vec<ToDevice>, Option<(u64, StreamPosition)>);
 
@@ -44,15 +58,15 @@ impl Store {
         self.rows(sql, params![since])
     }
 
-    /// The oldest messages that belong to syncs after `since`.
+    /// The oldest messages that have not been `received`.
     pub fn to_device(
         &self,
         user: &UserId,
         device: &DeviceId,
-        since: StreamPosition,
+        received: Received,
         limit: u32,
     ) -> Result<Page> {
-        self.to_device_within(user, device, since, limit, PAGE_BYTES)
+        self.to_device_within(user, device, received, limit, PAGE_BYTES)
     }
 
     /// [`Self::to_device`] with a page of about that many `bytes`.
@@ -60,7 +74,7 @@ impl Store {
         &self,
         user: &UserId,
         device: &DeviceId,
-        since: StreamPosition,
+        Received { until: since, unsent_from }: Received,
         limit: u32,
         bytes: u64,
     ) -> Result<Page> {
@@ -76,11 +90,12 @@ impl Store {
                                CASE WHEN body IS NULL THEN LENGTH(json) ELSE total END AS size
                            FROM to_device WHERE user_id = ?1 AND device_id = ?2
                            AND number >= (SELECT number FROM to_device
-                               WHERE user_id = ?1 AND device_id = ?2 AND position > ?3 ORDER BY number LIMIT 1)
+                               WHERE user_id = ?1 AND device_id = ?2 AND (position > ?3 OR number >= ?6)
+                               ORDER BY number LIMIT 1)
                            ORDER BY number LIMIT ?4) AS oldest) AS page
                    ORDER BY number";
         let rows: Vec<(u64, StreamPosition, Option<String>)> =
-            self.rows(sql, params![user, device, since, limit + 1, bytes])?;
+            self.rows(sql, params![user, device, since, limit + 1, bytes, unsent_from])?;
         let (mut page, mut position) = (Vec::new(), since);
         for (number, own_position, json) in rows {
             position = position.max(own_position);
@@ -148,15 +163,15 @@ impl Batch {
         );
     }
 
-    /// Removes the messages that belong to syncs at or before `until`.
-    pub fn remove_to_device(&mut self, user: &UserId, device: &DeviceId, until: StreamPosition) {
+    /// Removes the messages that have been `received`.
+    pub fn remove_to_device(&mut self, user: &UserId, device: &DeviceId, received: Received) {
         self.touch((user, device), Kind::ToDevice);
         self.push(
             "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2
              AND number < COALESCE((SELECT number FROM to_device
-                WHERE user_id = ?1 AND device_id = ?2 AND position > ?3 ORDER BY number LIMIT 1),
-                9223372036854775807)",
-            params![user, device, until],
+                WHERE user_id = ?1 AND device_id = ?2 AND (position > ?3 OR number >= ?4)
+                ORDER BY number LIMIT 1), 9223372036854775807)",
+            params![user, device, received.until, received.unsent_from],
         );
         self.remove_unused_to_device_bodies(user);
     }

@@ -19,10 +19,10 @@ use super::{
     request::Extension,
 };
 use crate::{
-    reading::Token,
+    reading::{Token, Unsent},
     sync::{
         account_data::AccountDataUpdate,
-        encryption::KeysSection,
+        encryption::{KeysSection, ToDeviceSection},
         receipts::{self, ReceiptsUpdate},
         response::BasicEvent,
         typing,
@@ -45,7 +45,7 @@ pub(super) struct Extensions {
 
 #[derive(Serialize)]
 struct ToDevice {
-    next_batch: Token,
+    next_batch: String,
     events: Vec<Box<RawValue>>,
 }
 
@@ -73,9 +73,14 @@ impl Extensions {
         let (asked, session) = (&request.body.extensions, &request.session);
         let mut all = Self::default();
         if asked.to_device.is_enabled() {
-            let events =
-                sources.encryption.to_device(snapshot, session, request.to_device_since)?.events;
-            let next_batch = Token::Stream(snapshot.now, MemoryPosition::default());
+            let ToDeviceSection { events, unsent_from } = sources.encryption.to_device(
+                snapshot,
+                session,
+                request.to_device_since.unwrap_or_default(),
+            )?;
+            let token = Token::Stream(snapshot.now, MemoryPosition::default());
+            let unsent = Unsent { to_device_from: unsent_from, ..Unsent::default() };
+            let next_batch = format!("{token}{unsent}");
             all.to_device = Some(ToDevice { next_batch, events });
         }
         if asked.e2ee.is_enabled() {

@@ -10,10 +10,14 @@ use axum::extract::Query;
 use ruma::{ID_MAX_BYTES, OwnedRoomId, presence::PresenceState};
 use serde::Deserialize;
 use wade_http::{Incoming, MatrixError, Result};
-use wade_store::{Store, StreamPosition, change_index::Cursor};
+use wade_store::{Store, change_index::Cursor, encryption::Received};
 
 use super::{connection::Pos, filters::Filters};
-use crate::{reading::Token, session::Session, sync::ask::MAX_TIMEOUT};
+use crate::{
+    reading::{Token, Unsent},
+    session::Session,
+    sync::ask::MAX_TIMEOUT,
+};
 
 /// A room's lists are kept as the bits of a `u32`. Clients use one or two.
 const MAX_LISTS: usize = 32;
@@ -26,7 +30,7 @@ pub(super) struct Request {
     /// The connection that `pos` names, and how far it has come.
     pub pos: Option<(u64, Cursor)>,
     /// How far the device has acknowledged its to-device messages.
-    pub to_device_since: Option<StreamPosition>,
+    pub to_device_since: Option<Received>,
     pub timeout: Duration,
     pub presence: PresenceState,
     pub body: Body,
@@ -111,13 +115,17 @@ impl Request {
         let pos = params.pos.map(|pos| Pos::parse(&pos, store)).transpose()?;
         // A token that we do not know acknowledges nothing. The client keeps this one for ever, so
         // refusing it would lock the device out.
-        let to_device = Token::parse(body.extensions.to_device.since.as_deref(), store);
-        let to_device = to_device.ok().flatten().and_then(|token| token.cursor().ok());
+        let (text, unsent) =
+            Unsent::split_off(body.extensions.to_device.since.as_deref().unwrap_or_default());
+        let to_device =
+            Token::parse(Some(text), store).ok().flatten().and_then(|token| token.cursor().ok());
+        let until = to_device.map(|it| it.position).filter(|&it| it <= store.position());
         let timeout = params.timeout.filter(|_| pos.is_some()).unwrap_or(0);
         Ok(Self {
             session,
             pos,
-            to_device_since: to_device.map(|it| it.position).filter(|&it| it <= store.position()),
+            to_device_since: until
+                .map(|until| Received { until, unsent_from: unsent.to_device_from }),
             timeout: Duration::from_millis(timeout).min(MAX_TIMEOUT),
             presence: params.set_presence,
             body,
@@ -131,7 +139,8 @@ impl Request {
     /// Whether to-device messages, which have a token of their own, are wanted from `pos` on.
     pub(super) fn is_level(&self) -> bool {
         !self.body.extensions.to_device.is_enabled()
-            || self.to_device_since == self.since().map(|since| since.position)
+            || self.to_device_since.map(|it| (it.until, it.unsent_from))
+                == self.since().map(|since| (since.position, None))
     }
 
     /// Equal for requests that ask for the same things.

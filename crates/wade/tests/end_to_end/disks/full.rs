@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use wade_lab_faults::{DiskModel, Machine, ServerSpec, Unsynced};
 
 use crate::harness::{Puppet, Server, World, eventually, texts};
@@ -100,7 +100,6 @@ async fn a_device_with_many_messages_waiting_can_sync_on_a_full_disk() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: with over 32 MiB waiting, a full disk stops a sync")]
 async fn so_can_one_with_any_amount_waiting() {
     let world = World::on_sqlite();
     let (home, peer) = (Server::new(&world), Puppet::new(&world).await);
@@ -112,7 +111,7 @@ async fn so_can_one_with_any_amount_waiting() {
             "sender": format!("@user{number}:{}", peer.name()),
             "type": "org.example.note",
             "message_id": number.to_string(),
-            "messages": { &ada.id: { "*": { "padding": "x".repeat(bytes) } } },
+            "messages": { &ada.id: { "*": { "n": number.to_string(), "padding": "x".repeat(bytes) } } },
         });
         let edus = [json!({ "edu_type": "m.direct_to_device", "content": content })];
         let body =
@@ -122,6 +121,22 @@ async fn so_can_one_with_any_amount_waiting() {
     }
 
     process.fill_disk();
-    let status = ada.get("/sync").await.status;
-    assert_ne!(status, 507, "known issue: with over 32 MiB waiting, a full disk stops a sync");
+    let numbers = |section: &Value| texts(&section["events"], "/content/n");
+    let mut query = String::new();
+    for expected in [&["0", "1", "2", "3"][..], &["4"], &[]] {
+        let sync = ada.get(&format!("/sync{query}")).await.ok();
+        assert_eq!(numbers(&sync["to_device"]), expected);
+        query = format!("?since={}", sync["next_batch"].as_str().unwrap());
+    }
+
+    // Nothing could be removed, so they come again. This time there is room for the second sync.
+    let mut since = Value::Null;
+    for expected in [&["0", "1", "2", "3"][..], &["4"], &[]] {
+        let body = json!({ "extensions": { "to_device": { "enabled": true, "since": since } } });
+        let path = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+        let mut section = ada.post(path, body).await.ok()["extensions"]["to_device"].take();
+        assert_eq!(numbers(&section), expected);
+        since = section["next_batch"].take();
+        process.free_disk();
+    }
 }
