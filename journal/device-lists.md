@@ -49,6 +49,7 @@ for a room, and are reported then.
 **After a loss that nobody tells us of,** the versions jump at the first sign of it: an event of ours comes back, a client shows a token from the lost time, or
 a room that we join for the first time counts our users in already. From then on each room's members are announced as they turn up, in rooms of any size, even those who have no account any more.
 Announcing everything after every start would need no sign, but would have every client in every encrypted room fetch all our users' keys at each upgrade.
+Without a sign, a server that writes to a device which does not exist is told to fetch that user's list again.
 A user can invent a token, so the versions jump only once in a run, and one-time keys are left alone.
 
 ## What failed

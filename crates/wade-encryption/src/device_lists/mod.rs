@@ -27,6 +27,7 @@ use wade_store::{Batch, Store, encryption::Reader};
 use wade_tasks::spawn_service;
 
 pub use self::changes::{DeviceListChanges, PartialRooms, Window};
+pub(crate) use self::updates::no_such_device;
 use self::{
     announcer::Announcer,
     cache::{RemoteKeys, Vacancy},

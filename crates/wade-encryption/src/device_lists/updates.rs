@@ -1,8 +1,8 @@
 //! The EDUs that announce a change to one of our users' device lists. Everything here blocks.
 
-use ruma::UserId;
+use ruma::{DeviceId, ServerName, UserId};
 use serde_json::json;
-use wade_edus::Edu;
+use wade_edus::{Durable, Edu};
 use wade_http::Result;
 use wade_store::{Store, encryption::DeviceListVersion};
 
@@ -35,6 +35,25 @@ pub(super) fn device_update(
         }
     }
     Edu::new("m.device_list_update", &content).map(Some)
+}
+
+/// For a server that has written to a device which does not exist. We may have lost it with a disk, and
+/// the record of who knows of it too. An update that follows no other has the whole list fetched.
+pub(crate) fn no_such_device(
+    store: &Store,
+    server: &ServerName,
+    (user, device): (&UserId, &DeviceId),
+) -> Result<Durable> {
+    let content = json!({
+        "user_id": user,
+        "device_id": device,
+        "stream_id": store.device_list_version(user)?.version,
+        "prev_id": [],
+        "deleted": true,
+    });
+    let (edu, subject) =
+        (Edu::new("m.device_list_update", &content)?, format!("unknown device of {user}"));
+    Ok(Durable { destination: server.to_owned(), subject: Some(subject), edu })
 }
 
 pub(super) fn signing_update(store: &Store, user: &UserId) -> Result<Option<Edu>> {

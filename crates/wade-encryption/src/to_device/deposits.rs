@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruma::{DeviceId, OwnedDeviceId, UserId};
+use ruma::{DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId};
 use serde_json::{json, value::RawValue};
 use wade_http::Result;
 use wade_limits::{Exceeded, encryption as limits};
@@ -30,6 +30,8 @@ pub(super) struct Deposits {
     pub copied_bytes: usize,
     /// What they add for devices that have too much waiting from strangers.
     pub overflow_bytes: usize,
+    /// For each user, one of the devices that were addressed and do not exist.
+    pub unknown: BTreeMap<OwnedUserId, OwnedDeviceId>,
     overflow: Option<Exceeded>,
     is_welcome_anywhere: bool,
 }
@@ -54,6 +56,8 @@ pub(super) fn deposits(store: &Store, peers: &Peers, messages: &Messages<'_>) ->
                 for_all = Some(content);
             } else if let Some(own) = devices.get_mut(<&DeviceId>::from(device)) {
                 *own = Some(content);
+            } else if (1..=ID_MAX_BYTES).contains(&device.len()) {
+                deposits.unknown.insert(user.to_owned(), device.into());
             }
             Ok(())
         })?;

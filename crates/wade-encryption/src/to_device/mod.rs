@@ -20,7 +20,7 @@ use wade_limits::{RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
 use self::deposits::{Deposits, Messages, STRANGER, deposits};
-use crate::{checks, memo::Memo, peers::Peers};
+use crate::{checks, device_lists::no_such_device, memo::Memo, peers::Peers};
 
 /// The source under which earlier builds kept the message IDs of all strangers.
 const ALL_STRANGERS: &str = "";
@@ -122,19 +122,24 @@ impl ToDevice {
             let origin = user.server_name().as_str();
             for source in [origin, &format!("{STRANGER}{origin}"), ALL_STRANGERS] {
                 if store.has_to_device_id(source, &id)? {
-                    return Ok(Deposits::default());
+                    return Ok(<_>::default());
                 }
             }
             let (sender, event_type, contents) = (&*user, &*event_type, &*contents);
-            deposits(
-                store,
-                &this.peers,
-                &Messages { sender, event_type, contents, is_from_stranger },
-            )
+            let messages = Messages { sender, event_type, contents, is_from_stranger };
+            let (mut deposits, mut updates) =
+                (deposits(store, &this.peers, &messages)?, Vec::new());
+            // A stranger keeps no copy of a list, and must not have us call it.
+            for (user, device) in deposits.unknown.iter().filter(|_| !is_from_stranger) {
+                let update = no_such_device(store, sender.server_name(), (user, device))?;
+                deposits.stored_bytes += update.edu.json().len() + limits::TO_DEVICE_ROW_BYTES;
+                updates.push(update);
+            }
+            Ok((deposits, updates))
         };
-        let Deposits { mut batch, stored_bytes, copied_bytes, overflow_bytes, .. } =
+        let (Deposits { mut batch, stored_bytes, copied_bytes, overflow_bytes, .. }, updates) =
             self.store.read(prepare).await?;
-        if batch.is_empty() {
+        if batch.is_empty() && updates.is_empty() {
             return Ok(());
         }
         if is_from_stranger {
@@ -155,7 +160,7 @@ impl ToDevice {
             self.from_members.charge(&origin, stored_bytes);
             batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);
         }
-        self.commit_once(batch, &sender, Vec::new()).await
+        self.commit_once(batch, &sender, updates).await
     }
 
     /// The batch's message ID is in conflict if a repeat has just been committed.

@@ -68,6 +68,25 @@ async fn after_an_old_disk_peers_drop_a_lost_device_at_the_first_sign_of_the_los
 }
 
 #[tokio::test]
+async fn without_any_sign_a_peer_drops_a_lost_device_as_soon_as_it_writes_to_it() {
+    let mut scene = Scene::new().await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    let phone = scene.cleo.on_another_device().await;
+    upload_device_keys(&phone, "lost").await;
+    scene.ada_learns(&phone, Some("lost")).await;
+    scene.home.kill();
+    let mut syncs = Syncs::from_now(&scene.ada).await;
+    go_back_to(&copy, &mut scene.home).await;
+
+    let messages = json!({ "messages": { &phone.id: { &phone.device_id: {} } } });
+    scene.ada.put("/sendToDevice/m.room.encrypted/1", messages).await.ok();
+
+    syncs.until_listed("changed", &scene.cleo.id).await;
+    scene.ada_learns(&phone, None).await;
+    assert_eq!(key_of(&scene.ada, &scene.cleo).await.as_deref(), Some("old"));
+}
+
+#[tokio::test]
 async fn after_an_empty_disk_peers_learn_of_new_devices_and_of_users_who_have_none() {
     let mut scene = Scene::new().await;
     let dora = scene.home.user("dora").await;
