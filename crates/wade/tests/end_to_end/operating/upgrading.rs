@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Answer, Server, Speaks, User, World, escape, texts},
+    harness::{Answer, PASSWORD, Server, Speaks, User, World, escape, texts},
     joining::is_partial,
 };
 
@@ -129,6 +129,11 @@ async fn check(server: &Server, memory: Memory) {
         let timeline = &ada.sync(Some(&since)).await["rooms"]["join"][room]["timeline"]["events"];
         assert_eq!(texts(timeline, "/event_id"), [sent]);
     }
+
+    let again = json!({ "type": "m.login.password", "user": ada.id, "password": PASSWORD, "device_id": ada.device_id });
+    server.client().post("/login", again).await.ok();
+    let refusal = ada.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    assert_eq!(refusal["soft_logout"], true, "its device lives on");
 }
 
 /// Where the name of its schema was, in a saved script.
