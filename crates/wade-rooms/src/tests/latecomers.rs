@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedEventId, api::Direction};
+use ruma::{OwnedEventId, api::Direction, server_name};
 use serde_json::json;
 use wade_graph::RoomVersion;
 use wade_store::{Limits, Sqlite, Store};
@@ -436,4 +436,24 @@ fn a_newcomer_does_not_turn_to_itself_for_the_parents_of_its_join() {
     let missing = ada_joins(&mut model).engine.status().missing;
 
     assert!(!missing.is_empty() && missing.values().all(|request| request.author != "newcomer"));
+}
+
+/// Both messages are shallower than our join and dated before it. One is pushed to us, and we fetch
+/// the other as a tip of its server.
+#[test]
+fn a_message_on_old_parents_that_we_alone_have_is_passed_on() {
+    let mut model = room();
+    let (fork, slow_clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.clock = slow_clock;
+    let [pushed, fetched] =
+        ["Pushed", "Fetched"].map(|it| model.add_after(message(MALLORY, it), &fork, &[]));
+
+    server.push(&model, &pushed);
+    server.engine.receive_tips(vec![model[&fetched].event.clone()], server_name!("rogue")).unwrap();
+    server.resync(&model);
+
+    assert_eq!(BTreeSet::from_iter(server.tips_for("hub")), [pushed, fetched].into());
 }

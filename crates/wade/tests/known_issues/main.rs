@@ -101,3 +101,30 @@ known_issues! { reviews:
 fixed! { stand_ins:
     an_event_counts_that_cites_made_up_power_levels,
 }
+
+known_issues! { scripted_peers:
+    a_failed_join_keeps_the_only_copy
+        => "the only copy stays on the server whose join failed",
+    a_first_scroll_lacks_a_side_branch
+        => "the first scroll lacks the message of the side branch",
+    a_join_beside_a_ban_is_not_answered
+        => "the join beside the ban was neither let in nor refused",
+    a_join_over_a_slow_link_takes_over_3_s
+        => "the join over the slow link took over 3 s",
+    a_keyless_event_keeps_a_room_without_witnesses_partial
+        => "the room with the keyless event stays partial",
+    a_liar_has_us_let_a_banned_user_in
+        => "the banned user was let in, and their server reads our message",
+    a_liar_has_us_open_history_to_a_newcomer
+        => "the newcomer reads our message from before its join",
+    a_second_join_waits_for_its_ancestors
+        => "the second join waited for its ancestors",
+    a_silent_room_is_not_joined_again_after_an_empty_disk
+        => "the room was joined again only when somebody spoke",
+    a_state_with_very_many_keyless_events_is_not_used
+        => "the state with over 16,000 keyless events is not used",
+    a_strangers_receipts_cost_much_cpu
+        => "a stranger's receipts cost far more than reading them",
+    an_invented_parent_stops_a_scroll
+        => "the scroll stands still at the invented parent",
+}

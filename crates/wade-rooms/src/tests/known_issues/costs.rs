@@ -1,4 +1,4 @@
-//! Disk and work that a member can make us spend beyond its share.
+//! Disk and work that others can make us spend beyond their share.
 
 use serde_json::json;
 use wade_graph::Listed;
@@ -6,7 +6,7 @@ use wade_graph::Listed;
 use crate::{
     Credence,
     tests::{
-        latecomers::{MALLORY, chatter, follow},
+        latecomers::{MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message},
         returns::under_full_state,
         server::Urgency,
@@ -60,4 +60,24 @@ fn a_member_that_reveals_a_key_late_costs_no_reauthorization() {
 
     let is_idle = !server.engine.has_work();
     assert!(is_idle, "known issue: a late key has the log authorized again");
+}
+
+/// After an empty disk, peers still have their own events queued for us, and each lacks its parent.
+/// All are ancestors of our join, so none needs a state of its own.
+#[test]
+#[should_panic(expected = "known issue: a backlog from before our join costs dozens of states")]
+fn a_backlog_that_is_pushed_after_a_join_costs_no_more_than_a_few_states() {
+    let mut model = room();
+    let senders = [MALLORY, FOUNDER].into_iter().cycle().take(100);
+    let backlog = Vec::from_iter(senders.map(|user| model.add(message(user, "Meanwhile"))));
+    let mut server = ada_joins(&mut model);
+
+    backlog.iter().step_by(2).for_each(|id| server.push(&model, id));
+    server.fetch_all(&model);
+
+    assert!(backlog.iter().step_by(2).all(|id| server.view().find(id).unwrap().is_some()));
+    assert!(
+        server.engine.status().boundary_events.len() < 12,
+        "known issue: a backlog from before our join costs dozens of states"
+    );
 }

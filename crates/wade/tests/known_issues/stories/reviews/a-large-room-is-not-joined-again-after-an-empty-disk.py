@@ -3,8 +3,7 @@
 Both rooms have only a plain server. The state of one is over 8 MiB.
 """
 
-import shutil
-
+from _plain import empty_the_disk
 from case import expect, run
 from events import MESSAGE, event_id, make_event, noise
 from world import HostedRoom, need, succeeded, until
@@ -20,13 +19,7 @@ async def story(world):
         succeeded(await alice.try_join(room.id, room.host.name, seconds=60), "the join")
         room.append(room.joins[0])
 
-    home.kill()
-    key = (home.data / "signing.key").read_bytes()
-    shutil.rmtree(home.data)
-    home.data.mkdir(0o700)
-    (home.data / "signing.key").touch(0o600)
-    (home.data / "signing.key").write_bytes(key)
-    await home.start()
+    await empty_the_disk(home)
     alice = await home.user("alice")
 
     async def is_back_after_a_message(room, seconds):
