@@ -7,7 +7,7 @@ withdrawn stayed at home if our last member had left since it came. A knock or r
 could be ended from outside. And a resident does not send a server its own events back.
 
 **The fix.** A knock keeps its servers. A leave that fails for a passing reason is noted on disk and tried for a week, for as long as the template cites
-the very invite or knock that the user ended. Once we are out, an invite or knock from the graph ends as any other does. A knock or leave that a
+the very invite or knock that the user ended, or [a join that we gave up](a-rejection-crossed-a-join.md). Once we are out, an invite or knock from the graph ends as any other does. A knock or leave that a
 resident has taken is given to our own room too. If the graph brings it late, it does not replace a later leave that the user has been shown.
 
 **The test.** `a_knock_is_taken_back_through_the_server_that_took_it`, `a_rejection_reaches_the_room_after_its_outage_and_our_crash`,

@@ -34,7 +34,7 @@ use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
 use self::{admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals};
-use crate::outside::invite_or_knock;
+use crate::outside::{follows, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -291,17 +291,17 @@ impl Inbox {
         let Ok(About { state_key: user }) = serde_json::from_str(pdu.get()) else {
             return Ok(None);
         };
-        let Some((version, standing)) =
-            invite_or_knock(&self.store, &self.rooms, &user, room).await?
-        else {
-            return Ok(None);
-        };
-        let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
-        let way = WayIn::outside(route, room, origin);
-        let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
-        let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
-        self.rooms.record_outside(&event, Vec::new()).await?;
-        Ok(Some(event.id().to_owned()))
+        for standing in standing(&self.store, &self.rooms, &user, room).await? {
+            let Some(event) = usable(parse(standing.version, room, pdu)) else { continue };
+            let way = WayIn::outside(route, room, origin);
+            let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
+            let Some(event) = event.filter(|event| ends(event, &standing.event)) else { continue };
+            let known = standing.replaces.as_deref();
+            let is_news = |present: Option<&_>| follows(&event, known, present);
+            self.rooms.record_outside_if(is_news, &event, Vec::new(), Vec::new()).await?;
+            return Ok(Some(event.id().to_owned()));
+        }
+        Ok(None)
     }
 }
 

@@ -1,9 +1,27 @@
 //! Invites and knocks in rooms whose graph we do not follow.
 
-use ruma::{RoomId, UserId};
+use ruma::{EventId, OwnedEventId, RoomId, UserId};
+use serde_json::value::RawValue;
 use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
-use wade_rooms::Rooms;
-use wade_store::{Result, Store};
+use wade_rooms::{MembershipRecord, Rooms};
+use wade_store::{Result, Store, knocks::BegunKnock};
+
+/// An invite or a knock that a peer may end.
+pub(crate) struct Standing {
+    pub(crate) version: RoomVersion,
+    pub(crate) event: Pdu,
+    /// For a knock that has not been answered, the member event that is recorded in its place.
+    pub(crate) replaces: Option<OwnedEventId>,
+}
+
+/// Whether `event`, which was made when the user's member event was `known`, comes after the
+/// `present` one. Whatever else has been recorded meanwhile may be the answer to it.
+pub fn follows(event: &Pdu, known: Option<&EventId>, present: Option<&MembershipRecord>) -> bool {
+    // A state that merely lacks the user is nobody's word.
+    present.and_then(|record| record.event_id.as_deref()).is_none_or(|present| {
+        Some(present) == known || event.auth_events().iter().any(|cited| cited == present)
+    })
+}
 
 /// The invite or knock with which `user` stands outside `room`, and a room version that gives it
 /// its ID. Versions that agree on that agree on the IDs and signatures of leaves and bans too.
@@ -15,17 +33,39 @@ pub async fn outside_event(
     let (user, room) = (user.to_owned(), room.to_owned());
     let record = store.read(move |store| store.membership(&user, &room)).await?;
     let record = record.filter(|r| matches!(r.membership, Membership::Invite | Membership::Knock));
-    Ok(record.and_then(|record| {
-        let (id, outside) = record.event_id.zip(record.outside)?;
-        RoomVersion::ALL.into_iter().rev().find_map(|version| {
-            let event = Unverified::parse(version, &outside.pdu).ok()?;
-            (event.id() == id).then(|| (version, event.claimed().clone()))
-        })
-    }))
+    Ok(record.and_then(|record| parse_as(&record.event_id?, &record.outside?.pdu)))
+}
+
+/// The same for a knock that has not been answered.
+pub fn event_of(knock: &BegunKnock) -> Option<(RoomVersion, Pdu)> {
+    parse_as(&knock.id, serde_json::from_str(&knock.pdu).ok()?)
+}
+
+fn parse_as(id: &EventId, pdu: &RawValue) -> Option<(RoomVersion, Pdu)> {
+    RoomVersion::ALL.into_iter().rev().find_map(|version| {
+        let event = Unverified::parse(version, pdu).ok()?;
+        (event.id() == id).then(|| (version, event.claimed().clone()))
+    })
+}
+
+/// The user's invite or knock, and those of their knocks that have not been answered.
+pub(crate) async fn standing(
+    store: &Store,
+    rooms: &Rooms,
+    user: &UserId,
+    room: &RoomId,
+) -> wade_rooms::Result<Vec<Standing>> {
+    // These first, since a knock is recorded before its note is removed.
+    let (who, id) = (user.to_owned(), room.to_owned());
+    let begun = store.read(move |store| store.begun_knocks_of(&id, &who)).await?;
+    let begun = begun.into_iter().filter_map(|knock| Some((event_of(&knock)?, knock.replaces)));
+    let recorded = invite_or_knock(store, rooms, user, room).await?.map(|event| (event, None));
+    let standing = |((version, event), replaces)| Standing { version, event, replaces };
+    Ok(recorded.into_iter().chain(begun).map(standing).collect())
 }
 
 /// [`outside_event`], or else the one that the room's graph brought while we followed that.
-pub(crate) async fn invite_or_knock(
+async fn invite_or_knock(
     store: &Store,
     rooms: &Rooms,
     user: &UserId,

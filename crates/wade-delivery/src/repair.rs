@@ -27,9 +27,8 @@ use wade_resync::{
     failure::Result,
     fetch::PullBacklog,
     peer_client::{MAX_HEADS, PeerClients},
-    room_locks::RoomLocks,
 };
-use wade_rooms::{LogIndex, Room, Rooms};
+use wade_rooms::{LogIndex, Room, RoomLocks, Rooms};
 use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 

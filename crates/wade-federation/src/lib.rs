@@ -50,7 +50,7 @@ use self::api::{
 };
 pub use self::{
     features::Features,
-    membership::{Backfill, Remote},
+    membership::{Backfill, Leaving, Remote},
     reports::Reports,
     restricted::{AUTHORISER, vouch_for},
 };
@@ -192,6 +192,7 @@ impl Federation {
             rejoin_after,
         );
         remote.resume_joins().await?;
+        remote.resume_knocks().await?;
         remote.resume_leaves().await?;
         spawn_service("backfills", remote.clone().backfill_unasked());
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());

@@ -17,7 +17,7 @@ mod unasked_backfill;
 use std::{sync::Arc, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomAliasId, UserId,
+    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomAliasId, RoomId, UserId,
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
@@ -28,12 +28,11 @@ use wade_net::Limits;
 use wade_resync::{
     failure::{Failure, RemoteError},
     peer_client::PeerClients,
-    room_locks::RoomLocks,
 };
-use wade_rooms::Rooms;
+use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
 use wade_store::Store;
 
-pub use self::backfill::Backfill;
+pub use self::{backfill::Backfill, leave::Leaving};
 use self::{backfill::RecentFailures, stuck_gaps::StuckGaps};
 
 pub(crate) use self::join::is_contested;
@@ -46,7 +45,8 @@ pub struct Remote {
     rooms: Rooms,
     peer_clients: PeerClients,
     joins: Joins,
-    /// Two residents may differ on a room's version, and only one of them must bring us in.
+    /// Two residents may differ on a room's version, and only one of them must bring us in. A
+    /// rejection takes its turn among them.
     entries: RoomLocks,
     backfills: RoomLocks,
     stuck: StuckGaps,
@@ -86,6 +86,15 @@ impl Remote {
     /// Before the first question on who is in a room. By default it is that of ruling 10.
     fn first_pause(&self) -> Duration {
         self.rejoin_after / 8
+    }
+
+    async fn record(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+    ) -> Result<Option<MembershipRecord>, Failure> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        Ok(self.store.read(move |store| store.membership(&user, &room)).await?)
     }
 
     /// The room that another server's alias names, and servers to join it through.

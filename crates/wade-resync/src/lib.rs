@@ -12,7 +12,6 @@ pub mod key_revocation;
 pub mod large_answer;
 pub mod peer_client;
 pub mod report;
-pub mod room_locks;
 pub mod snapshot;
 pub mod state_digest;
 pub mod waiting_quota;

@@ -25,7 +25,7 @@ use ruma::{OwnedRoomId, OwnedServerName};
 use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::{RateLimiter, RateLimits, members};
 use wade_net::Transport;
-use wade_rooms::Room;
+use wade_rooms::{Room, RoomLocks};
 use wade_store::Store;
 
 pub(crate) use self::question::STEPS_BEFORE_ASKING_FOR_ALL;
@@ -40,9 +40,7 @@ pub use self::{
     state::{Heard, Precedent},
     state_ids::Accounts,
 };
-use crate::{
-    large_answer::LargeAnswers, report::ResyncReports, room_locks::RoomLocks, snapshot::Snapshots,
-};
+use crate::{large_answer::LargeAnswers, report::ResyncReports, snapshot::Snapshots};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]

@@ -39,6 +39,7 @@ mod notifier;
 mod read_ahead;
 mod redactions;
 mod room;
+mod room_locks;
 mod rooms;
 mod scratch;
 mod seal;
@@ -76,6 +77,7 @@ pub use self::{
     join_boundary::JoinBoundary,
     lag::Lag,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
+    room_locks::RoomLocks,
     rooms::Rooms,
     send_gate::SendBlock,
     status::{

@@ -10,11 +10,11 @@ use ruma::{
 use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
     Batch, Store,
-    rooms::{Outside, RoomNumber, RoomRecord},
+    rooms::{MembershipRecord, Outside, RoomNumber, RoomRecord},
 };
 
 use crate::{
-    Error, PolicyClient, Result, Room, blocking,
+    Error, PolicyClient, Result, Room, RoomLocks, blocking,
     cache::{Caches, ReadCache},
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
@@ -37,6 +37,8 @@ struct Shared {
     by_number: RwLock<HashMap<RoomNumber, Room>>,
     /// Locked while a room is added, so that two never take one number or one ID.
     adding: parking_lot::Mutex<Roster>,
+    /// Held from reading a membership to replacing it from outside the graph.
+    outside: RoomLocks,
 }
 
 /// Whether every room on the disk is running.
@@ -60,6 +62,7 @@ impl Rooms {
             by_id: RwLock::default(),
             by_number: RwLock::default(),
             adding: parking_lot::Mutex::default(),
+            outside: RoomLocks::default(),
         }));
         // A full disk must not keep the server from starting.
         if let Err(error) = rooms.0.store.read(Store::unlist_purged_rooms).await {
@@ -181,24 +184,30 @@ impl Rooms {
         pdu: &Pdu,
         stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
     ) -> Result<()> {
-        self.record_outside_via(pdu, stripped_state, Vec::new()).await
+        self.record_outside_if(|_| true, pdu, stripped_state, Vec::new()).await.map(drop)
     }
 
-    /// The same for a knock, with the servers through which it can be taken back.
-    pub async fn record_outside_via(
+    /// The same if it `may_replace` what is recorded by now, which is returned. A knock can be taken
+    /// back through `via`.
+    pub async fn record_outside_if(
         &self,
+        may_replace: impl FnOnce(Option<&MembershipRecord>) -> bool,
         pdu: &Pdu,
         stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
         via: Vec<OwnedServerName>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let membership = pdu.membership().filter(|&membership| membership != Membership::Join);
         let user = pdu.target().filter(|user| user.server_name() == self.0.identity.server_name);
         let (Some(membership), Some(user)) = (membership, user) else {
             return Err(Error::invalid("that is not an invite, knock or leave of a user here"));
         };
         blocking::check(&self.0.store, pdu.room_id(), Some(membership)).await?;
+        let _turn = self.0.outside.take(pdu.room_id()).await;
         let (who, room) = (user.to_owned(), pdu.room_id().to_owned());
         let earlier = self.0.store.read(move |store| store.membership(&who, &room)).await?;
+        if !may_replace(earlier.as_ref()) {
+            return Ok(false);
+        }
         let mut declined_at = earlier.and_then(|record| record.outside?.declined_at);
         if membership == Membership::Leave && pdu.sender() == user {
             declined_at = Some(pdu.origin_server_ts());
@@ -218,7 +227,8 @@ impl Rooms {
         if !is_moderators {
             batch.disregard_depth_of_early_invite(user, pdu.room_id());
         }
-        Ok(self.0.store.commit(batch).await.map(drop)?)
+        self.0.store.commit(batch).await?;
+        Ok(true)
     }
 
     /// Waits for rooms whose outbox or destinations may have changed. For one caller only. Every room

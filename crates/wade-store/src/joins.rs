@@ -42,6 +42,17 @@ impl Store {
         Ok(self.rows(sql, params![])?.into_iter().map(join).collect())
     }
 
+    /// When the join of `user` began that has not ended, if there is one.
+    pub fn join_began(&self, room: &RoomId, user: &UserId) -> Result<Option<StreamPosition>> {
+        let sql = "SELECT position FROM begun_joins WHERE room_id = ?1 AND user_id = ?2";
+        self.value(sql, params![room, user])
+    }
+
+    pub fn has_abandoned_joins(&self, room: &RoomId, user: &UserId) -> Result<bool> {
+        let sql = "SELECT latest FROM abandoned_joins WHERE room_id = ?1 AND user_id = ?2";
+        Ok(self.value::<u64>(sql, params![room, user])?.is_some())
+    }
+
     /// Whether a join of `user` that bears `date` is one that we [gave up](Batch::abandon_joins).
     pub fn is_abandoned_join(
         &self,

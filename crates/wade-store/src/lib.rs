@@ -29,6 +29,7 @@ mod external_ids;
 pub mod imports;
 pub mod joins;
 mod keys;
+pub mod knocks;
 pub mod log_index;
 pub mod media;
 mod notice_rooms;

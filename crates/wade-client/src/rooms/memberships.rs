@@ -8,7 +8,7 @@ use ruma::{
 };
 use serde_json::Value;
 use tokio::time::timeout;
-use wade_federation::{AUTHORISER, Remote, vouch_for};
+use wade_federation::{AUTHORISER, Leaving, Remote, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
@@ -166,7 +166,13 @@ impl Memberships {
                 self.rooms.get(id).filter(|room| is_resident(room) && record.outside.is_none())
             }
         };
-        let Some(room) = room else { return Ok(self.remote.leave(id, user, &[], content).await?) };
+        let room = match room {
+            Some(room) => room,
+            None => match self.remote.leave(id, user, &[], content.clone()).await? {
+                Leaving::Done => return Ok(()),
+                Leaving::TooLate => self.rooms.get(id).ok_or_else(not_in_room)?,
+            },
+        };
         let leave = Draft::membership(user, user, Membership::Leave, content);
         self.state_wait.send(&room, leave, None).await.map(drop)
     }

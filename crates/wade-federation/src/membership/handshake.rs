@@ -19,6 +19,7 @@ use wade_protocol::{
 };
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Arrival, Error};
+use wade_tasks::Backoff;
 
 use super::Remote;
 
@@ -222,7 +223,7 @@ impl Remote {
 
     /// A resident does not send us our own knock or leave back, and our state must have it if we are
     /// in the room. If the room does not take it now, comparing heads will bring it.
-    pub(super) async fn hand_to_room(&self, Signed { server, event, .. }: Signed) {
+    pub(super) async fn hand_to_room(&self, event: Verified, server: OwnedServerName) {
         if let Some(room) = self.rooms.get(event.room_id()).filter(|room| room.status().is_live())
             && let Err(error) = room.receive(vec![event], server, Arrival::Pushed).await
         {
@@ -264,6 +265,19 @@ impl Remote {
 /// Leaves the sending to the conclusion, for an event that nobody is in a hurry over.
 pub(super) async fn sent_singly(signed: Signed) -> Result<Signed> {
     Ok(signed)
+}
+
+/// Repeats an `attempt` for as long as its failure may pass. A restart begins the week afresh.
+pub(super) async fn for_a_week<Attempt: Future<Output = Result<()>>>(
+    attempt: impl Fn() -> Attempt,
+) {
+    const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
+    for n in 0..180 {
+        time::sleep(BACKOFF.nth(n)).await;
+        if !attempt().await.as_ref().is_err_and(may_pass) {
+            break;
+        }
+    }
 }
 
 /// Whether a server that is in the room has said no. One that cannot authorize a restricted join says

@@ -30,7 +30,7 @@ use wade_resync::{
     failure::{Failure, RemoteError, Result},
     large_answer::Spooled,
 };
-use wade_rooms::{Error, JoinAnswer, Members, Room, View};
+use wade_rooms::{Error, JoinAnswer, Members, MembershipRecord, Room, View};
 use wade_store::{joins::BegunJoin, rooms::Mark};
 use wade_tasks::{joined, spawn};
 
@@ -64,13 +64,27 @@ const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 /// user's join then waits for its ancestors, which spares us asking for the state there.
 const PATIENCE: Duration = Duration::from_millis(700);
 
-const HAS_LEFT: &str = "the user has been in the room and gone since this join began";
+const HAS_LEFT: &str = "the user has left the room since this join began";
 
 /// A join that a resident has taken.
 struct Sent {
     signed: Signed,
     answer: Spooled,
     prefetch: Option<Prefetch>,
+}
+
+/// When a user last stopped being joined, and when they last turned the room down from outside.
+#[derive(Clone, Copy, Default)]
+struct Departure {
+    left: Option<Mark>,
+    declined: Option<MilliSecondsSinceUnixEpoch>,
+}
+
+impl Departure {
+    fn of(record: &MembershipRecord) -> Self {
+        let declined = record.outside.as_ref().and_then(|outside| outside.declined_at);
+        Self { left: record.departure, declined }
+    }
 }
 
 /// Why a user is joined.
@@ -206,25 +220,19 @@ impl Remote {
         Ok(())
     }
 
-    async fn last_departure(&self, room: &RoomId, user: &UserId) -> Result<Option<Mark>> {
-        let (room, user) = (room.to_owned(), user.to_owned());
-        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
-        Ok(record.and_then(|record| record.departure))
+    async fn last_departure(&self, room: &RoomId, user: &UserId) -> Result<Departure> {
+        Ok(self.record(room, user).await?.as_ref().map(Departure::of).unwrap_or_default())
     }
 
-    /// Whether `user` has got in by another way since their last departure was `known`, and has gone
-    /// again. A resident chooses how long a join takes, and must not undo that.
-    async fn has_left_since(
-        &self,
-        room: &RoomId,
-        user: &UserId,
-        known: Option<Mark>,
-    ) -> Result<bool> {
-        let (room, user) = (room.to_owned(), user.to_owned());
-        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+    /// Whether `user` has turned the room down since their last departure was `known`, or has got in
+    /// by another way and gone again. A resident chooses how long a join takes, and must not undo that.
+    async fn has_left_since(&self, room: &RoomId, user: &UserId, known: Departure) -> Result<bool> {
         // A state that merely lacks the user is nobody's word that they are to stay out.
-        Ok(record.is_some_and(|it| {
-            it.departure != known && it.membership != Membership::Join && it.event_id.is_some()
+        let is_out =
+            |it: &MembershipRecord| it.membership != Membership::Join && it.event_id.is_some();
+        Ok(self.record(room, user).await?.filter(is_out).is_some_and(|record| {
+            let Departure { left, declined } = Departure::of(&record);
+            left != known.left || declined.is_some() && declined != known.declined
         }))
     }
 
@@ -253,7 +261,7 @@ impl Remote {
         sent: Sent,
         via: &[OwnedServerName],
         asked: Instant,
-        departure: Option<Mark>,
+        departure: Departure,
     ) -> Result<()> {
         let Sent {
             signed: Signed { server: resident, version, event: join, .. },
@@ -431,6 +439,10 @@ fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<Listed>, Vec<Listed
 
 fn refusal(why: &str) -> Failure {
     Error::from(Unauthorized(why.to_owned())).into()
+}
+
+fn is_overtaken(failure: &Failure) -> bool {
+    matches!(failure, Failure::Room(Error::Unauthorized(Unauthorized(why))) if why == HAS_LEFT)
 }
 
 /// If another of our users is in the room, a `join` has been received like any event.

@@ -1,4 +1,7 @@
 //! Rejecting an invite, or taking back a knock, in a room that we are not in.
+//!
+//! The user gets their way whatever the room says. So their leave is recorded when it is signed, and
+//! the resident's answer changes nothing here: an invite may have overtaken it.
 
 use std::time::Duration;
 
@@ -6,66 +9,89 @@ use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
-use tokio::time;
-use wade_graph::{Citations, Membership, RoomVersion};
+use wade_graph::{Citations, Membership, Pdu, RoomVersion};
 use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError, Result};
 use wade_rooms::MembershipRecord;
 use wade_store::{Batch, Store, joins::UnheardLeave};
-use wade_tasks::{Backoff, spawn_worker};
+use wade_tasks::spawn_worker;
 
 use super::{
     Remote,
-    handshake::{MembershipRequest, Signed, may_pass, sent_singly},
+    handshake::{MembershipRequest, Signed, for_a_week, may_pass, sent_singly},
 };
 use crate::handshake_event;
 
 /// The user gets their way whatever the answer, so it is not worth a long wait.
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 1 << 20 };
 
-/// With these pauses the attempts to tell a room span about a week. A restart begins them afresh.
-const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
-const ATTEMPTS: u32 = 180;
+/// What came of a user's wish to leave from outside.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leaving {
+    Done,
+    /// A join has put them in first, and only an event of the room can end that.
+    TooLate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    First,
+    Later,
+}
 
 impl Remote {
-    /// Ends the user's invite or knock. The room is told through one of `via`, the servers of the knock,
-    /// or the inviter's. If none will listen it ends here all the same, and the room is told later: an
-    /// invite from a dead or spiteful server must not stay for ever.
+    /// Ends the user's invite or knock, and any join of theirs that is under way. The room is told
+    /// through one of `via`, the servers of the knock, or the inviter's. If none will listen it ends
+    /// here all the same, and the room is told later: an invite from a dead or spiteful server must
+    /// not stay for ever.
     pub async fn leave(
         &self,
         room: &RoomId,
         user: &UserId,
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
-    ) -> Result<(), RemoteError> {
+    ) -> Result<Leaving, RemoteError> {
         let wish = MembershipRequest::new(room, user, Membership::Leave, content);
-        let record = self.record(room, user).await?;
-        let record =
-            record.filter(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
-        let (ended, outside) = record.map_or((None, None), |it| (it.event_id, it.outside));
-        let via = [via, &outside.map(|it| it.via).unwrap_or_default()].concat();
-        let via = self.servers_for(&wish, &via).await?;
-        let record = |signed: Signed| async move {
-            self.rooms.record_outside(&signed.event, Vec::new()).await?;
-            self.hand_to_room(signed).await;
-            Ok(())
-        };
-        match self.tell_of_leave(&wish, &via, None, record).await {
-            Err(Failure::Room(error)) => Err(error.into()),
-            Err(failure) => {
-                if let Some(ended) = ended.filter(|_| may_pass(&failure)) {
-                    let MembershipRequest { room, user, content, .. } = wish.clone();
-                    let (leave, mut batch) =
-                        (UnheardLeave { room, user, via, content, ended }, Batch::default());
-                    batch.add_unheard_leave(leave.clone());
-                    self.store.commit(batch).await.map_err(Failure::from)?;
-                    self.tell_later(leave);
-                }
-                Ok(self.leave_unheard(&wish).await?)
-            }
-            Ok(()) => Ok(()),
+        Ok(self.leave_as(&wish, via).await?)
+    }
+
+    async fn leave_as(&self, wish: &MembershipRequest, via: &[OwnedServerName]) -> Result<Leaving> {
+        let before = self.record(&wish.room, &wish.user).await?;
+        if before.as_ref().is_some_and(|it| it.membership == Membership::Join) {
+            return Ok(Leaving::TooLate);
         }
+        let known = before.as_ref().and_then(|it| it.event_id.as_deref());
+        let open = (before.as_ref())
+            .filter(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
+        let knocked_via = open.and_then(|it| it.outside.as_ref()).map_or(&[][..], |it| &it.via);
+        let via = self.servers_for(wish, &[via, knocked_via].concat()).await?;
+        let note = open.and(known).map(|ended| {
+            let MembershipRequest { room, user, content, .. } = wish.clone();
+            UnheardLeave { room, user, via: via.clone(), content, ended: ended.to_owned() }
+        });
+        if let Some(note) = &note {
+            let mut batch = Batch::default();
+            batch.add_unheard_leave(note.clone());
+            self.store.commit(batch).await?;
+        }
+
+        let outcome = self.tell_of_leave(wish, &via, known, Attempt::First).await;
+        if outcome.is_err() {
+            self.end_here(known, &self.unheard_leave(wish)?).await?;
+        }
+        // A join that follows the recorded leave is the user's later wish.
+        let exit = before.and_then(|it| it.outside_exit);
+        let is_too_late = (self.record(&wish.room, &wish.user).await?)
+            .is_some_and(|it| it.membership == Membership::Join && it.outside_exit == exit);
+        match note {
+            Some(note) if !is_too_late && outcome.as_ref().is_err_and(may_pass) => {
+                self.tell_later(note);
+            }
+            Some(note) => self.remove_note(&note).await,
+            None => {}
+        }
+        Ok(if is_too_late { Leaving::TooLate } else { Leaving::Done })
     }
 
     pub(crate) async fn resume_leaves(&self) -> wade_store::Result<()> {
@@ -77,18 +103,17 @@ impl Remote {
     fn tell_later(&self, leave: UnheardLeave) {
         let remote = self.clone();
         spawn_worker("unheard leave", async move {
-            for attempt in 0..ATTEMPTS {
-                time::sleep(BACKOFF.nth(attempt)).await;
-                if !remote.tell_again(&leave).await.is_err_and(|failure| may_pass(&failure)) {
-                    break;
-                }
-            }
-            let mut batch = Batch::default();
-            batch.remove_unheard_leave(&leave.room, &leave.user, &leave.ended);
-            if let Err(error) = remote.store.commit(batch).await {
-                tracing::warn!(room = %leave.room, "a leave stays noted until a restart: {error}");
-            }
+            for_a_week(|| remote.tell_again(&leave)).await;
+            remote.remove_note(&leave).await;
         });
+    }
+
+    async fn remove_note(&self, leave: &UnheardLeave) {
+        let mut batch = Batch::default();
+        batch.remove_unheard_leave(&leave.room, &leave.user, &leave.ended);
+        if let Err(error) = self.store.commit(batch).await {
+            tracing::warn!(room = %leave.room, "a leave stays noted until a restart: {error}");
+        }
     }
 
     /// Does nothing if the user has since been invited again, or has knocked or joined.
@@ -101,54 +126,85 @@ impl Remote {
             return Ok(());
         }
         let wish = MembershipRequest::new(room, user, Membership::Leave, content.clone());
-        // The user's clients have been shown a leave.
-        let take_in = |signed| async move {
-            self.hand_to_room(signed).await;
-            Ok(())
-        };
-        self.tell_of_leave(&wish, &self.servers_for(&wish, via).await?, Some(ended), take_in).await
+        let servers = self.servers_for(&wish, via).await?;
+        self.tell_of_leave(&wish, &servers, Some(ended), Attempt::Later).await
     }
 
-    /// If there is an event that the leave `must_end`, it ends no other.
-    async fn tell_of_leave<Taken: Future<Output = Result<()>>>(
+    /// `ended` was the user's member event when they asked to leave.
+    async fn tell_of_leave(
         &self,
         wish: &MembershipRequest,
         servers: &[OwnedServerName],
-        must_end: Option<&EventId>,
-        on_taken: impl Fn(Signed) -> Taken,
+        ended: Option<&EventId>,
+        attempt: Attempt,
     ) -> Result<()> {
-        let (room, transport, on_taken) = (&wish.room, &self.peer_clients.transport, &on_taken);
+        let (room, transport) = (&wish.room, &self.peer_clients.transport);
         let make = |server: OwnedServerName| async move {
             let request = prepare_leave_event::v1::Request::new(room.clone(), wish.user.clone());
             let answer = transport.send_within(&server, request, LIMITS).await?;
             Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
         };
-        let send = |signed: Signed| async move {
-            let Signed { server, event, .. } = &signed;
-            if must_end.is_some_and(|ended| event.auth_events().iter().all(|cited| cited != ended))
-            {
-                return Err(Failure::bad_answer(server, "it has another membership for the user"));
+        let send = |Signed { server, event, .. }: Signed| async move {
+            // We record an invite before the room can have it, so here we know of any that is cited.
+            if !self.end_here(ended, &event).await? {
+                let is_out = |it: &MembershipRecord| {
+                    matches!(it.membership, Membership::Leave | Membership::Ban)
+                };
+                let Some(left) = self.record(room, &wish.user).await?.filter(is_out) else {
+                    return Ok(());
+                };
+                let is_cited = event.auth_events().iter().any(|cited| Some(&**cited) == ended);
+                let is_meant = is_cited || attempt == Attempt::First;
+                if !self.may_still_send(wish, left, is_meant).await? {
+                    return Err(Failure::bad_answer(&server, "it may end a later membership"));
+                }
             }
-            let (id, pdu) = (event.id().to_owned(), handshake_event::json(event).to_owned());
+            let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
             let request = create_leave_event::v2::Request::new(room.clone(), id, pdu);
-            transport.send_within(server, request, LIMITS).await.map_err(Failure::at(server))?;
-            on_taken(signed).await
+            transport.send_within(&server, request, LIMITS).await.map_err(Failure::at(&server))?;
+            self.hand_to_room(event, server).await;
+            Ok(())
         };
         self.handshake(wish, servers, make, sent_singly, send).await
     }
 
-    async fn record(&self, room: &RoomId, user: &UserId) -> Result<Option<MembershipRecord>> {
-        let (room, user) = (room.to_owned(), user.to_owned());
-        Ok(self.store.read(move |store| store.membership(&user, &room)).await?)
+    /// Records `leave` if the user's member event is still the one that it is to have `ended`. A join
+    /// that is under way is either saved before this, or not at all.
+    async fn end_here(&self, ended: Option<&EventId>, leave: &Pdu) -> Result<bool> {
+        let _turn = self.entries.take(leave.room_id()).await;
+        let is_unchanged = |present: Option<&MembershipRecord>| {
+            present.and_then(|it| it.event_id.as_deref()).is_none_or(|id| Some(id) == ended)
+        };
+        Ok(self.rooms.record_outside_if(is_unchanged, leave, Vec::new(), Vec::new()).await?)
+    }
+
+    /// Whether the room may be told now of a user who has `left` here. Not while they are trying to
+    /// get in again. And if the room does not have what the leave `is_meant` to end, then only if that
+    /// may be a join which we have given up.
+    async fn may_still_send(
+        &self,
+        wish: &MembershipRequest,
+        left: MembershipRecord,
+        is_meant: bool,
+    ) -> Result<bool> {
+        let (room, user) = (wish.room.clone(), wish.user.clone());
+        let look_up = move |store: &Store| -> Result<_> {
+            let join = store.join_began(&room, &user)?;
+            let knocks = store.begun_knocks_of(&room, &user)?;
+            let is_returning = join.is_some_and(|began| began > left.position)
+                || knocks.iter().any(|knock| knock.replaces == left.event_id);
+            Ok(!is_returning
+                && (is_meant || join.is_some() || store.has_abandoned_joins(&room, &user)?))
+        };
+        self.store.read(look_up).await
     }
 
     /// Only the user's own clients see this event, so it needs no place in the room's graph.
-    async fn leave_unheard(&self, wish: &MembershipRequest) -> Result<()> {
+    fn unheard_leave(&self, wish: &MembershipRequest) -> Result<Pdu> {
         let origin_server_ts = MilliSecondsSinceUnixEpoch::now();
         let nowhere =
             Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };
         let event = wish.draft().sign(RoomVersion::V11, Some(&wish.room), &nowhere, &self.identity);
-        let event = event.map_err(wade_rooms::Error::from)?;
-        Ok(self.rooms.record_outside(&event, Vec::new()).await?)
+        Ok(event.map_err(wade_rooms::Error::from)?.into_pdu())
     }
 }

@@ -27,9 +27,8 @@ use wade_net::SpoolLimits;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
-    room_locks::RoomLocks,
 };
-use wade_rooms::MembershipRecord;
+use wade_rooms::{MembershipRecord, RoomLocks};
 use wade_store::Store;
 use wade_tasks::spawn_worker;
 
@@ -147,7 +146,7 @@ impl Remote {
             if is_at_the_door || self.joins.is_joining(room) {
                 return Ok(());
             }
-            self.leave(room, user, &witnesses, [].into()).await
+            self.leave(room, user, &witnesses, [].into()).await.map(drop)
         } else if is_suspended == Some(true) {
             Ok(())
         } else {

@@ -7,13 +7,12 @@ use parking_lot::Mutex;
 use ruma::{EventId, api::federation::event::get_room_state};
 use wade_graph::{Event, EventHash, EventIndex, FullState, Graph, Trust};
 use wade_keys::{Route, verify::Awaited};
-use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds, View};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, RoomLocks, StateIds, View};
 
 use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     large_answer::Spooled,
-    room_locks::RoomLocks,
 };
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.

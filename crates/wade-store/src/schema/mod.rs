@@ -53,6 +53,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("handshakes.sql"),
     include_str!("alias_spans.sql"),
     include_str!("token_families.sql"),
+    include_str!("knocks.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

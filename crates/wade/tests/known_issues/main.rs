@@ -72,8 +72,6 @@ fixed! { disks:
 known_issues! { reviews:
     a_crafted_change_of_state_counts_only_elsewhere
         => "the room goes on, but without the change of profile",
-    a_crash_hides_a_knock_from_its_user
-        => "the room has a knock that its user cannot see",
     a_dead_moderators_change_never_counts
         => "the dead moderator's topic never counts",
     a_delegate_blanks_a_message_for_good
@@ -82,16 +80,8 @@ known_issues! { reviews:
         => "Bob goes on encrypting for a device that no longer exists",
     a_forgery_in_a_dead_servers_name_outlasts_a_true_join
         => "the forged past stands, and Mallory stays in the room",
-    a_rejection_after_a_lost_join_is_never_sent
-        => "Alice is joined only in the room",
-    a_rejection_does_not_stop_a_join
-        => "Alice is joined only at home",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
-    an_invite_that_overtakes_a_knock_is_lost
-        => "the knock has replaced the invite that answered it",
-    an_invite_that_overtakes_a_rejection_is_lost
-        => "the rejection has replaced the invite that followed it",
     an_invite_waits_for_full_state
         => "the invite waited for full state",
     an_old_disk_is_shown_as_current

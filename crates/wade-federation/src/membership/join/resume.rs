@@ -14,6 +14,7 @@ use wade_resync::failure::{Failure, Result};
 use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
 use wade_tasks::{Backoff, spawn_worker};
 
+use super::is_overtaken;
 use crate::membership::{Remote, content_of, handshake::may_pass};
 
 /// With these pauses the attempts span about an hour.
@@ -58,8 +59,7 @@ impl Remote {
         loop {
             let under_way = self.joins.begin(join.clone());
             under_way.after(|_| true).await;
-            let (user, room) = (join.user.clone(), join.room.clone());
-            let record = self.store.read(move |store| store.membership(&user, &room)).await?;
+            let record = self.record(&join.room, &join.user).await?;
             // A state that merely lacks the user is nobody's word that they are to stay out.
             if let Some(newer) = record.filter(|it| it.position > began && it.event_id.is_some()) {
                 // The resident itself can send an invite.
@@ -141,5 +141,5 @@ pub(super) fn may_have_been_taken(failure: &Failure) -> bool {
 
 /// For a join that is not tried again. After a failure of our own, the room may yet bring it.
 pub(super) fn is_given_up(failure: &Failure) -> bool {
-    !matches!(failure, Failure::Room(_))
+    !matches!(failure, Failure::Room(_)) || is_overtaken(failure)
 }

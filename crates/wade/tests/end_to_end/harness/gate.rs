@@ -44,6 +44,7 @@ struct Proxy {
     inventions: watch::Sender<Vec<(String, Value)>>,
     forbidden: watch::Sender<Vec<String>>,
     to_lose: watch::Sender<Option<String>>,
+    to_delay: watch::Sender<Option<String>>,
 }
 
 type Lie = Arc<dyn Fn(&mut Vec<u8>) + Send + Sync>;
@@ -88,10 +89,16 @@ impl Gate {
         self.proxy.to_lose.send_replace(Some(pattern.to_owned()));
     }
 
+    /// From now on, a request that contains `pattern` is acted on, and then its answer waits.
+    pub(crate) fn hold_answers(&self, pattern: &str) {
+        self.proxy.to_delay.send_replace(Some(pattern.to_owned()));
+    }
+
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
         self.shut_out_nobody();
         self.proxy.to_lose.send_replace(None);
+        self.proxy.to_delay.send_replace(None);
         self.proxy.held.send_modify(Vec::clear);
     }
 
@@ -165,6 +172,7 @@ impl Proxy {
             lies: watch::Sender::default(),
             inventions: watch::Sender::default(),
             to_lose: watch::Sender::default(),
+            to_delay: watch::Sender::default(),
             forbidden: watch::Sender::default(),
         }
     }
@@ -213,6 +221,11 @@ impl Proxy {
         if self.to_lose.borrow().as_ref().is_some_and(|pattern| line.contains(pattern)) {
             sender.send_request(request).await?;
             anyhow::bail!("the answer is lost");
+        }
+        if self.to_delay.borrow().as_ref().is_some_and(|pattern| line.contains(pattern)) {
+            let answer = sender.send_request(request).await?;
+            self.to_delay.subscribe().wait_for(Option::is_none).await?;
+            return Ok(answer.map(Either::Left));
         }
         let lies = self.lies.borrow().clone();
         let Some((_, lie)) = lies.iter().find(|(pattern, _)| line.contains(pattern)) else {

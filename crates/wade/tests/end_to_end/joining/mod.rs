@@ -10,6 +10,7 @@ mod history_gaps;
 mod keys;
 mod leaving;
 mod lies;
+mod overtaken;
 mod redacted_copies;
 mod resync;
 mod returning;

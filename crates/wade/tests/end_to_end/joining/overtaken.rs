@@ -1,0 +1,202 @@
+//! The answer to a knock, a rejection or a join is late or lost, and the user and the room agree all
+//! the same.
+
+use serde_json::json;
+
+use super::{has_membership, public_room};
+use crate::harness::{Server, Speaks, User, World, escape, eventually};
+
+async fn knockable_room(hub: &Server) -> (User, String) {
+    let (ada, room) = public_room(hub).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    (ada, room)
+}
+
+async fn knocks(user: &User, room: &str, via: &str) -> bool {
+    user.post(&format!("/knock/{}?via={via}", escape(room)), json!({})).await.status == 200
+}
+
+/// The part of a first sync that has `room`, unless the user is out of it.
+async fn section(user: &User, room: &str) -> Option<&'static str> {
+    let sync = user.sync(None).await;
+    ["join", "invite", "knock"].into_iter().find(|it| sync["rooms"][it].get(room).is_some())
+}
+
+async fn is_shown_a_knock(user: &User, room: &str) {
+    eventually("the knock is shown", async || {
+        section(user, room).await.filter(|&it| it == "knock")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_invite_that_overtakes_the_answer_to_a_knock_is_shown() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    gate.hold_answers("/send_knock/");
+
+    let (has_knocked, ()) = tokio::join!(knocks(&bob, &room, hub.name()), async {
+        has_membership(&ada, &room, &bob, "knock").await;
+        ada.act(&room, "invite", &bob).await.ok();
+        gate.release();
+    });
+
+    assert!(has_knocked);
+    assert_eq!(section(&bob, &room).await, Some("invite"));
+}
+
+#[tokio::test]
+async fn a_refusal_that_overtakes_the_answer_to_a_knock_ends_it() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    let since = bob.sync(None).await["next_batch"].as_str().unwrap().to_owned();
+    gate.hold_answers("/send_knock/");
+
+    tokio::join!(knocks(&bob, &room, hub.name()), async {
+        has_membership(&ada, &room, &bob, "knock").await;
+        ada.act(&room, "kick", &bob).await.ok();
+        let is_shown = async || bob.sync(Some(&since)).await["rooms"]["leave"].get(&room).cloned();
+        eventually("the refusal is shown", is_shown).await;
+        gate.release();
+    });
+
+    assert_eq!(section(&bob, &room).await, None);
+}
+
+#[tokio::test]
+async fn an_invite_that_overtakes_the_answer_to_a_rejection_is_shown() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.hold_answers("/send_leave/");
+
+    tokio::join!(bob.leave(&room), async {
+        has_membership(&ada, &room, &bob, "leave").await;
+        ada.act(&room, "invite", &bob).await.ok();
+        gate.release();
+    });
+
+    assert_eq!(section(&bob, &room).await, Some("invite"));
+}
+
+#[tokio::test]
+async fn so_is_one_that_comes_while_a_rejection_fails() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.hold("/make_leave/");
+    gate.forbid(&["/make_leave/"]);
+
+    tokio::join!(bob.leave(&room), async {
+        gate.is_asked("/make_leave/").await;
+        ada.act(&room, "kick", &bob).await.ok();
+        ada.act(&room, "invite", &bob).await.ok();
+        gate.release();
+    });
+
+    assert_eq!(section(&bob, &room).await, Some("invite"));
+}
+
+#[tokio::test]
+async fn a_knock_that_a_crash_cuts_short_is_shown_and_can_be_taken_back() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    gate.hold_answers("/send_knock/");
+    tokio::select! {
+        _ = knocks(&bob, &room, hub.name()) => panic!("the answer was not held"),
+        () = has_membership(&ada, &room, &bob, "knock") => {}
+    }
+
+    home.crash_and_restart().await;
+    gate.release();
+
+    is_shown_a_knock(&bob, &room).await;
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+}
+
+#[tokio::test]
+async fn so_is_a_knock_whose_answer_is_lost() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((_, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+    gate.lose_answers("/send_knock/");
+    assert!(!knocks(&bob, &room, hub.name()).await);
+
+    gate.release();
+
+    is_shown_a_knock(&bob, &room).await;
+}
+
+#[tokio::test]
+async fn a_rejection_stops_a_join_that_is_under_way() {
+    let world = World::new();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    // Synapse does not send a server its own events.
+    home_gate.hold("/federation/");
+    gate.hold_answers("/send_join/");
+
+    let (answer, ()) = tokio::join!(bob.try_join(&room, hub.name()), async {
+        has_membership(&ada, &room, &bob, "join").await;
+        bob.leave(&room).await;
+        gate.release();
+    });
+
+    assert_eq!(answer.status, 403);
+    assert_eq!(section(&bob, &room).await, None);
+    has_membership(&ada, &room, &bob, "leave").await;
+}
+
+#[tokio::test]
+async fn a_rejection_that_the_room_hears_late_ends_a_join_whose_answer_was_late_or_lost() {
+    for is_lost in [true, false] {
+        let world = World::new();
+        let ((hub, gate), (home, home_gate)) =
+            tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+        ada.act(&room, "invite", &bob).await.ok();
+        home_gate.hold("/federation/");
+        if is_lost {
+            gate.lose_answers("/send_join/");
+        } else {
+            gate.hold_answers("/send_join/");
+        }
+
+        let _failed = tokio::join!(bob.try_join(&room, hub.name()), async {
+            has_membership(&ada, &room, &bob, "join").await;
+            gate.shut_out(home.name());
+            bob.leave(&room).await;
+            gate.release();
+        });
+
+        has_membership(&ada, &room, &bob, "leave").await;
+        assert_eq!(section(&bob, &room).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_join_that_overtakes_a_rejection_is_ended_in_the_room() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.hold("/make_leave/");
+    gate.forbid(&["/make_leave/"]);
+
+    tokio::join!(bob.leave(&room), async {
+        gate.is_asked("/make_leave/").await;
+        bob.join(&room, hub.name()).await;
+        gate.release();
+    });
+
+    assert_eq!(section(&bob, &room).await, None);
+    has_membership(&ada, &room, &bob, "leave").await;
+}
