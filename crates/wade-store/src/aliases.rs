@@ -37,7 +37,7 @@ impl Store {
         room: &RoomId,
         positions: &Range<StreamPosition>,
     ) -> Result<Vec<AliasSpan>> {
-        let sql = "SELECT alias, added, removed FROM alias_spans
+        let sql = "SELECT alias, added, removed FROM former_aliases
                    WHERE room_id = ?1 AND removed > ?2 AND added < ?3
                    UNION ALL SELECT alias, added, NULL FROM aliases WHERE room_id = ?1 AND added < ?3";
         let rows = self.rows(sql, params![room, positions.start, positions.end])?.into_iter();
@@ -60,7 +60,7 @@ impl Batch {
 
     pub fn remove_alias(&mut self, alias: &RoomAliasId) {
         self.push_at_position(
-            "INSERT INTO alias_spans SELECT room_id, alias, added, ?2 FROM aliases WHERE alias = ?1",
+            "INSERT INTO former_aliases SELECT room_id, alias, added, ?2 FROM aliases WHERE alias = ?1",
             params![alias],
         );
         self.push("DELETE FROM aliases WHERE alias = ?1", params![alias]);
@@ -73,7 +73,7 @@ impl Batch {
 
     fn retire_aliases_of(&mut self, room: &RoomId) {
         self.push_at_position(
-            "INSERT INTO alias_spans SELECT room_id, alias, added, ?2 FROM aliases WHERE room_id = ?1",
+            "INSERT INTO former_aliases SELECT room_id, alias, added, ?2 FROM aliases WHERE room_id = ?1",
             params![room],
         );
     }
