@@ -155,7 +155,7 @@ impl Peers {
         while let Some(part) = parts.pop_front() {
             let asked = || ByUser::from_iter(part.iter().cloned());
             match self.send(server, request(asked())).await {
-                Ok(json) => answers.push((asked(), holder.hold(server, json))),
+                Ok(json) => answers.push((asked(), holder.hold(server, part.len(), json))),
                 Err(error) if !may_be_too_large(&error) => return Err(error),
                 Err(error) if part.len() == 1 => outcome = Err(error),
                 Err(_) => parts.extend(part.chunks(part.len().div_ceil(2))),

@@ -53,7 +53,9 @@ struct Ledger<K> {
 #[derive(Default)]
 struct Holding {
     amount: usize,
-    leases: BTreeMap<Rank, CancellationToken>,
+    /// How many its leases are for together.
+    heads: usize,
+    leases: BTreeMap<Rank, (usize, CancellationToken)>,
 }
 
 impl<K: Clone + Ord> Leases<K> {
@@ -70,10 +72,21 @@ impl<K: Clone + Ord> Leases<K> {
     /// Charges `amount` to `holder`. If the lease is revoked, which may be at once, `revoked` is
     /// cancelled, and the holder must then give up whatever the lease paid for.
     pub fn take(&self, holder: K, amount: usize, revoked: &CancellationToken) -> Lease<K> {
+        self.take_for(holder, 0, amount, revoked)
+    }
+
+    /// [`Self::take`] on behalf of so many `heads`. Such holders are compared by what they have for each.
+    pub fn take_for(
+        &self,
+        holder: K,
+        heads: usize,
+        amount: usize,
+        revoked: &CancellationToken,
+    ) -> Lease<K> {
         let mut ledger = self.0.lock();
         let rank = (amount, Reverse(ledger.next_serial));
         ledger.next_serial += 1;
-        ledger.insert(&holder, rank, revoked.clone());
+        ledger.insert(&holder, rank, heads, revoked.clone());
         while ledger.is_overdrawn() {
             ledger.revoke_one();
         }
@@ -105,18 +118,22 @@ impl<K: Clone + Ord> Drop for Lease<K> {
 }
 
 impl<K: Clone + Ord> Ledger<K> {
-    fn insert(&mut self, holder: &K, rank: Rank, revoked: CancellationToken) {
+    fn insert(&mut self, holder: &K, rank: Rank, heads: usize, revoked: CancellationToken) {
         self.meter.add(rank.0);
         self.change(holder, |holding| {
             holding.amount += rank.0;
-            holding.leases.insert(rank, revoked);
+            holding.heads += heads;
+            holding.leases.insert(rank, (heads, revoked));
         });
     }
 
     /// `None` if the lease has been revoked already.
     fn remove(&mut self, holder: &K, rank: Rank) -> Option<CancellationToken> {
         let revoked = self.change(holder, |holding| {
-            holding.leases.remove(&rank).inspect(|_| holding.amount -= rank.0)
+            let (heads, revoked) = holding.leases.remove(&rank)?;
+            holding.amount -= rank.0;
+            holding.heads -= heads;
+            Some(revoked)
         })?;
         self.meter.remove(rank.0);
         Some(revoked)
@@ -152,9 +169,9 @@ impl<K: Clone + Ord> Ledger<K> {
 }
 
 impl Holding {
-    /// All that is held, and the serial number of the lease that would be revoked first.
+    /// All that is held for each head, and the serial number of the lease that would be revoked first.
     fn rank(&self) -> Option<Rank> {
-        self.leases.keys().next_back().map(|&(_, serial)| (self.amount, serial))
+        self.leases.keys().next_back().map(|&(_, serial)| (self.amount / self.heads.max(1), serial))
     }
 }
 

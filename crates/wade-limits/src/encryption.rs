@@ -103,6 +103,11 @@ pub const USERS_PER_STRANGER_REQUEST: usize = 100;
 pub const ANSWERS_TO_ONE_REQUEST: Budget =
     Budget::shared("key_answer_bytes_of_a_request", 24 * MIB);
 pub const ANSWERS: Budget = Budget::shared("key_answer_bytes", 48 * MIB);
+/// The same again, but here the server loses that has sent the most for each user that it was asked
+/// about. An answer stays while it has a place in either. Names are free, but a query has only so many users.
+pub const LEAN_ANSWERS_TO_ONE_REQUEST: Budget =
+    Budget::shared("lean_key_answer_bytes_of_a_request", 8 * MIB);
+pub const LEAN_ANSWERS: Budget = Budget::shared("lean_key_answer_bytes", 16 * MIB);
 /// Requests with more in answers than this read them one after another.
 pub const SMALL_ANSWERS_BYTES: usize = 256 * KIB;
 /// Users whose one-time keys one claim takes at once, so that they share a commit.
