@@ -18,12 +18,12 @@ async def story(world):
 
     async def cost(kind):
         before = home.cpu()
-        succeeded(await politely(lambda: send_edu(stranger, home, kind, content, 120)), "the EDU")
+        succeeded(await politely(lambda: send_edu(stranger, home, kind, content, 240)), "the EDU")
         return home.cpu() - before
 
     reading, receipts = await cost("org.example.unknown"), await cost("m.receipt")
     print(f"{reading:.2f} s and {receipts:.2f} s of CPU")
-    expect(receipts < 3 * reading + 0.1, "a stranger's receipts cost far more than reading them")
+    expect(receipts < 3 * reading + 0.03, "a stranger's receipts cost far more than reading them")
 
 
 run(story)
