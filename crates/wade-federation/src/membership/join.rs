@@ -445,15 +445,22 @@ fn is_overtaken(failure: &Failure) -> bool {
     matches!(failure, Failure::Room(Error::Unauthorized(Unauthorized(why))) if why == HAS_LEFT)
 }
 
-/// If another of our users is in the room, a `join` has been received like any event.
+/// If another of our users is in the room, a `join` has been received like any event. It may win or
+/// lose at any time, as its ancestors come.
 async fn until_counted(room: &Room, join: &Verified, resident: OwnedServerName) -> Result<()> {
     let (id, user) = (join.id().to_owned(), join.sender());
-    time::timeout(PATIENCE, until_joined(room, user)).await.unwrap_or(Ok(()))?;
-    if room.count_join(id.clone(), resident).await? && !is_joined(room, user).await? {
-        return Err(refusal("the room has changed, and no longer lets the user in"));
-    }
-    let shown = time::timeout(WAIT_TO_SHOW, until_joined(room, user)).await;
-    shown.unwrap_or(Err(Error::Lacks(id).into()))
+    let decided = async {
+        loop {
+            time::timeout(PATIENCE, until_joined(room, user)).await.unwrap_or(Ok(()))?;
+            let is_decided = room.count_join(id.clone(), resident.clone()).await?;
+            if is_joined(room, user).await? {
+                return Ok(());
+            } else if is_decided {
+                return Err(refusal("the room has changed, and no longer lets the user in"));
+            }
+        }
+    };
+    time::timeout(WAIT_TO_SHOW, decided).await.unwrap_or_else(|_| Err(Error::Lacks(id).into()))
 }
 
 async fn is_joined(room: &Room, user: &UserId) -> Result<bool> {

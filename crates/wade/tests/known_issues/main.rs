@@ -97,8 +97,6 @@ known_issues! { scripted_peers:
         => "the only copy stays on the server whose join failed",
     a_first_scroll_lacks_a_side_branch
         => "the first scroll lacks the message of the side branch",
-    a_join_beside_a_ban_is_not_answered
-        => "the join beside the ban was neither let in nor refused",
     a_join_over_a_slow_link_takes_over_3_s
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
@@ -107,8 +105,6 @@ known_issues! { scripted_peers:
         => "the banned user was let in, and their server reads our message",
     a_liar_has_us_open_history_to_a_newcomer
         => "the newcomer reads our message from before its join",
-    a_second_join_waits_for_its_ancestors
-        => "the second join waited for its ancestors",
     a_silent_room_is_not_joined_again_after_an_empty_disk
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
@@ -117,6 +113,13 @@ known_issues! { scripted_peers:
         => "a stranger's receipts cost far more than reading them",
     an_invented_parent_stops_a_scroll
         => "the scroll stands still at the invented parent",
+    an_invited_users_second_join_waits_for_its_ancestors
+        => "the invited user's join waited for its ancestors",
+}
+
+fixed! { further_joins:
+    a_join_beside_a_ban_is_not_answered,
+    a_second_join_waits_for_its_ancestors,
 }
 
 known_issues! { audit:

@@ -2,10 +2,11 @@
 //!
 //! It is received like any event, and its parents are nearly always here or soon fetched. If not, its
 //! user must not wait for them. But all our users' events will follow it, and are lost if its parents
-//! are invented. So that takes the word of a server that we came in by, or could have.
+//! are invented. So that takes the word of a server that we came in by, or could have. Without that, a
+//! newcomer to a public room gets a second join, on our own heads.
 
-use ruma::{EventId, ServerName};
-use wade_graph::{Graph, Slot};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, ServerName, uint};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Membership, Slot};
 use wade_store::rooms::{Provenance, Verdict};
 
 use crate::{
@@ -37,7 +38,12 @@ impl Engine {
                 Some(result)
             }
             Some(_) => None,
-            None if !is_trusted => return Ok(false),
+            None if !is_trusted => {
+                if !self.repeat_on_our_heads(&join)? {
+                    return Ok(false);
+                }
+                None
+            }
             None if self.join.is_partial()
                 && self.check_at(mode, &join, &join.auth, current)?.is_ok() =>
             {
@@ -62,5 +68,33 @@ impl Engine {
         self.refresh_current()?;
         self.announce()?;
         Ok(!self.current.is_interim())
+    }
+
+    /// Signs `join` again where its parents do not matter, and says whether it did. Only its resident's
+    /// word is used that the user has no member event. If they have one, it may be among the missing
+    /// ancestors, and a join that does not follow it could be rejected with all that they then say.
+    fn repeat_on_our_heads(&mut self, join: &Event) -> Result<bool> {
+        let Some(confirmed) = self.join.confirmed_state() else { return Ok(false) };
+        let (user, current) = (join.sender(), self.current.state());
+        if AuthEvents::load(&self.buffer, &join.auth)?.iter().any(|it| it.membership().is_some())
+            || current.get(&self.buffer, Slot::member(user))?.is_some()
+            || !self.is_public_in(current)?
+        {
+            return Ok(false);
+        }
+        let content = join.content_as().unwrap_or_default();
+        let draft = Draft::membership(user, user, Membership::Join, content);
+        let cited = draft.auth_slots(self.version)?.into_iter();
+        let cited = cited.filter_map(|slot| confirmed.event(&self.buffer, slot).transpose());
+        let cited = cited.collect::<Result<AuthEvents>>()?;
+        let parents = self.heads.to_cite().into_iter().map(|head| self.buffer.event(head));
+        let parents = parents.collect::<Result<Vec<_>>>()?;
+        let date = MilliSecondsSinceUnixEpoch(join.origin_server_ts().0.saturating_add(uint!(1)));
+        let signed =
+            self.ensure_may_sign(&draft).and_then(|()| self.sign(&draft, &parents, &cited, date));
+        match signed.and_then(|event| self.admit(event)) {
+            Err(error @ Error::Store(_)) => Err(error),
+            admitted => Ok(admitted.is_ok()),
+        }
     }
 }
