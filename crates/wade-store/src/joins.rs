@@ -27,6 +27,8 @@ pub struct UnheardLeave {
     pub content: CanonicalJsonObject,
     /// The invite or the knock.
     pub ended: OwnedEventId,
+    /// Whether the room may instead have a knock that was never answered.
+    pub may_follow_a_knock: bool,
 }
 
 column_type!(CanonicalJsonObject as Text:
@@ -67,13 +69,15 @@ impl Store {
     }
 
     pub fn unheard_leaves(&self) -> Result<Vec<UnheardLeave>> {
-        let sql = "SELECT room_id, user_id, via, content, ended FROM unheard_leaves";
-        let leave = |(room, user, Packed(via), content, ended)| UnheardLeave {
+        let sql =
+            "SELECT room_id, user_id, via, content, ended, may_follow_a_knock FROM unheard_leaves";
+        let leave = |(room, user, Packed(via), content, ended, may_follow_a_knock)| UnheardLeave {
             room,
             user,
             via,
             content,
             ended,
+            may_follow_a_knock,
         };
         Ok(self.rows(sql, params![])?.into_iter().map(leave).collect())
     }
@@ -115,13 +119,14 @@ impl Batch {
 
     pub fn add_unheard_leave(
         &mut self,
-        UnheardLeave { room, user, via, content, ended }: UnheardLeave,
+        UnheardLeave { room, user, via, content, ended, may_follow_a_knock }: UnheardLeave,
     ) {
         self.push(
-            "INSERT INTO unheard_leaves VALUES (?1, ?2, ?3, ?4, ?5)
+            "INSERT INTO unheard_leaves VALUES (?1, ?2, ?3, ?4, ?5, ?6)
              ON CONFLICT (room_id, user_id) DO UPDATE SET
-                via = excluded.via, content = excluded.content, ended = excluded.ended",
-            params![room, user, Packed(via), content, ended],
+                via = excluded.via, content = excluded.content, ended = excluded.ended,
+                may_follow_a_knock = excluded.may_follow_a_knock",
+            params![room, user, Packed(via), content, ended, may_follow_a_knock],
         );
     }
 

@@ -157,14 +157,17 @@ impl Memberships {
             self.state_wait.until_caught_up(&room).await?;
             self.state_wait.recognize(&room, user).await?;
         }
-        let record = self.record(id, user).await?.ok_or_else(not_in_room)?;
+        let is_knocking = self.remote.is_knocking(id, user).await?;
+        let record = self.record(id, user).await?;
         let content = texts([("reason", reason)]);
-        let room = match record.membership {
-            Membership::Leave | Membership::Ban => return Ok(()),
-            Membership::Join => self.rooms.get(id),
-            Membership::Invite | Membership::Knock => {
-                self.rooms.get(id).filter(|room| is_resident(room) && record.outside.is_none())
+        let room = match record.map(|it| (it.membership, it.outside)) {
+            Some((Membership::Join, _)) => self.rooms.get(id),
+            Some((Membership::Invite | Membership::Knock, outside)) => {
+                self.rooms.get(id).filter(|room| is_resident(room) && outside.is_none())
             }
+            _ if is_knocking => None,
+            Some((Membership::Leave | Membership::Ban, _)) => return Ok(()),
+            None => return Err(not_in_room()),
         };
         let room = match room {
             Some(room) => room,

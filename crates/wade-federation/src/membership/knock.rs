@@ -85,6 +85,25 @@ impl Remote {
         Ok(self.handshake(&wish, servers, make, sent_singly, send).await?)
     }
 
+    /// Whether the room may have a knock of `user` that they have not been shown.
+    pub async fn is_knocking(&self, room: &RoomId, user: &UserId) -> Result<bool, RemoteError> {
+        let knocks = self.unanswered_knocks(room, user).await?;
+        let record = self.record(room, user).await?;
+        let is_open = |knock: &BegunKnock| {
+            event_of(knock).is_some_and(|(_, event)| is_news(knock, &event, record.as_ref()))
+        };
+        Ok(knocks.iter().any(is_open))
+    }
+
+    pub(super) async fn unanswered_knocks(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+    ) -> Result<Vec<BegunKnock>> {
+        let (room, user) = (room.to_owned(), user.to_owned());
+        Ok(self.store.read(move |store| store.begun_knocks_of(&room, &user)).await?)
+    }
+
     pub(crate) async fn resume_knocks(&self) -> wade_store::Result<()> {
         let knocks = self.store.read(Store::begun_knocks).await?;
         knocks.into_iter().for_each(|knock| self.knock_later(knock));
@@ -103,8 +122,7 @@ impl Remote {
     async fn knock_again(&self, knock: &BegunKnock) -> Result<()> {
         let Some((_, event)) = event_of(knock) else { return Ok(()) };
         self.rooms.check_not_blocked(&knock.room).await?;
-        let (room, user) = (knock.room.clone(), knock.user.clone());
-        let noted = self.store.read(move |store| store.begun_knocks_of(&room, &user)).await?;
+        let noted = self.unanswered_knocks(&knock.room, &knock.user).await?;
         let record = self.record(&knock.room, &knock.user).await?;
         if noted.iter().any(|it| it.id == knock.id)
             && is_news(knock, &event, record.as_ref())

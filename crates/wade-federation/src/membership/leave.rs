@@ -3,10 +3,10 @@
 //! The user gets their way whatever the room says. So their leave is recorded when it is signed, and
 //! the resident's answer changes nothing here: an invite may have overtaken it.
 
-use std::time::Duration;
+use std::{slice, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, UserId,
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
 use wade_graph::{Citations, Membership, Pdu, RoomVersion};
@@ -34,14 +34,8 @@ pub enum Leaving {
     TooLate,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Attempt {
-    First,
-    Later,
-}
-
 impl Remote {
-    /// Ends the user's invite or knock, and any join of theirs that is under way. The room is told
+    /// Ends the user's invite or knock, and any knock or join that is under way. The room is told
     /// through one of `via`, the servers of the knock, or the inviter's. If none will listen it ends
     /// here all the same, and the room is told later: an invite from a dead or spiteful server must
     /// not stay for ever.
@@ -57,26 +51,34 @@ impl Remote {
     }
 
     async fn leave_as(&self, wish: &MembershipRequest, via: &[OwnedServerName]) -> Result<Leaving> {
+        // These first, since a knock is recorded before its note is removed.
+        let knocks = self.unanswered_knocks(&wish.room, &wish.user).await?;
         let before = self.record(&wish.room, &wish.user).await?;
         if before.as_ref().is_some_and(|it| it.membership == Membership::Join) {
             return Ok(Leaving::TooLate);
         }
-        let known = before.as_ref().and_then(|it| it.event_id.as_deref());
         let open = (before.as_ref())
             .filter(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
-        let knocked_via = open.and_then(|it| it.outside.as_ref()).map_or(&[][..], |it| &it.via);
-        let via = self.servers_for(wish, &[via, knocked_via].concat()).await?;
-        let note = open.and(known).map(|ended| {
+        let mut via = via.to_vec();
+        via.extend(open.and_then(|it| it.outside.clone()).into_iter().flat_map(|it| it.via));
+        via.extend(knocks.iter().flat_map(|knock| knock.via.clone()));
+        let via = self.servers_for(wish, &via).await?;
+        let mut knocks = knocks.into_iter().map(|knock| knock.id).peekable();
+        let may_follow_a_knock = knocks.peek().is_some();
+        let ended = open.and_then(|it| it.event_id.clone()).or_else(|| knocks.peek().cloned());
+        let note = ended.map(|ended| {
             let MembershipRequest { room, user, content, .. } = wish.clone();
-            UnheardLeave { room, user, via: via.clone(), content, ended: ended.to_owned() }
+            UnheardLeave { room, user, via: via.clone(), content, ended, may_follow_a_knock }
         });
+        let known =
+            &Vec::from_iter(knocks.chain(before.as_ref().and_then(|it| it.event_id.clone())));
         if let Some(note) = &note {
             let mut batch = Batch::default();
             batch.add_unheard_leave(note.clone());
             self.store.commit(batch).await?;
         }
 
-        let outcome = self.tell_of_leave(wish, &via, known, Attempt::First).await;
+        let outcome = self.tell_of_leave(wish, &via, known, None).await;
         if outcome.is_err() {
             self.end_here(known, &self.unheard_leave(wish)?).await?;
         }
@@ -118,7 +120,7 @@ impl Remote {
 
     /// Does nothing if the user has since been invited again, or has knocked or joined.
     async fn tell_again(&self, leave: &UnheardLeave) -> Result<()> {
-        let UnheardLeave { room, user, via, content, ended } = leave;
+        let UnheardLeave { room, user, via, content, ended, may_follow_a_knock } = leave;
         let is_due = |it: MembershipRecord| {
             it.membership == Membership::Leave || it.event_id.as_ref() == Some(ended)
         };
@@ -127,16 +129,17 @@ impl Remote {
         }
         let wish = MembershipRequest::new(room, user, Membership::Leave, content.clone());
         let servers = self.servers_for(&wish, via).await?;
-        self.tell_of_leave(&wish, &servers, Some(ended), Attempt::Later).await
+        let must_cite = Some(ended).filter(|_| !may_follow_a_knock);
+        self.tell_of_leave(&wish, &servers, slice::from_ref(ended), must_cite).await
     }
 
-    /// `ended` was the user's member event when they asked to leave.
+    /// `ended` are the user's member event and their unanswered knocks when they asked to leave.
     async fn tell_of_leave(
         &self,
         wish: &MembershipRequest,
         servers: &[OwnedServerName],
-        ended: Option<&EventId>,
-        attempt: Attempt,
+        ended: &[OwnedEventId],
+        must_cite: Option<&OwnedEventId>,
     ) -> Result<()> {
         let (room, transport) = (&wish.room, &self.peer_clients.transport);
         let make = |server: OwnedServerName| async move {
@@ -153,8 +156,7 @@ impl Remote {
                 let Some(left) = self.record(room, &wish.user).await?.filter(is_out) else {
                     return Ok(());
                 };
-                let is_cited = event.auth_events().iter().any(|cited| Some(&**cited) == ended);
-                let is_meant = is_cited || attempt == Attempt::First;
+                let is_meant = must_cite.is_none_or(|id| event.auth_events().contains(id));
                 if !self.may_still_send(wish, left, is_meant).await? {
                     return Err(Failure::bad_answer(&server, "it may end a later membership"));
                 }
@@ -168,12 +170,12 @@ impl Remote {
         self.handshake(wish, servers, make, sent_singly, send).await
     }
 
-    /// Records `leave` if the user's member event is still the one that it is to have `ended`. A join
+    /// Records `leave` if the user's member event is still one that it is to have `ended`. A join
     /// that is under way is either saved before this, or not at all.
-    async fn end_here(&self, ended: Option<&EventId>, leave: &Pdu) -> Result<bool> {
+    async fn end_here(&self, ended: &[OwnedEventId], leave: &Pdu) -> Result<bool> {
         let _turn = self.entries.take(leave.room_id()).await;
         let is_unchanged = |present: Option<&MembershipRecord>| {
-            present.and_then(|it| it.event_id.as_deref()).is_none_or(|id| Some(id) == ended)
+            present.and_then(|it| it.event_id.as_ref()).is_none_or(|id| ended.contains(id))
         };
         Ok(self.rooms.record_outside_if(is_unchanged, leave, Vec::new(), Vec::new()).await?)
     }

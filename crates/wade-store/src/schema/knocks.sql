@@ -9,3 +9,6 @@ CREATE TABLE begun_knocks (
     replaces TEXT,
     PRIMARY KEY (room_id, user_id, resident)
 );
+
+-- Whether the room may have such a knock in place of what the leave has ended.
+ALTER TABLE unheard_leaves ADD COLUMN may_follow_a_knock INTEGER NOT NULL DEFAULT 0;

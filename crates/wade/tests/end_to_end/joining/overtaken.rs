@@ -134,6 +134,28 @@ async fn so_is_a_knock_whose_answer_is_lost() {
 }
 
 #[tokio::test]
+async fn such_a_knock_can_be_taken_back_while_the_resident_is_away() {
+    for is_second in [false, true] {
+        let world = World::new();
+        let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+        let ((ada, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
+        if is_second {
+            assert!(knocks(&bob, &room, hub.name()).await);
+        }
+        gate.lose_answers("/send_knock/");
+        assert!(!knocks(&bob, &room, hub.name()).await);
+        gate.shut_out(home.name());
+
+        bob.leave(&room).await;
+        home.crash_and_restart().await;
+        gate.release();
+
+        has_membership(&ada, &room, &bob, "leave").await;
+        assert_eq!(section(&bob, &room).await, None);
+    }
+}
+
+#[tokio::test]
 async fn a_rejection_stops_a_join_that_is_under_way() {
     let world = World::new();
     let ((hub, gate), (home, home_gate)) =
