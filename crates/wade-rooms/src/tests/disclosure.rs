@@ -10,7 +10,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::{Arrival::Pushed, Members};
+use crate::{Arrival::Pushed, LogIndex, Members};
 
 const LATE: &str = "@late:later";
 
@@ -106,6 +106,62 @@ fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
         server.resync(&model);
         assert!(!server.serves("rogue", &secret));
     }
+}
+
+/// Whether `to` would get the content of `id` by a push, and by gossip.
+pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
+    let (view, to) = (server.view(), to.try_into().unwrap());
+    let pushed = view.news(view.find(id).unwrap().unwrap()).unwrap();
+    let end = view.status().log_end;
+    let gossiped = view.to_pass_on(LogIndex::start_of(1)..end, |it| it.id() == id).unwrap();
+    [Some(&pushed), gossiped.first()].map(|news| {
+        news.is_some_and(|news| {
+            news.for_member(view.status(), to).is_some()
+                || view.news_for(to, news).unwrap().is_some()
+        })
+    })
+}
+
+#[test]
+fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
+    for (rule, exit) in [("public", "ban"), ("public", "leave"), ("invite", "ban")] {
+        let mut model = room();
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
+        model.add(member(FOUNDER, ADA, "invite"));
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        let before = model.add(message(FOUNDER, "He is here"));
+        model.add(member(FOUNDER, MALLORY, exit));
+        let after = model.add(message(FOUNDER, "He has gone"));
+        follow(&mut server, &model, start);
+        model.add(message(FOUNDER, "Slow"));
+        let early = model.add(message(FOUNDER, "Shown early"));
+        server.push(&model, &early);
+        server.wait_a_moment();
+
+        for secret in [&after, &early] {
+            assert!(!is_given(&server, "rogue", secret));
+            assert_eq!(is_sent(&server, "rogue", secret), [false; 2]);
+        }
+        assert!(server.serves("rogue", &before));
+        assert_eq!(is_sent(&server, "rogue", &before), [true; 2]);
+        assert_eq!(is_sent(&server, "hub", &after), [true; 2]);
+    }
+}
+
+#[test]
+fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
+    let mut model = room();
+    model.add(member("@omitted:rogue", "@omitted:rogue", "join"));
+    let (mut model, mut server) = joined_partially(model);
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    let said = ada_says(&mut model, &mut server);
+    assert!(!is_given(&server, "rogue", &said));
+
+    server.resync(&model);
+
+    assert!(server.serves("rogue", &said));
 }
 
 #[test]

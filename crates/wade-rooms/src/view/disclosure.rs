@@ -17,7 +17,7 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{
-    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
+    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState,
     ServerAcl, Slot,
 };
 use wade_store::rooms::Display;
@@ -62,7 +62,8 @@ pub struct Outgoing {
     event: Arc<Event>,
     /// With any redaction applied.
     copy: Disclosed,
-    is_for_all_members: bool,
+    /// The state before it, if by that state it is for every member.
+    shared_in: Option<RoomState>,
 }
 
 impl Outgoing {
@@ -72,8 +73,13 @@ impl Outgoing {
 
     /// Decides the usual case without reading the disk. For any other, ask [`View::news_for`].
     pub fn for_member(&self, status: &Status, server: &ServerName) -> Option<Disclosed> {
-        let is_member = status.destinations.contains(server) && status.acl.allows(server);
-        (self.is_for_all_members && is_member).then(|| self.copy.clone())
+        // Partial state strikes no server off, so each is looked at by itself.
+        let is_decided = !status.state.is_partial() && self.is_shared_with(status, server);
+        is_decided.then(|| self.copy.clone())
+    }
+
+    fn is_shared_with(&self, status: &Status, server: &ServerName) -> bool {
+        self.shared_in.is_some() && status.destinations.contains(server) && status.acl.allows(server)
     }
 }
 
@@ -170,16 +176,15 @@ impl View {
     pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
         let before = self.meta(event.index)?.state_before();
         let visibility = before.map(|state| self.visibility_in(state)).transpose()?;
-        // Partial state strikes no server off, so in a closed room each is looked at by itself.
-        let is_closed = self.status.state.is_partial() && !self.is_public()?;
-        let visibility = visibility.filter(|_| !is_closed);
-        self.outgoing(event, visibility.unwrap_or(HistoryVisibility::Joined))
+        self.outgoing(event, before.zip(visibility))
     }
 
     /// A new event, if `server` may read it. A member may read every change of state, as it could
     /// through `/state`, and a server may read whatever is done to its own users.
     pub fn news_for(&self, server: &ServerName, news: &Outgoing) -> Result<Option<Disclosed>> {
-        let may_read = news.for_member(&self.status, server).is_some()
+        let seems_out = |before| self.seems_out_by(server, &news.event, before);
+        let may_read = news.is_shared_with(&self.status, server)
+            && news.shared_in.map(seems_out).transpose()? == Some(false)
             || news.event.state_key().is_some() && self.is_open_to(server)?
             || is_about(server, &news.event) && self.acl_allowed(server, &news.event)?
             || self.share(server, &news.event)? == Share::All;
@@ -236,16 +241,19 @@ impl View {
             .collect()
     }
 
-    /// `visibility` is that of the state before `event`.
+    /// `before` is the state before `event`, with its history visibility.
     pub(super) fn outgoing(
         &self,
         event: Arc<Event>,
-        visibility: HistoryVisibility,
+        before: Option<(RoomState, HistoryVisibility)>,
     ) -> Result<Outgoing> {
-        let is_for_all_members = (visibility >= HistoryVisibility::Shared
-            || event.state_key().is_some())
-            && self.displaced_acl()?.is_none();
-        Ok(Outgoing { copy: self.whole(event.clone())?, event, is_for_all_members })
+        let is_acl_confirmed = self.displaced_acl()?.is_none();
+        let shared_in = before.filter(|&(_, visibility)| {
+            is_acl_confirmed
+                && (visibility >= HistoryVisibility::Shared || event.state_key().is_some())
+        });
+        let shared_in = shared_in.map(|(state, _)| state);
+        Ok(Outgoing { copy: self.whole(event.clone())?, event, shared_in })
     }
 
     /// The history visibility in `state`, no more open than it is confirmed to be.
@@ -376,9 +384,9 @@ impl View {
             if is_doubtful { HistoryVisibility::Joined } else { visibility_in(state)? };
         let members = state.known_on(self, server)?;
         // It may have other members, but only full state can show that.
-        if state.is_partial() && self.seems_out_by(server, event, state)? {
+        if self.seems_out_by(server, event, state)? {
             return Ok(visibility == HistoryVisibility::WorldReadable
-                || visibility == HistoryVisibility::Shared && self.is_public()?);
+                || visibility == HistoryVisibility::Shared && !self.status.state.is_partial());
         }
         // A partial state may omit the server's members, so our own users' events go to all who were on
         // the list when we signed them. Both times are by our own clock.
@@ -391,27 +399,6 @@ impl View {
             || members.joined > 0 && (!is_assumed || self.has_joined_before(server, event)?)
             || members.invited > 0 && !is_assumed && visibility.shows_to(Some(Membership::Invite))
             || is_presumed_in)
-    }
-
-    /// Whether all the members that we know of on `server` were out by the time of `event`: in the
-    /// state `before` it, or on another branch that we had by then.
-    fn seems_out_by(&self, server: &ServerName, event: &Event, before: RoomState) -> Result<bool> {
-        let are_all_out = |state: RoomState| -> Result<_> {
-            let members = state.known_on(self, server)?;
-            Ok(members.entries > 0 && members.joined + members.invited == 0)
-        };
-        let now = self.status.state;
-        if are_all_out(before)? {
-            return Ok(true);
-        } else if !now.is_partial() || !are_all_out(now)? {
-            return Ok(false);
-        }
-        for exit in now.known().entries(self, Prefix::server(server)) {
-            if exit?.event >= event.index {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {

@@ -277,7 +277,7 @@ impl View {
                 _ => self.visibility_in(state)?,
             };
             last = Some((state, visibility));
-            events.push(self.outgoing(event, visibility)?);
+            events.push(self.outgoing(event, last)?);
         }
         Ok(events)
     }

@@ -22,6 +22,35 @@ impl View {
             && has_left_by_itself(self, self.status.state.known(), server)?)
     }
 
+    /// Whether `state` is partial, and all the members that it has on `server` are out. Only full
+    /// state can show whether there are others, and until then none is presumed.
+    pub(super) fn seems_out_in(&self, state: RoomState, server: &ServerName) -> Result<bool> {
+        let members = state.is_partial().then(|| state.known_on(self, server)).transpose()?;
+        Ok(members.is_some_and(|it| it.entries > 0 && it.joined + it.invited == 0))
+    }
+
+    /// Whether `server` seemed out by the time of `event`: in the state `before` it, or on another
+    /// branch that we had by then.
+    pub(super) fn seems_out_by(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        before: RoomState,
+    ) -> Result<bool> {
+        let now = self.status.state;
+        if self.seems_out_in(before, server)? {
+            return Ok(true);
+        } else if !before.is_partial() || !self.seems_out_in(now, server)? {
+            return Ok(false);
+        }
+        for exit in now.known().entries(self, Prefix::server(server)) {
+            if exit?.event >= event.index {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether a removed server may read `event`, history visibility aside. It may read what came
     /// before we saw it go unless that follows its removal, and whatever counts it in.
     pub(super) fn is_from_before(

@@ -87,7 +87,9 @@ impl View {
 
     /// Whether history has been shared, or `server` has been in the room, since before `event`.
     pub(super) fn may_see_without_state(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
-        if !self.status.destinations.contains(server) {
+        if !self.status.destinations.contains(server)
+            || self.seems_out_in(self.status.state, server)?
+        {
             return Ok(false);
         }
         let setting = self

@@ -4,7 +4,7 @@ use serde_json::json;
 use wade_graph::Trust;
 
 use crate::tests::{
-    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, draft, member, message},
     unused_states::{a_join_beside_branches, unchecked},
 };
@@ -47,21 +47,4 @@ fn a_witness_cannot_add_a_join_under_rules_that_have_since_changed() {
 
     let is_unchanged = server.engine.status().state == truth;
     assert!(is_unchanged, "known issue: a witness adds an event with old auth events");
-}
-
-/// It may have other members, whom our state omits. In a closed room it is refused all the same.
-#[test]
-#[should_panic(expected = "known issue: under partial state a removed server reads a public room")]
-fn a_server_whose_only_user_was_banned_is_given_no_later_message_under_partial_state() {
-    let mut model = room();
-    let mut server = ada_joins(&mut model);
-    let start = model.order.len();
-    model.add(member("@bo:far", "@bo:far", "join"));
-    model.add(member(FOUNDER, "@bo:far", "ban"));
-    let said = model.add(message(FOUNDER, "He has gone"));
-
-    follow(&mut server, &model, start);
-
-    let is_served = server.serves("far", &said);
-    assert!(!is_served, "known issue: under partial state a removed server reads a public room");
 }
