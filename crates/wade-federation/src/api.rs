@@ -48,7 +48,10 @@ use wade_index::Indexer;
 use wade_keys::{KeyRing, verify::Verifier};
 use wade_media::Media;
 use wade_protocol::ExtensionMode;
-use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
+use wade_resync::{
+    cross_check::{CrossChecks, digests::Digests},
+    snapshot::Snapshots,
+};
 
 use self::{about::Delegation, membership::Resident, peer::RequestChecker};
 pub(crate) use self::{
@@ -88,6 +91,7 @@ wade_http::services! {
         pub(crate) delegate_service: DelegateService,
         pub(crate) extension_mode: ExtensionMode,
         pub(crate) digests: Digests,
+        pub(crate) cross_checks: CrossChecks,
         pub(crate) read_limiter: ReadLimiter,
         pub(crate) identity: Arc<Identity>,
         pub(crate) inbox: Inbox,
@@ -105,7 +109,13 @@ wade_http::services! {
 impl FromRef<Api> for Resident {
     fn from_ref(api: &Api) -> Self {
         let (identity, keys, rooms) = FromRef::from_ref(api);
-        Self { identity, keys, verifier: api.verifier.clone(), rooms }
+        Self {
+            identity,
+            keys,
+            verifier: api.verifier.clone(),
+            rooms,
+            cross_checks: api.cross_checks.clone(),
+        }
     }
 }
 

@@ -149,12 +149,16 @@ pub(crate) fn not_a_member() -> Denial {
     MatrixError::forbidden("Your server is not in the room").into()
 }
 
+pub(crate) fn still_joining() -> Denial {
+    MatrixError::not_found("This server is still joining the room").into()
+}
+
 /// A room that `server` may enter or leave through us. The 404 sends it to its next resident.
 pub(crate) fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
     let room = rooms.get(room).filter(|room| room.status().local_members > 0);
     let room = room.ok_or_else(|| MatrixError::not_found("This server is not in the room"))?;
     if room.status().state.is_partial() {
-        return Err(MatrixError::not_found("This server is still joining the room").into());
+        return Err(still_joining());
     }
     apply_acl(&room, server)?;
     Ok(room)

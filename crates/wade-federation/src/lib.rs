@@ -154,7 +154,7 @@ impl Federation {
         );
         let us = identity.server_name.clone();
         let checks = CrossChecks::start(us.clone(), rooms.clone(), peer_clients.clone());
-        let digests = Digests::new(keys.clone(), rooms.clone(), checks);
+        let digests = Digests::new(keys.clone(), rooms.clone(), checks.clone());
         let rosters = Rosters::new(keys.clone(), extension_mode, relay_above);
         let (repair, repairing) = Repair::new(
             us.clone(),
@@ -231,6 +231,7 @@ impl Federation {
                 delegate_service,
                 extension_mode,
                 digests,
+                cross_checks: checks,
                 identity,
                 inbox,
                 keys,

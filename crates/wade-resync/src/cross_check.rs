@@ -22,10 +22,10 @@ mod machine;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use ruma::{OwnedRoomId, OwnedServerName};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time};
 use wade_rooms::{Room, Rooms};
 use wade_tasks::spawn_service;
 
@@ -33,22 +33,38 @@ use self::driver::{Driver, Handle};
 use crate::peer_client::PeerClients;
 
 const MAX_DISPUTES: usize = 64;
+/// With the rest of a handshake, that is within the 3 s that a join or its refusal may take.
+const HEAR_WITNESSES: Duration = Duration::from_secs(2);
+
+enum Request {
+    Dispute(OwnedServerName),
+    Hurry,
+}
 
 /// A handle on the checks that run in the background.
 #[derive(Clone)]
-pub struct CrossChecks(mpsc::Sender<(Room, OwnedServerName)>);
+pub struct CrossChecks(mpsc::Sender<(Room, Request)>);
 
 impl CrossChecks {
     pub fn start(us: OwnedServerName, rooms: Rooms, peer_clients: PeerClients) -> Self {
-        let (disputes, inbox) = mpsc::channel(MAX_DISPUTES);
+        let (requests, inbox) = mpsc::channel(MAX_DISPUTES);
         spawn_service("cross-checks", supervise(us, rooms, peer_clients, inbox));
-        Self(disputes)
+        Self(requests)
     }
 
     /// Has every supplied state of `room` compared with a peer that has shown a different state.
     pub(crate) fn dispute(&self, room: Room, peer: OwnedServerName) {
         // A difference that is dropped here lasts, and so comes up again.
-        self.0.try_send((room, peer)).ok();
+        self.0.try_send((room, Request::Dispute(peer))).ok();
+    }
+
+    /// If `room` [awaits witnesses](wade_rooms::Status::awaits_witnesses), has them asked at once and
+    /// waits a moment. Says whether they have been heard.
+    pub async fn hear_witnesses(&self, room: &Room) -> bool {
+        if room.watch().borrow().awaits_witnesses {
+            self.0.try_send((room.clone(), Request::Hurry)).ok();
+        }
+        time::timeout(HEAR_WITNESSES, room.until(|status| !status.awaits_witnesses)).await.is_ok()
     }
 }
 
@@ -56,7 +72,7 @@ async fn supervise(
     us: OwnedServerName,
     rooms: Rooms,
     peer_clients: PeerClients,
-    mut disputes: mpsc::Receiver<(Room, OwnedServerName)>,
+    mut requests: mpsc::Receiver<(Room, Request)>,
 ) {
     // A driver with nothing to do costs nothing, and it remembers who has wasted our time.
     let mut drivers = HashMap::<OwnedRoomId, Handle>::new();
@@ -67,7 +83,10 @@ async fn supervise(
     loop {
         tokio::select! {
             rooms = rooms.awaiting_checks() => rooms.into_iter().for_each(|r| driver_of(r).wake()),
-            Some((room, peer)) = disputes.recv() => driver_of(room).dispute(peer),
+            Some((room, request)) = requests.recv() => match request {
+                Request::Dispute(peer) => driver_of(room).dispute(peer),
+                Request::Hurry => driver_of(room).hurry(),
+            },
         }
     }
 }

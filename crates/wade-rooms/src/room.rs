@@ -420,6 +420,11 @@ impl Room {
             .await
     }
 
+    /// Ends [`Status::awaits_witnesses`].
+    pub async fn stop_awaiting_witnesses(&self) -> Result<()> {
+        self.update(Engine::stop_awaiting_witnesses).await
+    }
+
     /// Checks one of the [peer-supplied states](View::events_with_supplied_state) against a second
     /// server's, and corrects ours where that proves it wrong (ruling 9).
     pub async fn compare(

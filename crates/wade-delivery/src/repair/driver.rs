@@ -158,7 +158,11 @@ impl Driver {
                 tracing::debug!(room = %round.room.id(), "heads were not compared: {failure}");
                 Outcome::Failed
             });
-            if outcome == Outcome::Failed || round.push_tips(tips.clone()).await.is_err() {
+            let may_withhold_some = round.room.status().awaits_witnesses;
+            if outcome == Outcome::Failed
+                || round.push_tips(tips.clone()).await.is_err()
+                || may_withhold_some
+            {
                 tips.clear();
             }
             (round.peer, outcome, tips)

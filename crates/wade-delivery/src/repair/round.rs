@@ -283,7 +283,9 @@ impl Round {
 
     /// Pushes what the peer lacks of `stretch`, parents first.
     async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
-        let (mut outcome, mut has_taken_all) = (Outcome::Level, true);
+        // What is withheld until the witnesses are heard must be looked at again.
+        let (mut outcome, mut has_taken_all) =
+            (Outcome::Level, !self.room.status().awaits_witnesses);
         let acknowledged = LogIndex::MIN..stretch.start;
         for _ in 0..MAX_PAGES {
             let Missed { events, end, has_more } = self.missed(heads, stretch.clone()).await?;

@@ -24,11 +24,12 @@ use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::Address;
 use wade_protocol::fast_join;
 use wade_protocol::{Extension, ExtensionMode};
+use wade_resync::cross_check::CrossChecks;
 use wade_rooms::{Room, Rooms};
 
 use super::{
     EntryRates, Streams,
-    gate::{Denial, Result, as_resident, record_request},
+    gate::{Denial, Result, as_resident, record_request, still_joining},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
@@ -46,6 +47,7 @@ pub(crate) struct Resident {
     pub(crate) keys: KeyRing,
     pub(crate) verifier: Verifier,
     pub(crate) rooms: Rooms,
+    pub(crate) cross_checks: CrossChecks,
 }
 
 pub(crate) async fn make_join(
@@ -164,6 +166,20 @@ impl Resident {
         as_resident(&self.rooms, room, origin)
     }
 
+    /// Our resident may have hidden a ban from us, and what a new server reads cannot be taken back.
+    async fn hear_witnesses_before_letting_in(
+        &self,
+        room: &Room,
+        origin: &ServerName,
+    ) -> Result<()> {
+        let is_in = room.watch().borrow().destinations.contains(origin);
+        if is_in || self.cross_checks.hear_witnesses(room).await {
+            Ok(())
+        } else {
+            Err(still_joining())
+        }
+    }
+
     async fn join_template(
         &self,
         origin: &ServerName,
@@ -174,6 +190,7 @@ impl Resident {
         // A server without our extensions asks for a template to learn our heads.
         record_request(&self.rooms, room.id(), origin).await;
         check_version(&room, &request.ver)?;
+        self.hear_witnesses_before_letting_in(&room, origin).await?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;
         Ok(fast_join::Offer { room_version: Some(room.version().id()), event, key_hints: None })
@@ -201,6 +218,9 @@ impl Resident {
         let room = as_resident(&self.rooms, offer.room, offer.origin)?;
         let way = WayIn::new(Route::Handshake, &room, offer.origin);
         let is_join = offer.membership == Membership::Join;
+        if is_join {
+            self.hear_witnesses_before_letting_in(&room, offer.origin).await?;
+        }
         let mut event = offer.parse(room.version(), json)?;
         if event.target != event.sender {
             return Err(MatrixError::bad_json("The event is not about its sender").into());

@@ -1,7 +1,10 @@
 //! Connects one room's machine to the room, the clock and the network.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -29,16 +32,25 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// It may be a lie that has put our users out, so the checks go on for this long afterwards. If
 /// they are truly out, nobody will answer.
 const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
+/// How long a room [awaits its witnesses](wade_rooms::Status::awaits_witnesses) at most. Some are
+/// dead for good, and must not keep it closed.
+const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
 
 #[derive(Clone)]
 pub(super) struct Handle {
     news: Arc<Notify>,
+    is_hurried: Arc<AtomicBool>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
 
 impl Handle {
     pub(super) fn wake(&self) {
         self.news.notify_one();
+    }
+
+    pub(super) fn hurry(&self) {
+        self.is_hurried.store(true, Relaxed);
+        self.wake();
     }
 
     pub(super) fn dispute(&self, peer: OwnedServerName) {
@@ -55,16 +67,29 @@ pub(super) struct Driver {
     forgeries: Forgeries,
     out_since: Option<Instant>,
     news: Arc<Notify>,
+    is_hurried: Arc<AtomicBool>,
     disputes: mpsc::Receiver<OwnedServerName>,
 }
 
 impl Driver {
     pub(super) fn spawn(us: OwnedServerName, room: Room, peer_clients: PeerClients) -> Handle {
         let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
-        let handle = Handle { news: news.clone(), disputes: sender };
+        let is_hurried = Arc::<AtomicBool>::default();
+        let handle =
+            Handle { news: news.clone(), is_hurried: is_hurried.clone(), disputes: sender };
+        spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
         let (machine, forgeries, out_since) = Default::default();
-        let mut driver =
-            Self { us, room, peer_clients, machine, forgeries, out_since, news, disputes };
+        let mut driver = Self {
+            us,
+            room,
+            peer_clients,
+            machine,
+            forgeries,
+            out_since,
+            news,
+            is_hurried,
+            disputes,
+        };
         spawn_worker("cross-check", async move {
             loop {
                 if let Err(error) = driver.step().await {
@@ -99,6 +124,19 @@ impl Driver {
                 .or(is_member.then_some(member))
                 .into_iter()
                 .for_each(|it| self.machine.dispute(it));
+        }
+
+        let is_hurried = self.is_hurried.swap(false, Relaxed);
+        if status.awaits_witnesses && !self.machine.awaits_a_witness(&candidates) {
+            // What they have corrected must count first, and may name further witnesses.
+            if !status.is_steady {
+                self.room.until(|status| status.is_steady).await;
+                self.is_hurried.fetch_or(is_hurried, Relaxed);
+                return Ok(());
+            }
+            self.room.stop_awaiting_witnesses().await?;
+        } else if status.awaits_witnesses && is_hurried {
+            self.machine.hurry();
         }
 
         let alarm = match self.machine.poll(Instant::now(), &candidates) {
@@ -167,5 +205,17 @@ impl Driver {
             }
         }
         Ok(candidates)
+    }
+}
+
+/// It runs beside the driver, which one silent witness can keep busy for longer.
+async fn limit_waits_for_witnesses(room: Room) {
+    loop {
+        room.until(|status| status.awaits_witnesses).await;
+        let heard = room.until(|status| !status.awaits_witnesses);
+        if time::timeout(AWAIT_WITNESSES, heard).await.is_err() {
+            tracing::info!(room = %room.id(), "it goes on without the witnesses that have not been heard");
+            room.stop_awaiting_witnesses().await.ok();
+        }
     }
 }

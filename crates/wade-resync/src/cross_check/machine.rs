@@ -94,6 +94,7 @@ pub(super) struct Machine {
     cases: BTreeMap<EventIndex, Case>,
     /// By [`Trust`].
     disputes: [Disputes; 2],
+    is_hurried: bool,
 }
 
 impl Machine {
@@ -123,6 +124,30 @@ impl Machine {
         if waiting.len() < MAX_WAITING_DISPUTES && !waiting.contains(&peer) {
             waiting.push_back(peer);
         }
+    }
+
+    /// Somebody waits for the witnesses to be heard, so plain ones are asked at once too.
+    pub(super) fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// Whether some witness among `candidates` has yet to have its say on some supplied state.
+    pub(super) fn awaits_a_witness(&self, candidates: &[Candidate]) -> bool {
+        candidates.iter().any(|witness| self.cases.values().any(|case| case.awaits(witness)))
+    }
+
+    /// Each witness that has not failed lately, and then the history in place of the others.
+    fn next_in_a_hurry(&mut self, candidates: &[Candidate]) -> Option<Effect> {
+        for witness in candidates {
+            let open = |case: &Case| case.awaits(witness) && !case.failed.contains(witness);
+            let events = self.cases.iter().filter_map(|(&event, case)| open(case).then_some(event));
+            let events = Vec::from_iter(events);
+            if !events.is_empty() {
+                return Some(Effect::Hear(witness.clone(), events));
+            }
+        }
+        self.is_hurried = false;
+        self.awaits_a_witness(candidates).then_some(Effect::SettleByHistory)
     }
 
     /// `witness` has answered about some of the supplied states that it was `asked` about.
@@ -178,6 +203,11 @@ impl Machine {
 
     /// What to do next. `candidates` are in the order in which they should be asked.
     pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
+        if self.is_hurried
+            && let Some(effect) = self.next_in_a_hurry(candidates)
+        {
+            return effect;
+        }
         let (mut checked, mut next, mut is_in_doubt) = (Vec::new(), None, false);
         for (&event, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
             let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
@@ -231,6 +261,12 @@ impl Machine {
 }
 
 impl Case {
+    fn awaits(&self, witness: &Candidate) -> bool {
+        witness.role == Role::Vouched
+            && self.source.as_ref() != Some(&witness.server)
+            && self.heard.iter().all(|heard| heard.server != witness.server)
+    }
+
     fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
         let strangers_failed = self.failed.iter().filter(|f| f.role != Role::Vouched).count();
         let fresh = |role| {

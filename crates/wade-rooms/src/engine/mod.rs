@@ -311,6 +311,7 @@ impl Engine {
         self.refresh_policy()?;
         self.close_filled_gaps();
         self.give_gap_notice_if_due();
+        self.stop_awaiting_witnesses_if_checked();
         self.save_parts();
         let mark = self.mark();
         let is_news = mark != self.log.marked().1;
@@ -352,6 +353,7 @@ impl Engine {
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
+            awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),
             unproven: Arc::clone(&self.unproven),

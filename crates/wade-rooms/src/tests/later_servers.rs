@@ -4,7 +4,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, partial_room},
+    disclosure::{ada_says, is_sent, partial_room},
     history_states::visibility,
     latecomers::{ADA, ada_joins, chatter, room},
     model::{FOUNDER, Model, member, message},
@@ -80,4 +80,23 @@ fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile()
     server.run();
 
     assert!(!server.serves("far", &secret));
+}
+
+/// The resident may have hidden a stricter setting.
+#[test]
+fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+    let [before, join, after] =
+        [message(FOUNDER, "Before"), member(BOB, BOB, "join"), message(FOUNDER, "After")]
+            .map(|it| model.add(it));
+    [&before, &join, &after].iter().for_each(|id| server.push(&model, id));
+    server.restart();
+
+    assert!(server.view().find_copy_for("far".try_into().unwrap(), &before).unwrap().is_none());
+    assert_eq!(is_sent(&server, "far", &before), [false; 2]);
+    assert_eq!(is_sent(&server, "far", &after), [true; 2]);
+    server.engine.stop_awaiting_witnesses();
+    assert!(server.serves("far", &before));
 }

@@ -291,6 +291,13 @@ impl Server {
 
     /// Fetches every missing event and supplies the state at every boundary event.
     pub(super) fn resync(&mut self, model: &Model) {
+        self.resync_on_one_peers_word(model);
+        self.engine.stop_awaiting_witnesses();
+        self.run();
+    }
+
+    /// [`Self::resync`], but no further witness is heard.
+    pub(super) fn resync_on_one_peers_word(&mut self, model: &Model) {
         self.urgency = Urgency::UntilIdle;
         self.run();
         self.fetch_all(model);

@@ -17,8 +17,8 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{
-    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState,
-    ServerAcl, Slot,
+    Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl,
+    Slot,
 };
 use wade_store::rooms::Display;
 
@@ -73,13 +73,15 @@ impl Outgoing {
 
     /// Decides the usual case without reading the disk. For any other, ask [`View::news_for`].
     pub fn for_member(&self, status: &Status, server: &ServerName) -> Option<Disclosed> {
-        // Partial state strikes no server off, so each is looked at by itself.
-        let is_decided = !status.state.is_partial() && self.is_shared_with(status, server);
-        is_decided.then(|| self.copy.clone())
+        // Until the state is known, each server is looked at by itself.
+        let is_known = !status.state.is_partial() && !status.awaits_witnesses;
+        (is_known && self.is_shared_with(status, server)).then(|| self.copy.clone())
     }
 
     fn is_shared_with(&self, status: &Status, server: &ServerName) -> bool {
-        self.shared_in.is_some() && status.destinations.contains(server) && status.acl.allows(server)
+        self.shared_in.is_some()
+            && status.destinations.contains(server)
+            && status.acl.allows(server)
     }
 }
 
@@ -185,6 +187,7 @@ impl View {
         let seems_out = |before| self.seems_out_by(server, &news.event, before);
         let may_read = news.is_shared_with(&self.status, server)
             && news.shared_in.map(seems_out).transpose()? == Some(false)
+            && !self.awaits_witnesses_for(server, &news.event, news.shared_in)?
             || news.event.state_key().is_some() && self.is_open_to(server)?
             || is_about(server, &news.event) && self.acl_allowed(server, &news.event)?
             || self.share(server, &news.event)? == Share::All;
@@ -290,6 +293,10 @@ impl View {
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
             || meta.is_rejected();
+        let must_wait = meta.log_index.is_some()
+            && !is_about(server, event)
+            && self.awaits_witnesses_for(server, event, meta.state_before())?;
+        let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
         } else if is_about(server, event) || was_there && self.is_visible_to(server, event)? {
@@ -302,6 +309,21 @@ impl View {
         } else {
             Share::Nothing
         })
+    }
+
+    /// Whether `event` is a message that only its history visibility could open to `server`, while
+    /// that is [one peer's word](Status::awaits_witnesses). `before` is the state before it.
+    fn awaits_witnesses_for(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        before: Option<RoomState>,
+    ) -> Result<bool> {
+        if !self.status.awaits_witnesses || event.state_key().is_some() {
+            return Ok(false);
+        }
+        let members = before.map(|state| state.known_on(self, server)).transpose()?;
+        Ok(members.is_none_or(|members| members.joined == 0))
     }
 
     fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {

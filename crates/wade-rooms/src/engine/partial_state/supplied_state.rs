@@ -35,6 +35,8 @@ pub(crate) struct SuppliedStates {
     /// Those that were supplied in a participation that has ended, each with its number.
     earlier: Saved<BTreeMap<EventIndex, u32>>,
     unchecked: Saved<Unchecked>,
+    /// See [`crate::Status::awaits_witnesses`].
+    awaits_witnesses: Saved<bool>,
     /// Those that are [not checked until they are used](super::unused_states), each with its source.
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     /// Whether one has been corrected since the last re-authorization ended.
@@ -51,6 +53,7 @@ impl SuppliedStates {
             at: Saved::load(cache, SUPPLIED_FIELD)?,
             earlier: Saved::load(cache, "earlier supplied states")?,
             unchecked: Saved::load(cache, "unchecked states")?,
+            awaits_witnesses: Saved::load(cache, "awaits witnesses")?,
             unused: Saved::load(cache, "unused supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
@@ -107,6 +110,10 @@ impl SuppliedStates {
         self.unchecked.clone()
     }
 
+    pub(crate) fn awaits_witnesses(&self) -> bool {
+        *self.awaits_witnesses
+    }
+
     /// Has the state before `event` cross-checked with servers other than `source`.
     pub(crate) fn check(&mut self, event: EventIndex, source: &ServerName) {
         match self.is_unused(event) {
@@ -144,6 +151,7 @@ impl Part for SuppliedStates {
         self.at.save(cache, batch);
         self.earlier.save(cache, batch);
         self.unchecked.save(cache, batch);
+        self.awaits_witnesses.save(cache, batch);
         self.unused.save(cache, batch);
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
@@ -171,6 +179,9 @@ impl Engine {
             self.supplied.insert(index);
             self.await_parents(index)?;
             self.check_when_used(index, state, source)?;
+            if self.join.is_partial() {
+                *self.supplied.awaits_witnesses = true;
+            }
             let is_in_use = self.pending.get(id).is_some() || self.has_assumed_state(index);
             if let Some(row) = meta.log_index.filter(|&row| row < self.log.floor())
                 && meta.provisional.is_some()
@@ -237,6 +248,20 @@ impl Engine {
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
         Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
+    }
+
+    pub(crate) fn stop_awaiting_witnesses(&mut self) {
+        // A wait that was meant for an earlier participation ends nothing in this one.
+        if self.supplied.awaits_witnesses() && !self.join.is_partial() {
+            *self.supplied.awaits_witnesses = false;
+        }
+    }
+
+    /// The history can settle a state too, and then no witness is needed.
+    pub(crate) fn stop_awaiting_witnesses_if_checked(&mut self) {
+        if self.supplied.unchecked.is_empty() && !self.reauth.is_under_way() {
+            self.stop_awaiting_witnesses();
+        }
     }
 
     /// Replaces a peer-supplied state, unless it is no longer `old`.

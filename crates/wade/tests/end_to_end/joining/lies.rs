@@ -103,6 +103,43 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
     assert_eq!(bob.history(room).await, ["Nothing to see", "Hello"]);
 }
 
+/// The hub has hidden Eve's ban from the newcomer. Cleo moderates, on a plain server.
+async fn a_hidden_ban_of_a_stranger() -> (Scene, Server, User) {
+    let scene = Scene::new(Speaks::PlainMatrix).await;
+    let Scene { room, ada, .. } = &scene;
+    let outside = scene.world.wade().await;
+    let eve = outside.user("eve").await;
+    promote(ada, room, &scene.cleo.id).await;
+    ada.act(room, "ban", &eve).await.ok();
+    scene.lie(scene.member_event(&eve.id).await, Vec::new()).await;
+    (scene, outside, eve)
+}
+
+#[tokio::test]
+async fn a_plain_witness_is_heard_before_we_let_in_a_user_whose_ban_the_resident_hid() {
+    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
+    let Scene { hub, newcomer, room, bob, .. } = &scene;
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+
+    assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
+
+    newcomer.logs(CORRECTED).await;
+    eve.try_join(room, newcomer.name()).await.refused(403, "M_FORBIDDEN");
+    outside.user("gus").await.join(room, newcomer.name()).await;
+}
+
+#[tokio::test]
+async fn no_server_is_let_in_while_a_witness_is_silent_though_we_restart() {
+    let (mut scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;
+    scene.witness.hold("/state");
+    scene.bob.join(&scene.room, scene.hub.name()).await;
+    scene.newcomer.logs("the room has full state").await;
+    scene.newcomer.crash_and_restart().await;
+
+    assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
+}
+
 /// Cleo moderates. The hub hides a member, and may tell a further `lie`.
 async fn the_first_state_shown_is_right(lie: impl FnOnce(&Scene)) {
     let scene = Scene::new(Speaks::Wade).await;
