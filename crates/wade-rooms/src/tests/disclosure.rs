@@ -1,5 +1,7 @@
 //! What other servers are given while the state is partial, and what no client is given.
 
+use std::time::Duration;
+
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
 use wade_graph::{Body, RoomVersion, Verified};
@@ -10,7 +12,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::{Arrival::Pushed, LogIndex, Members};
+use crate::{Arrival::Pushed, Display, LogIndex, Members};
 
 const LATE: &str = "@late:later";
 
@@ -108,6 +110,14 @@ fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
     }
 }
 
+/// Has the pending events from `first` to `last` shown without their states.
+pub(super) fn show_early(server: &mut Server, first: &OwnedEventId, last: &OwnedEventId) {
+    server.engine.report_denied(first).unwrap();
+    server.run();
+    server.wait_for(Duration::from_mins(1));
+    assert!(server.shown(Display::Live).contains(last));
+}
+
 /// Whether `to` would get the content of `id` by a push, and by gossip.
 pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
     let (view, to) = (server.view(), to.try_into().unwrap());
@@ -137,7 +147,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         model.add(message(FOUNDER, "Slow"));
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
-        server.wait_a_moment();
+        show_early(&mut server, &early, &early);
 
         for secret in [&after, &early] {
             assert!(!is_given(&server, "rogue", secret));
@@ -154,8 +164,9 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     let mut model = room();
     model.add(member("@omitted:rogue", "@omitted:rogue", "join"));
     let (mut model, mut server) = joined_partially(model);
-    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
-    server.push(&model, &ban);
+    let start = model.order.len();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    follow(&mut server, &model, start);
     let said = ada_says(&mut model, &mut server);
     assert!(!is_given(&server, "rogue", &said));
 

@@ -4,7 +4,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_sent, partial_room},
+    disclosure::{ada_says, is_sent, partial_room, show_early},
     history_states::visibility,
     latecomers::{ADA, ada_joins, chatter, room},
     model::{FOUNDER, Model, member, message},
@@ -29,6 +29,26 @@ fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_s
     [&join, &setting, &secret].iter().for_each(|id| server.push(&model, id));
 
     assert!(!server.serves("far", &secret));
+}
+
+#[test]
+fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    model.add(message(FOUNDER, "Slow"));
+    let [open, setting, secret] =
+        [message(FOUNDER, "For all"), visibility("joined"), message(FOUNDER, "A secret")]
+            .map(|it| model.add(it));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+
+    [&join, &open, &setting, &secret].iter().for_each(|id| server.push(&model, id));
+    show_early(&mut server, &open, &secret);
+
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+    assert_eq!(is_sent(&server, "far", &open), [true; 2]);
+    assert_eq!(is_sent(&server, "rogue", &secret), [true; 2]);
 }
 
 /// Ada joins, and the resident lists Bob's server. Of the members, its answer has only `named`.
@@ -99,4 +119,27 @@ fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
     assert_eq!(is_sent(&server, "far", &after), [true; 2]);
     server.engine.stop_awaiting_witnesses();
     assert!(server.serves("far", &before));
+}
+
+#[test]
+fn a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_puts_out() {
+    for (setting, has_another) in [("shared", false), ("joined", false), ("shared", true)] {
+        let mut model = room();
+        model.add(visibility(setting));
+        model.add(member(BOB, BOB, "join"));
+        has_another.then(|| model.add(member("@cleo:far", "@cleo:far", "join")));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        model.add(message(FOUNDER, "Slow"));
+        let [before, ban, after] =
+            [message(FOUNDER, "Behave"), member(FOUNDER, BOB, "ban"), message(FOUNDER, "At last")]
+                .map(|it| model.add(it));
+
+        [&before, &ban, &after].iter().for_each(|id| server.push(&model, id));
+        show_early(&mut server, &before, &after);
+
+        assert_eq!(server.serves("far", &after), has_another);
+        assert_eq!(is_sent(&server, "far", &after), [has_another; 2]);
+        assert!(server.serves("far", &before) && server.serves("rogue", &after));
+    }
 }

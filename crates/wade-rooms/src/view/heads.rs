@@ -270,13 +270,15 @@ impl View {
             let is_fit = !self.is_history(&event, &meta) && !meta.is_rejected();
             // Our neighbours need not wait for a state that we are not waiting for ourselves.
             let is_early = meta.is_only_shown_at(row.log_index) && row.display == Display::Live;
-            let state = meta.state_before().or(is_early.then_some(row.state));
-            let Some(state) = state.filter(|_| is_fit) else { continue };
-            let visibility = match last {
-                Some((same, visibility)) if same == state => visibility,
-                _ => self.visibility_in(state)?,
+            let state = meta.state_before();
+            if !is_fit || state.is_none() && !is_early {
+                continue;
+            }
+            last = match (state, last) {
+                (Some(state), Some((same, _))) if same == state => last,
+                (Some(state), _) => Some((state, self.visibility_in(state)?)),
+                (None, _) => None,
             };
-            last = Some((state, visibility));
             events.push(self.outgoing(event, last)?);
         }
         Ok(events)

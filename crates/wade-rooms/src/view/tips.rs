@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
 use wade_graph::{
     Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
-    Slot,
+    Slot, State,
 };
 
 use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_time_field};
@@ -14,12 +14,21 @@ use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_tim
 const MAX_MEMBERS: usize = 4;
 const MAX_FORMER_MEMBERS: usize = 32;
 const MAX_CHANGES: usize = 16;
-/// Among how many ancestors of an event without a state its history visibility is sought.
+/// Among how many ancestors of an event without a state its history visibility and removals are sought.
 const MAX_ANCESTORS: usize = 32;
 /// With so few members, the IDs of a whole state are smaller than one event may be.
 const SMALL_STATE: u32 = 1000;
 /// How many heads, and how many changes of state, go with a join.
 const LATEST: usize = 20;
+
+/// What the nearest ancestors of an event without a state tell of that state.
+#[derive(Default)]
+struct Lineage {
+    /// Those that have no state either, and that their own auth events allow.
+    stateless: Vec<Arc<Event>>,
+    /// The states after the first that have one.
+    states: Vec<State>,
+}
 
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
@@ -85,50 +94,69 @@ impl View {
         Ok(lacking)
     }
 
-    /// Whether history has been shared, or `server` has been in the room, since before `event`.
+    /// Whether history has been shared, or `server` has been in the room, since before `event`,
+    /// and none of its nearest ancestors puts an end to that.
     pub(super) fn may_see_without_state(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
         if !self.status.destinations.contains(server)
             || self.seems_out_in(self.status.state, server)?
         {
             return Ok(false);
         }
-        let setting = self
-            .status
-            .confirmed_state
-            .event(self, Slot::of(StateEventType::RoomHistoryVisibility))?;
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let setting = self.status.confirmed_state.event(self, slot)?;
         let is_shared = setting.is_none_or(|setting| {
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
         });
-        Ok(is_shared && !self.follows_a_stricter_setting(event)?
-            || self.has_joined_before(server, event)?)
+        let Lineage { stateless, states } = self.lineage(event)?;
+        if self.is_put_out_by(server, &stateless)? {
+            return Ok(false);
+        }
+        let mut settings = stateless;
+        settings.retain(|it| it.slot() == Some(slot));
+        for state in states {
+            settings.extend(state.event(self, slot)?);
+        }
+        let is_open = |it: &Arc<Event>| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
+        Ok(is_shared && settings.iter().all(is_open) || self.has_joined_before(server, event)?)
     }
 
-    /// Whether one is among the nearest ancestors of `event` that have no state either, or is in force
-    /// after the first that have.
-    fn follows_a_stricter_setting(&self, event: &Pdu) -> Result<bool> {
-        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
-        let mut ancestors = event.prev_events().to_vec();
+    fn lineage(&self, event: &Pdu) -> Result<Lineage> {
+        let (mut lineage, mut ancestors) = (Lineage::default(), event.prev_events().to_vec());
         for next in 0..MAX_ANCESTORS {
             let Some(id) = ancestors.get(next) else { break };
             let Some(ancestor) = self.find(id)? else { continue };
             let meta = self.meta(ancestor.index)?;
-            let setting = match meta.state_after() {
-                Some(state) => state.event(self, slot)?,
-                None if ancestor.slot() == Some(slot) && !meta.fails_auth_events => Some(ancestor),
-                None => {
-                    for parent in ancestor.prev_events() {
-                        ancestors.extend((!ancestors.contains(parent)).then(|| parent.clone()));
-                    }
-                    None
-                }
-            };
-            if setting.is_some_and(|it| HistoryVisibility::set_by(&it) < HistoryVisibility::Shared)
-            {
-                return Ok(true);
+            if let Some(state) = meta.state_after() {
+                lineage.states.push(state);
+                continue;
             }
+            for parent in ancestor.prev_events() {
+                ancestors.extend((!ancestors.contains(parent)).then(|| parent.clone()));
+            }
+            lineage.stateless.extend((!meta.fails_auth_events).then_some(ancestor));
         }
-        Ok(false)
+        Ok(lineage)
+    }
+
+    /// Whether `events`, which do not count yet, would leave `server` with no member that we know of.
+    fn is_put_out_by(&self, server: &ServerName, events: &[Arc<Event>]) -> Result<bool> {
+        let is_join = |it: &Arc<Event>| it.membership() == Some(Membership::Join);
+        let its =
+            events.iter().filter(|it| it.target().is_some_and(|it| it.server_name() == server));
+        let (mut joins, exits): (Vec<_>, Vec<_>) = its.cloned().partition(is_join);
+        if !exits
+            .iter()
+            .any(|it| matches!(it.membership(), Some(Membership::Leave | Membership::Ban)))
+        {
+            return Ok(false);
+        }
+        joins.extend(self.members_on(server, exits.len() + 1)?);
+        // An event is numbered after its auth events.
+        let is_ended = |join: &Arc<Event>| {
+            exits.iter().any(|exit| exit.slot() == join.slot() && exit.index > join.index)
+        };
+        Ok(joins.iter().all(is_ended))
     }
 
     /// A join can claim to be older than it is. So either our own clock must agree, or the state at a

@@ -1,11 +1,15 @@
 //! What is shown or served to those who may not have it, and forgeries that count.
 
+use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name, server_name};
 use serde_json::json;
 use wade_graph::Trust;
 
 use crate::tests::{
+    disclosure::ada_says,
+    history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, draft, member, message},
+    returns::under_full_state,
     unused_states::{a_join_beside_branches, unchecked},
 };
 
@@ -47,4 +51,58 @@ fn a_witness_cannot_add_a_join_under_rules_that_have_since_changed() {
 
     let is_unchanged = server.engine.status().state == truth;
     assert!(is_unchanged, "known issue: a witness adds an event with old auth events");
+}
+
+/// Nothing that we hold shows the setting, and if it is lost the message must still be passed on.
+#[test]
+#[should_panic(expected = "known issue: a stricter setting that is missing closes nothing")]
+fn a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server() {
+    let (mut server, mut model, fork) = under_full_state();
+    model.add(visibility("joined"));
+    let secret = model.add(message(FOUNDER, "A secret"));
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+
+    [&join, &secret].iter().for_each(|id| server.push(&model, id));
+
+    let is_served = server.serves("far", &secret);
+    assert!(!is_served, "known issue: a stricter setting that is missing closes nothing");
+}
+
+/// A server that the resident has hidden looks just the same, and is owed what our users say.
+#[test]
+#[should_panic(expected = "known issue: under partial state a removed server can list itself")]
+fn a_banned_server_that_a_link_names_cannot_have_itself_listed_in_a_public_room() {
+    let mut model = room();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let mut server = ada_joins(&mut model);
+    let said = ada_says(&mut model, &mut server);
+
+    server
+        .engine
+        .add_listed_servers(server_name!("rogue"), &[owned_server_name!("rogue")])
+        .unwrap();
+
+    let is_served = server.serves("rogue", &said);
+    assert!(!is_served, "known issue: under partial state a removed server can list itself");
+}
+
+/// Only a witness or the whole history could show the ban, and neither need ever be had.
+#[test]
+#[should_panic(expected = "known issue: without a witness a hidden ban keeps nobody out")]
+fn a_user_whose_ban_the_resident_hid_is_kept_out_though_no_witness_answers() {
+    const EVE: &str = "@eve:far";
+    let mut model = room();
+    let ban = model.add(member(FOUNDER, EVE, "ban"));
+    let said = model.add(message(FOUNDER, "She is not welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut lie = model[&said].before.clone();
+    lie.retain(|_, id| *id != ban);
+    server.supply_state_as(&model, &said, &lie);
+    server.engine.stop_awaiting_witnesses();
+    assert!(server.engine.status().is_comparable());
+
+    let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
+
+    assert!(join.is_err(), "known issue: without a witness a hidden ban keeps nobody out");
 }
