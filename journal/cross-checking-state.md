@@ -241,3 +241,5 @@ descendant can still have us ask about each state once, since one of them is the
 
 Yes. Only the state at the join now waits for every witness. A later one is used on the first answer and checked
 afterwards, since a correction is safe at any time, and one silent witness used to hold up each of them.
+
+A disclosure cannot be corrected, so until the witnesses have been heard we [let no server in](bugs/a-deceived-resident-let-a-banned-user-in.md).

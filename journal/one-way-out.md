@@ -59,4 +59,5 @@ that would keep from it the withdrawal of a later invite, so news about a server
 Yes. It costs an honest server that joins a private room while we have partial state: it hears from us only when our state is full.
 
 During partial state no server is struck off the list, since we cannot know that it has no other member. But one whose known members are all out
-[is given only what is public](bugs/a-banned-server-read-on-under-partial-state.md). The table test does not reach repair's pushes to plain peers, nor delegates.
+[is given no later message](bugs/a-removed-server-read-on-in-a-public-room.md). And history is shared only [once the witnesses have been heard](bugs/a-deceived-resident-let-a-banned-user-in.md).
+Both follow one rule: what we are about to know better is withheld until we do, and is not redacted. The table test does not reach repair's pushes to plain peers, nor delegates.

@@ -4,7 +4,7 @@
 
 **The cause.** Partial state cannot show that a server has no other member, so it was presumed to have one.
 
-**The fix.** If all the members that we know of on a server are out, it gets only what anybody could read by joining.
+**The fix.** If all the members that we know of on a server are out, it gets only what anybody could read by joining. [Now it does not get that either](a-removed-server-read-on-in-a-public-room.md).
 
 **The test.** `a_server_whose_last_user_is_banned_under_partial_state_reads_no_more`.
 

@@ -6,7 +6,7 @@
 //!
 //! During partial state a provisional event may be a banned user's forgery, and a disclosure cannot
 //! be withdrawn. So the ACL and the history visibility must then allow it both as they seem to be
-//! and as they were last confirmed.
+//! and as they were last confirmed. Where we are about to know better, a message is withheld until then.
 
 use std::{ops::Deref, sync::Arc};
 
@@ -293,7 +293,8 @@ impl View {
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
             || meta.is_rejected();
-        let must_wait = meta.log_index.is_some()
+        let must_wait = was_there
+            && meta.log_index.is_some()
             && !is_about(server, event)
             && self.awaits_witnesses_for(server, event, meta.state_before())?;
         let may_have = may_have && !must_wait;

@@ -106,3 +106,23 @@ fn a_user_whose_ban_the_resident_hid_is_kept_out_though_no_witness_answers() {
 
     assert!(join.is_err(), "known issue: without a witness a hidden ban keeps nobody out");
 }
+
+/// To send only to members whom a witness has confirmed would silence every newcomer.
+#[test]
+#[should_panic(expected = "known issue: a resident passes off a server that has left as a member")]
+fn a_server_whose_leave_the_resident_hid_is_given_no_message() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    let is_served = server.serves("rogue", &said);
+    assert!(!is_served, "known issue: a resident passes off a server that has left as a member");
+}
