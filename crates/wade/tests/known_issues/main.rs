@@ -88,6 +88,11 @@ known_issues! { reviews:
         => "the state of the old disk is shown as current",
 }
 
+fixed! { liars:
+    a_liar_has_us_let_a_banned_user_in,
+    a_liar_has_us_open_history_to_a_newcomer,
+}
+
 fixed! { stand_ins:
     an_event_counts_that_cites_made_up_power_levels,
 }
@@ -101,10 +106,6 @@ known_issues! { scripted_peers:
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
         => "the room with the keyless event stays partial",
-    a_liar_has_us_let_a_banned_user_in
-        => "the banned user was let in, and their server reads our message",
-    a_liar_has_us_open_history_to_a_newcomer
-        => "the newcomer reads our message from before its join",
     a_silent_room_is_not_joined_again_after_an_empty_disk
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
