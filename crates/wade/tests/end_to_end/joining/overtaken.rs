@@ -1,7 +1,10 @@
 //! The answer to a knock, a rejection or a join is late or lost, and the user and the room agree all
 //! the same.
 
+use std::time::Duration;
+
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::{has_membership, public_room};
 use crate::harness::{Server, Speaks, User, World, escape, eventually};
@@ -221,4 +224,25 @@ async fn a_join_that_overtakes_a_rejection_is_ended_in_the_room() {
 
     assert_eq!(section(&bob, &room).await, None);
     has_membership(&ada, &room, &bob, "leave").await;
+}
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: the invite outlasts a kick that follows an unanswered join"
+)]
+async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), home.user("bob"));
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.lose_answers("/send_join/");
+    assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+    gate.shut_out(home.name());
+    ada.act(&room, "kick", &bob).await.ok();
+    gate.release();
+
+    let is_out = async || section(&bob, &room).await.is_none().then_some(());
+    let ended = timeout(Duration::from_secs(8), eventually("the invite has ended", is_out)).await;
+    ended.expect("known issue: the invite outlasts a kick that follows an unanswered join");
 }
