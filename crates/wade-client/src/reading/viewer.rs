@@ -21,6 +21,8 @@ pub(crate) struct Viewer {
     /// Where the user's member event is in a state.
     slot: Slot,
     joined_until: LogIndex,
+    /// Where the log stood before that was read. A later row may follow a kick or a ban.
+    known_until: LogIndex,
     ignored: IgnoredUsers,
     /// The room has been purged, so the user may not even see what was said while they were in it.
     is_shut_out: bool,
@@ -30,7 +32,8 @@ impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
         let joined_until = view.joined_until(&session.user_id)?;
         let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
-        let mut viewer = Self { joined_until, ..Self::joined(view, session, ignored) };
+        let known_until = view.status().log_end;
+        let mut viewer = Self { joined_until, known_until, ..Self::joined(view, session, ignored) };
         viewer.is_shut_out = joined_until == LogIndex::MIN
             && view.store().purge_of(view.id())? == Some(Purge::AwaitingRestart)
             && viewer.reach()?.is_none();
@@ -43,6 +46,7 @@ impl Viewer {
         Self {
             slot,
             joined_until: LogIndex::MAX,
+            known_until: LogIndex::MAX,
             view: view.clone(),
             session,
             ignored,
@@ -82,7 +86,11 @@ impl Viewer {
         {
             return Ok(false);
         }
-        self.view.user_may_see(&self.session.user_id, self.joined_until, entry)
+        let joined_until = match entry.log_index < self.known_until {
+            true => self.joined_until,
+            false => self.view.joined_until(&self.session.user_id)?,
+        };
+        self.view.user_may_see(&self.session.user_id, joined_until, entry)
     }
 
     /// The event with everything that `unsigned` can say of it.

@@ -126,8 +126,10 @@ fixed! { further_joins:
 known_issues! { audit:
     a_banned_users_message_cuts_off_a_side_branch
         => "the founder's message behind the banned user's is never shown",
-    a_page_that_waits_reads_past_a_kick
-        => "the page that waited has what was said after the kick",
     an_invented_parent_hides_messages_from_a_member_who_left
         => "Alice cannot read what was said while she was joined",
+}
+
+fixed! { reading:
+    a_page_that_waits_reads_past_a_kick,
 }
