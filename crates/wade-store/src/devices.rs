@@ -121,7 +121,7 @@ impl Store {
 
     /// Whether the device that was given `token`, which names `family`, is still logged in.
     pub fn has_device_of(&self, token: TokenHash, family: Option<TokenFamily>) -> Result<bool> {
-        let sql = "SELECT user_id FROM retired_tokens WHERE token_hash = ?1
+        let sql = "SELECT user_id FROM retired_tokens WHERE token_hash IN (?1, ?2)
                    UNION SELECT user_id FROM devices WHERE family = ?2";
         Ok(self.value::<OwnedUserId>(sql, params![token, family])?.is_some())
     }
@@ -145,6 +145,12 @@ impl Batch {
         address: Option<String>,
     ) {
         let (refresh, expiry) = tokens.refresh.unzip();
+        // Two first logins at once have each drawn a family.
+        self.push(
+            "INSERT INTO retired_tokens SELECT family, user_id, device_id, 0 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2 AND family <> ?3 ON CONFLICT DO NOTHING",
+            params![user, device, tokens.family],
+        );
         self.push(
             "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL, ?9)
              ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,

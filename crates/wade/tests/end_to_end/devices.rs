@@ -1,5 +1,6 @@
 //! Managing an account: its devices, its password, its tokens and its end.
 
+use futures_util::future::join_all;
 use hmac::{Hmac, KeyInit, Mac};
 use ruma::{api::federation::openid::get_openid_userinfo::v1 as user_info, serde::Base64};
 use serde_json::{Value, json};
@@ -288,4 +289,18 @@ async fn after_an_old_disk_a_newer_token_is_a_soft_logout_unless_its_device_is_g
     with(&log_in("PHONE").await).post("/logout", json!({})).await.ok();
     log_in("PHONE").await;
     assert_eq!(are_soft(&refreshed).await, [false; 2], "that is another device of the same name");
+}
+
+#[tokio::test]
+async fn a_first_login_that_another_overtakes_is_a_soft_logout() {
+    let server = World::new().wade().await;
+    let (ada, client) = (server.user("ada").await, server.client());
+    for device in ["A", "B", "C", "D", "E"] {
+        let mut login = password(&ada, PASSWORD);
+        login["device_id"] = device.into();
+        for tokens in join_all([(); 4].map(|()| client.post("/login", login.clone()))).await {
+            let answer = whoami(&client.with_token(&tokens.text("access_token"))).await;
+            assert!(answer.status == 200 || answer.body["soft_logout"] == true, "{}", answer.body);
+        }
+    }
 }
