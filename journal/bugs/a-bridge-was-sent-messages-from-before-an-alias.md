@@ -10,4 +10,4 @@ even if the alias had been deleted again.
 **Test.** `after_an_outage_it_is_sent_only_what_was_said_while_a_room_had_its_alias`.
 
 **Cost.** `former_aliases` now has a row for each time that a room has lost an alias. An alias from before the upgrade counts from the room's beginning.
-A room gets its `room_alias_name` just after its first events, so a bridge that follows only that alias is not sent those. It used to get them only if it read late.
+The aliases with which a room is created or upgraded count from its beginning. They are stored just after its first events, so a bridge that is not behind may miss those, as before.

@@ -58,6 +58,11 @@ impl Batch {
         self.push_at_position(sql, params![from, to]);
     }
 
+    /// For a room that has just been made: its aliases count for its first events too.
+    pub fn backdate_aliases_of(&mut self, room: &RoomId) {
+        self.push("UPDATE aliases SET added = 0 WHERE room_id = ?1", params![room]);
+    }
+
     pub fn remove_alias(&mut self, alias: &RoomAliasId) {
         self.push_at_position(
             "INSERT INTO former_aliases SELECT room_id, alias, added, ?2 FROM aliases WHERE alias = ?1",

@@ -53,6 +53,13 @@ pub(crate) struct Location {
     partial_state: Option<bool>,
 }
 
+/// Whether the request that gives a room an alias has also made the room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    New,
+    Old,
+}
+
 /// An alias that is free, and that nobody else can take until this is dropped.
 pub(super) struct Claim<'d> {
     store: &'d Store,
@@ -61,9 +68,12 @@ pub(super) struct Claim<'d> {
 }
 
 impl Claim<'_> {
-    pub(super) async fn give_to(self, room: &RoomId, creator: &UserId) -> Result<()> {
+    pub(super) async fn give_to(self, room: &RoomId, age: Age, creator: &UserId) -> Result<()> {
         let mut batch = Batch::default();
         batch.add_alias(self.alias, room, creator);
+        if age == Age::New {
+            batch.backdate_aliases_of(room);
+        }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 }
@@ -102,10 +112,13 @@ impl Aliases {
     }
 
     /// Makes our aliases for one room lead to another.
-    pub(super) async fn move_all(&self, from: &RoomId, to: &RoomId) -> Result<()> {
+    pub(super) async fn move_all(&self, from: &RoomId, to: &RoomId, age: Age) -> Result<()> {
         let _naming = self.naming.lock().await;
         let mut batch = Batch::default();
         batch.move_aliases(from, to);
+        if age == Age::New {
+            batch.backdate_aliases_of(to);
+        }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
@@ -251,7 +264,7 @@ pub(crate) async fn create(
     }
     // Only now, since that check may wait for the room's state, and a claim holds up all others.
     let claim = aliases.claim(&session, &request.room_alias).await?.ok_or_else(taken)?;
-    claim.give_to(&request.room_id, &session.user_id).await?;
+    claim.give_to(&request.room_id, Age::Old, &session.user_id).await?;
     Ok(create::Response::new())
 }
 

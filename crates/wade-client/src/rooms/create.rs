@@ -22,7 +22,7 @@ use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
 
-use super::{Aliases, Memberships, Successors, content_from, send::check_state};
+use super::{Aliases, Memberships, Successors, aliases::Age, content_from, send::check_state};
 use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and authorized.
@@ -72,7 +72,7 @@ pub(crate) async fn create(
         created => created?,
     };
     if let Some(claim) = claim {
-        claim.give_to(room.id(), &creator).await?;
+        claim.give_to(room.id(), Age::New, &creator).await?;
     }
     if is_published {
         directory.publish(room.id(), &creator).await?;

@@ -21,7 +21,7 @@ use wade_graph::{
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Room, Rooms, View};
 
-use super::{Aliases, Memberships, StateWait, Successors, state_content};
+use super::{Aliases, Memberships, StateWait, Successors, aliases::Age, state_content};
 use crate::session::Session;
 
 /// The state that the new room starts with, besides its power levels.
@@ -67,6 +67,7 @@ pub(crate) async fn upgrade(
     }
     let introduction = memberships.introduction(&user, None).await?;
     let plan = old.read(move |view| upgrade.plan(view, state, predecessor, introduction)).await?;
+    let age = if successor.is_some() { Age::Old } else { Age::New };
     let new = if let Some(new) = successor {
         let create = new.read(|view| view.status().state.event(view, Kind::RoomCreate)).await?;
         if new.version() != version || create.is_none_or(|create| create.sender() != user) {
@@ -91,7 +92,7 @@ pub(crate) async fn upgrade(
         state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
         new
     };
-    aliases.move_all(old.id(), new.id()).await?;
+    aliases.move_all(old.id(), new.id(), age).await?;
     directory.replace_published(old.id(), new.id()).await?;
     successors.carry_over(&user, new.id()).await;
     for closing in plan.closing {

@@ -375,3 +375,27 @@ async fn after_an_outage_it_is_sent_only_what_was_said_while_a_room_had_its_alia
     scene.bridge.receives_event(&scene.ada.say(&room, "Last").await).await;
     assert_eq!(scene.bridge.messages(), ["First", "Second", "Third", "Last"]);
 }
+
+#[tokio::test]
+async fn after_an_outage_it_is_sent_the_beginning_of_a_room_that_was_made_with_its_alias() {
+    let scene = Scene::new("").await;
+    let Scene { bridge, bot, ada, .. } = &scene;
+    let (other, _) = scene.bridged_room().await;
+    bridge.set_failing(true);
+    ada.set_topic(&other, "Held up").await;
+    bridge.fails_once_more().await;
+
+    // Its bot leaves, so only the alias speaks for the second room.
+    let wish = json!({ "room_alias_name": "irc_weir", "preset": "public_chat",
+        "power_level_content_override": { "users": { &ada.id: 150 } } });
+    let first = bot.post("/createRoom", wish).await.text("room_id");
+    ada.join(&first, scene.server.name()).await;
+    bot.post(&format!("/rooms/{first}/leave"), json!({})).await.ok();
+    let upgrade = ada.post(&format!("/rooms/{first}/upgrade"), json!({ "new_version": "12" }));
+    let second = upgrade.await.text("replacement_room");
+    bridge.set_failing(false);
+
+    bridge.receives_event(&ada.say(&second, "Last").await).await;
+    let is_creation = |it: &Value| it["type"] == "m.room.create" && it["room_id"] == *second;
+    assert!(bridge.all("events").iter().any(is_creation));
+}
