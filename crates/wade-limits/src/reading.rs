@@ -42,5 +42,5 @@ pub const SEARCH_MATCHES: usize = 1000;
 pub const SEARCHES_AT_ONCE: usize = 2;
 
 /// The public receipts of one room that a sync, or a round of a bridge's transactions, carries, since
-/// members choose how many there are. Further syncs have the rest. A bridge gets only the newest.
+/// members choose how many there are. Further ones have the rest.
 pub const RECEIPTS_PER_ROOM: u32 = 10_000;

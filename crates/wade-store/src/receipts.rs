@@ -47,20 +47,6 @@ impl Store {
         Ok(self.rows(sql, params![user, room])?.into_iter().map(receipt).collect())
     }
 
-    /// For each room, the newest `limit` public receipts that came after its position.
-    pub fn public_receipts<'r>(
-        &self,
-        rooms: impl IntoIterator<Item = (&'r RoomId, StreamPosition)>,
-        limit: u32,
-    ) -> Result<Vec<Receipt>> {
-        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time
-                   FROM receipts WHERE room_id = ?1 AND is_private = 0 AND position > ?2
-                   ORDER BY position DESC LIMIT ?3";
-        let each = Vec::from_iter(rooms.into_iter().map(|(id, since)| params![id, since, limit]));
-        let rows = self.database.query_each(sql, &each)?;
-        rows.into_iter().map(|row| Row::read(row).map(receipt)).collect()
-    }
-
     /// For each room, the oldest `limit` public receipts that came after `since`, and the others of
     /// the last one's commit. Also gives the earliest position after which a room may have more.
     pub fn page_of_public_receipts<'r>(

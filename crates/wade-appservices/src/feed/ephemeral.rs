@@ -43,9 +43,8 @@ impl Ephemeral {
         rooms_with(Kind::Typing).for_each(|room| self.add_typing(room, step));
 
         let since = changes.since.position;
-        let with_receipts = rooms_with(Kind::Receipts).map(|room| (room, since));
-        let mut receipts = store.public_receipts(with_receipts, RECEIPTS_PER_ROOM)?;
-        receipts.reverse();
+        let (mut receipts, _) =
+            store.page_of_public_receipts(rooms_with(Kind::Receipts), since, RECEIPTS_PER_ROOM)?;
         for (user, _) in users_with(Kind::Receipts) {
             receipts.extend(store.receipts_of(user, since)?.into_iter().filter(|it| it.is_private));
         }
@@ -84,6 +83,15 @@ impl Ephemeral {
             step.push(Section::Transient, raw(&event));
         }
     }
+}
+
+/// Makes `changes` end early enough for one page to have each room's receipts until then.
+pub(super) fn fit_receipts(store: &Store, changes: &mut Changes) -> Result<()> {
+    let rooms = changes.rooms.iter().filter(|(_, it)| it.has(Kind::Receipts)).map(|(id, _)| &**id);
+    let (_, end) =
+        store.page_of_public_receipts(rooms, changes.since.position, RECEIPTS_PER_ROOM)?;
+    changes.until.position = end.into_iter().fold(changes.until.position, Ord::min);
+    Ok(())
 }
 
 /// Each is an event of its own, so that a strict bridge drops no others with a malformed one.

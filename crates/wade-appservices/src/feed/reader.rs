@@ -18,7 +18,7 @@ use super::{
     Sources,
     changes::Changes,
     encryption,
-    ephemeral::Ephemeral,
+    ephemeral::{self, Ephemeral},
     events::{self, Window},
     interest::Interest,
     transaction::Step,
@@ -94,6 +94,7 @@ impl Reader {
             outside = store.outside_memberships(since.position, *until)?;
         }
         if appservice.registration.wants_ephemeral() {
+            ephemeral::fit_receipts(store, &mut changes)?;
             encryption::add_messages((store, appservice), &mut changes, step)?;
         }
         for (user, record) in outside {

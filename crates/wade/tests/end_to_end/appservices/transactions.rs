@@ -391,11 +391,39 @@ async fn after_an_outage_it_is_sent_the_beginning_of_a_room_that_was_made_with_i
     let first = bot.post("/createRoom", wish).await.text("room_id");
     ada.join(&first, scene.server.name()).await;
     bot.post(&format!("/rooms/{first}/leave"), json!({})).await.ok();
-    let upgrade = ada.post(&format!("/rooms/{first}/upgrade"), json!({ "new_version": "12" }));
-    let second = upgrade.await.text("replacement_room");
+    let upgrade =
+        ada.post(&format!("/rooms/{first}/upgrade"), json!({ "new_version": "12" })).await;
+    let second = upgrade.text("replacement_room");
     bridge.set_failing(false);
 
     bridge.receives_event(&ada.say(&second, "Last").await).await;
     let is_creation = |it: &Value| it["type"] == "m.room.create" && it["room_id"] == *second;
     assert!(bridge.all("events").iter().any(is_creation));
+}
+
+/// The room has partial state, in which any user of a member may have a receipt.
+#[tokio::test]
+async fn after_an_outage_it_is_sent_any_number_of_receipts() {
+    let scene = Scene::new("receive_ephemeral: true").await;
+    let Scene { world, server, bridge, bot, .. } = &scene;
+    let ((hub, gate), peer) = tokio::join!(world.gated_wade(), Puppet::new(world));
+    let (olive, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    gate.hold("/state");
+    bot.post(&format!("/join/{room}?via={}", hub.name()), json!({})).await.ok();
+    bridge.set_failing(true);
+    let said = olive.say(&room, "Held up").await;
+    bridge.fails_once_more().await;
+
+    let count = wade_limits::reading::RECEIPTS_PER_ROOM as usize + 1000;
+    let receipt = json!({ "event_ids": [said], "data": { "ts": 1 } });
+    let read = (0..count).map(|it| (format!("@reader{it}:{}", peer.name()), receipt.clone()));
+    let content = json!({ &room: { "m.read": Value::from_iter(read) } });
+    let edus = [json!({ "edu_type": "m.receipt", "content": content })];
+    let body = json!({ "origin": peer.name(), "origin_server_ts": 0, "pdus": [], "edus": edus });
+    peer.put(server.name(), "/_matrix/federation/v1/send/1", body.to_string()).await.ok();
+    bridge.set_failing(false);
+
+    let has_all = async || (bridge.all("ephemeral").len() == count).then_some(());
+    eventually("it has each receipt once", has_all).await;
 }
