@@ -470,3 +470,26 @@ fn nor_is_history_without_a_state_for_a_server_that_had_left() {
 
     assert!(server.serves("far", &said) && !server.serves("far", &secret));
 }
+
+#[test]
+fn a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follow_it() {
+    for leaves in [false, true] {
+        let (mut server, mut model) = among_members();
+        let invented = model.add(message(MALLORY, "Never sent"));
+        let fork = model[&invented].event.prev_events().to_vec();
+        let now = std::mem::replace(&mut model.clock, 0);
+        let lie = model.sign_after(message(MALLORY, "Psst"), &[invented], &[]);
+        let lie = model.adopt(reissued(model.oracle.version, &lie, "depth", json!(0)));
+        model.clock = now;
+        let parents = [fork.clone(), vec![lie.clone()]].concat();
+        let secret = model.add_after(message("@bo:far", "Between us"), &parents, &[]);
+        let change = if leaves { member(FOUNDER, ADA, "leave") } else { visibility("shared") };
+        let change = model.add_after(change, &fork, &[]);
+        let join = model.add_after(member(DEE, DEE, "join"), std::slice::from_ref(&change), &[]);
+        [&change, &join, &lie, &secret].into_iter().for_each(|id| server.push(&model, id));
+
+        assert!(server.is_told_state(&model, &lie, &model[&lie].before, "hub"));
+
+        assert_eq!([ADA, DEE].map(|user| may_read(&server, user, &secret)), [true, false]);
+    }
+}

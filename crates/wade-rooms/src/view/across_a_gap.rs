@@ -6,7 +6,7 @@
 
 use ruma::{ServerName, api::Direction};
 use wade_graph::{
-    Change, Edits, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden,
+    Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden,
 };
 use wade_store::rooms::{Display, LogIndex};
 
@@ -40,10 +40,12 @@ impl View {
 
         let (version, scratch) = (self.version(), &mut Scratch::over(&self.cache));
         // Other servers would refuse these in a cross-check, and we would differ from them for good.
+        // Ours is no better if it is later still, as every change is beside a backdated event.
         let mut too_new = Edits::new();
         for change in ours.diff(self, told, Prefix::ALL)? {
             if let Some(new) = change.new
                 && seems_newer(&*self.event(new.event)?, event)
+                && !self.is_later(change.old, new)?
             {
                 too_new.insert(change.slot, change.old);
             }
@@ -83,6 +85,12 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {
+        let Some(ours) = ours else { return Ok(false) };
+        Ok(cites(self, ours, theirs)?
+            || seems_newer(&*self.event(ours.event)?, &*self.event(theirs.event)?))
     }
 
     /// Whether a moderator on `server` has the power to make all these `changes` openly, so that a lie

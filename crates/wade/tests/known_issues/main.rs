@@ -91,6 +91,7 @@ known_issues! { reviews:
 fixed! { liars:
     a_liar_has_us_let_a_banned_user_in,
     a_liar_has_us_open_history_to_a_newcomer,
+    an_invented_parent_hides_messages_from_a_member_who_left,
 }
 
 fixed! { stand_ins:
@@ -126,8 +127,6 @@ fixed! { further_joins:
 known_issues! { audit:
     a_banned_users_message_cuts_off_a_side_branch
         => "the founder's message behind the banned user's is never shown",
-    an_invented_parent_hides_messages_from_a_member_who_left
-        => "Alice cannot read what was said while she was joined",
 }
 
 fixed! { reading:
