@@ -121,6 +121,7 @@ known_issues! { scripted_peers:
 
 fixed! { further_joins:
     a_join_beside_a_ban_is_not_answered,
+    a_repeated_join_undoes_a_kick,
     a_second_join_waits_for_its_ancestors,
 }
 

@@ -70,6 +70,34 @@ impl Engine {
         Ok(!self.current.is_interim())
     }
 
+    /// If `event` kicks one of our users by one of two such joins, the other would put them back. So
+    /// they are taken to have left. The two cite no member event, and are dated a millisecond apart.
+    pub(crate) fn extend_kick_to_repeated_join(&mut self, event: &Event) -> Result<()> {
+        let user = event.target().filter(|it| it.server_name() == self.identity.server_name);
+        let user = user.filter(|_| event.membership() == Some(Membership::Leave));
+        let Some(user) = user.filter(|&user| user != event.sender()) else { return Ok(()) };
+        let slot = Slot::member(user);
+        let cited = AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot).cloned();
+        let (Some(cited), Some(standing)) =
+            (cited, self.current.state().event(&self.buffer, slot)?)
+        else {
+            return Ok(());
+        };
+        for join in [&cited, &standing] {
+            if join.membership() != Some(Membership::Join)
+                || AuthEvents::load(&self.buffer, &join.auth)?.in_slot(slot).is_some()
+            {
+                return Ok(());
+            }
+        }
+        let [one, other] = [cited, standing].map(|join| u64::from(join.origin_server_ts().0));
+        if one.abs_diff(other) == 1 {
+            self.record_departure(user, MilliSecondsSinceUnixEpoch::now());
+            self.departures.check(user);
+        }
+        Ok(())
+    }
+
     /// Signs `join` again where its parents do not matter, and says whether it did. Only its resident's
     /// word is used that the user has no member event. If they have one, it may be among the missing
     /// ancestors, and a join that does not follow it could be rejected with all that they then say.
