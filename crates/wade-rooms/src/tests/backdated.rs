@@ -2,11 +2,13 @@
 
 use rand::{SeedableRng, rngs::StdRng};
 use ruma::OwnedEventId;
+use serde_json::json;
+use wade_store::{Sqlite, Store};
 
 use super::{
     history_order::backfill,
     latecomers::{ADA, MALLORY, chatter, room},
-    model::{FOUNDER, Model, member, message},
+    model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
 use crate::{Display, LogIndex};
@@ -29,11 +31,16 @@ fn story() -> Story {
     for n in 0..3 {
         backdated.push(model.add_after(message(MALLORY, "Spam"), &backdated[n..], &[]));
     }
-    let join = model.add_after(member(ADA, ADA, "join"), &trunk, &[]);
-    let store = wade_store::Store::new(wade_store::Sqlite::in_memory().unwrap()).unwrap();
-    let mut server = Server::new(&store, "newcomer", &model);
-    server.join(&model, &join);
+    let server = joined(&mut model, &trunk);
     Story { model, server, said, backdated }
+}
+
+fn joined(model: &mut Model, parents: &[OwnedEventId]) -> Server {
+    let join = model.add_after(member(ADA, ADA, "join"), parents, &[]);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", model);
+    server.join(model, &join);
+    server
 }
 
 fn scroll_back(server: &mut Server, model: &Model, seed: u64) {
@@ -102,4 +109,37 @@ fn so_it_is_behind_an_event_that_cannot_be_stored() {
     server.run();
 
     assert_eq!(count_shown(&server, &said), 5);
+}
+
+/// Both come in on a branch that our join does not cite. Bob was invited there.
+#[test]
+fn an_outsider_adds_nothing_to_the_history_of_a_closed_room_but_a_guest_does() {
+    const BOB: &str = "@bob:north";
+    const EVE: &str = "@eve:outside";
+    let mut model = room();
+    let open = model.heads();
+    model.add(member(FOUNDER, ADA, "invite"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let closed = model.heads();
+    chatter(&mut model);
+    let trunk = model.heads();
+    let mut branch = |mut last: Vec<OwnedEventId>, drafts: [_; 4]| {
+        drafts.map(|draft| {
+            last = vec![model.add_after(draft, &last, &[])];
+            last[0].clone()
+        })
+    };
+    let (join, say) = (|user| member(user, user, "join"), |user| message(user, "Hello"));
+    let eves = branch(open, [join(EVE), join(EVE), say(EVE), say(EVE)]);
+    let bobs = branch(closed, [member(FOUNDER, BOB, "invite"), join(BOB), say(BOB), say(BOB)]);
+    let mut server = joined(&mut model, &trunk);
+    for id in [&eves[3], &bobs[3]] {
+        server.push(&model, id);
+        server.fetch_all(&model);
+    }
+
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+
+    assert_eq!([&eves[2..], &bobs[2..]].map(|it| count_shown(&server, it)), [0, 2]);
 }
