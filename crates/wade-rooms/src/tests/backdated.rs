@@ -143,3 +143,77 @@ fn an_outsider_adds_nothing_to_the_history_of_a_closed_room_but_a_guest_does() {
 
     assert_eq!([&eves[2..], &bobs[2..]].map(|it| count_shown(&server, it)), [0, 2]);
 }
+
+/// The walk from a message that was pushed gets below the ban before the lost event is given up.
+#[test]
+fn what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost() {
+    let Story { model, mut server, said, .. } = story();
+    server.push(&model, &said[4]);
+    let lost = model.order[model.number(&said[4]) + 5].clone();
+    let mut history = model.history();
+    history.events.retain(|id| *id != lost);
+    server.store_outliers(&model, history.events.clone());
+    server.engine.backfill(1, &history).unwrap();
+    server.resync(&model);
+
+    for _ in 0..3 {
+        server.engine.pass_lost_history(1).unwrap();
+        server.engine.backfill(1, &history).unwrap();
+        server.run();
+    }
+
+    assert_eq!(count_shown(&server, &said), 5);
+    assert!(!server.engine.pass_lost_history(1).unwrap());
+}
+
+#[test]
+fn a_banned_users_message_does_not_cut_off_the_branch_behind_it() {
+    for is_cited_first in [false, true] {
+        let mut model = room();
+        let fork = model.heads();
+        chatter(&mut model);
+        let trunk = model.heads();
+        let beside = [model.add_after(message(FOUNDER, "Beside"), &fork, &[])];
+        let reply = model.add_after(message(MALLORY, "Quite so"), &beside, &[]);
+        let mut server = joined(&mut model, &trunk);
+        server.resync(&model);
+        let join = Vec::from_iter(model.order.last().cloned());
+        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &join, &[]);
+        server.push(&model, &ban);
+        let merge = model.add_after(message(FOUNDER, "Together"), &[ban, reply.clone()], &[]);
+
+        server.push(&model, &merge);
+        if is_cited_first {
+            server.supply_state(&model, &merge);
+        }
+        server.offer(model[&reply].event.clone(), crate::Arrival::Fetched).unwrap();
+        server.supply_state(&model, &reply);
+        scroll_back(&mut server, &model, 0);
+
+        assert_eq!(count_shown(&server, &beside), 1, "{is_cited_first}");
+    }
+}
+
+#[test]
+fn an_early_scroll_does_not_hide_a_user_who_joined_on_a_side_branch() {
+    const BOB: &str = "@bob:north";
+    let mut model = room();
+    chatter(&mut model);
+    let fork = model.heads();
+    chatter(&mut model);
+    let trunk = model.heads();
+    let join = [model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+    let first = [model.add_after(message(BOB, "First"), &join, &[])];
+    let second = model.add_after(message(BOB, "Second"), &first, &[]);
+    let mut server = joined(&mut model, &trunk);
+    server.push(&model, &second);
+    server.fetch_all(&model);
+    server.supply_state(&model, model.order.last().unwrap());
+    server.store_outliers(&model, first.clone());
+    let page = crate::History { events: first.to_vec(), ..Default::default() };
+    assert_eq!(server.engine.backfill(1, &page).unwrap().added, 1);
+
+    server.resync(&model);
+
+    assert_eq!(count_shown(&server, &first), 1);
+}

@@ -298,9 +298,15 @@ impl Engine {
             let is_allowed = self.authorize_backfilled(&mut auth, &event)? == BackfillVerdict::Good;
             let provisional = self.buffer.meta(row.event)?.provisional;
             // A peer may have disowned it, and the same estimate as before does not overrule that.
+            // But if its sender joined beside our join, the states that show it may have come since.
+            let has_joined_beside = is_allowed
+                && row.display == Display::Hidden
+                && event.state_key().is_none()
+                && auth.has_all_members
+                && !auth.lineage.has_join(&self.buffer, Slot::member(event.sender()))?;
             let is_better = provisional
                 .is_some_and(|it| it.auth_result.verdict == Verdict::Rejected)
-                || (before.is_some() || self.supplied.was_corrected())
+                || (before.is_some() || has_joined_beside || self.supplied.was_corrected())
                     && !self.unproven.unlisted.contains(&row.event)
                     && (is_backfilled(log_index)
                         || self.came_as_news(&event, log_index.participation())?);

@@ -1,6 +1,6 @@
 //! Adding an event to the graph: it is authorized, gets a row in the log, and may become a head.
 
-use wade_graph::{Event, Membership};
+use wade_graph::{Event, Graph, Membership};
 use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
 
 use super::{
@@ -79,8 +79,8 @@ impl Engine {
         if (below_join || self.is_boundary_event(event))
             && !self.is_join_parent(event)
             && self.parents(mode, event)?.is_none()
-            // An outsider's event would lead backfill to its own backdated join.
-            && (!soft_fails || self.lets_in(mode, self.current.state(), event)?)
+            // An outsider's event would lead backfill to its own backdated join, so something must follow it.
+            && (!soft_fails || self.heads.behind().contains(&event.hash()) || self.lets_in(mode, self.current.state(), event)?)
         {
             self.widen_gap(event)?;
         }
@@ -215,8 +215,29 @@ impl Engine {
         Ok(predecessors)
     }
 
+    /// An outsider's old event leads backfill to its parents once an event that counts follows it.
+    fn widen_gap_behind_outsiders(&mut self, predecessors: &Predecessors) -> Result<()> {
+        for &hash in &predecessors.all {
+            if let Some((index, meta)) = self.buffer.find_meta_of(hash)?
+                && meta.below_join
+                && meta.supplied_state.is_some()
+                && self
+                    .row_of(index)?
+                    .is_some_and(|row| row.display == Display::Hidden && !row.state.is_partial())
+                && let event = self.buffer.event(index)?
+                && !self.lets_in(self.mode(), self.current.state(), &event)?
+            {
+                self.widen_gap(&event)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let predecessors = self.supersede_predecessors(event)?;
+        if !predecessors.not_in_graph.is_empty() {
+            self.widen_gap_behind_outsiders(&predecessors)?;
+        }
         if self.heads.behind().contains(&event.hash()) {
             self.heads.pass_over(&predecessors);
         } else {
