@@ -126,8 +126,6 @@ fixed! { further_joins:
 }
 
 known_issues! { audit:
-    a_banned_users_message_cuts_off_a_side_branch
-        => "the founder's message behind the banned user's is never shown",
 }
 
 fixed! { reading:
