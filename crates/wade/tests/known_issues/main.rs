@@ -131,3 +131,10 @@ known_issues! { audit:
 fixed! { reading:
     a_page_that_waits_reads_past_a_kick,
 }
+
+known_issues! { backlogs:
+    a_scroll_passes_a_gap_that_is_being_filled
+        => "the scroll has passed the backlog",
+    a_send_after_a_restart_waits_for_a_plain_peers_backlog
+        => "the first send waited for the backlog",
+}

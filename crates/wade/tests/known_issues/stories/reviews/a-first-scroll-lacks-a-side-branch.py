@@ -3,9 +3,9 @@
 A message from beside the join reaches the plain resident just after that. It is one of its heads, which `make_join` would show.
 """
 
-from _plain import PlainRoom
+from _plain import PlainRoom, scroll
 from case import expect, run
-from events import MESSAGE, escape, event_id, make_event, now
+from events import MESSAGE, event_id, make_event
 from world import need, succeeded, until
 
 
@@ -17,34 +17,23 @@ async def story(world):
     for text in ("One", "Two", "Three"):
         room.say(hub, text)
 
-    def backfill(request, _):
-        parents = hub._serve_parents(request, {"latest_events": request.query.getall("v"), "earliest_events": [], "limit": 100})
-        named = [hub.events[it] for it in request.query.getall("v") if it in hub.events]
-        return {"origin": hub.name, "origin_server_ts": now(), "pdus": named + parents["events"][::-1]}
-
     def make_join(*call):
         offer = room.make_join(*call)
         offer["event"]["prev_events"].append(event_id(beside))
         return offer
 
-    async def scroll():
-        seen, query = [], ""
-        while (page := await alice.must("GET", f"/rooms/{escape(room.id)}/messages?dir=b&limit=100{query}")).get("end"):
-            seen, query = seen + page["chunk"], f"&from={escape(page['end'])}"
-        return [event["content"].get("body") for event in seen + page["chunk"]]
-
     async def is_shown():
-        return "Beside" in await scroll()
+        return "Beside" in await scroll(alice, room.id)
 
     def state_ids(*_):
         ids = [event_id(event) for event in room.history[:depth - 1]]
         return {"pdu_ids": ids, "auth_chain_ids": ids}
 
-    room.route("backfill", backfill)
+    room.route("backfill", room.backfill)
     room.route("state_ids", state_ids)
     succeeded(await alice.try_join(room.id, hub.name), "the join")
     room.route("make_join", make_join)
-    first = await scroll()
+    first = await scroll(alice, room.id)
     need("One" in first, "the scroll lacks the join's ancestors")
 
     merge = make_event(hub.key, room.id, hub.user, MESSAGE, {"body": "Merge"}, [event_id(room.history[-1]), event_id(beside)],
