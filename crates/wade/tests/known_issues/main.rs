@@ -125,9 +125,6 @@ fixed! { further_joins:
     a_second_join_waits_for_its_ancestors,
 }
 
-known_issues! { audit:
-}
-
 fixed! { reading:
     a_page_that_waits_reads_past_a_kick,
 }
