@@ -1,20 +1,16 @@
-# A second user's join waited, and failed with 503
+# A second user's join lost, and failed with 503
 
-**How it showed.** While the state was partial, a second user joined through a server that the first had not named, and whose latest events were slow to come.
-The join got 503 after 30 s. So it did if those events came in time and the join then lost to a ban.
+**How it showed.** While the state was partial, a second user joined through a server that the first had not named. The join's ancestors came, and it lost to a ban.
+The user got 503 after 30 s, and not a refusal.
 
-**The cause.** Such a resident's word [does not make the join a head](another-users-resident-silenced-us.md), so it waited for its ancestors. And we looked only once,
-after 0.7 s, at whether it had lost.
+**The cause.** We looked only once, after 0.7 s, at whether the join had lost.
 
-**The fix.** We look every 0.7 s. And if the room is public and the join cites no member event, we sign it again on our own heads, with the auth events that our first resident
-gave. The stranger's parents are then behind nothing that we send. It could hide a ban from us, as it could with true parents, and full state rejects both joins.
+**The fix.** We look every 0.7 s.
 
-A kick that cites one of the two joins would lose to the other. If that other is the one in our state, we sign the user's leave.
+**The test.** The story `a_join_beside_a_ban_is_not_answered`.
 
-A user who has a member event still waits. That may be an invite or an unban among the missing ancestors. A join that did not follow it would be rejected, with all that they
-then said. A restricted join needs the resident's signature, and waits too.
+## What failed
 
-**The tests.** `so_does_a_newcomer_whose_resident_the_first_user_did_not_name`, and the stories `a_second_join_waits_for_its_ancestors`, `a_repeated_join_undoes_a_kick` and `a_join_beside_a_ban_is_not_answered`.
-
-**The cost.** Such a user has two join events in the room. A kick that follows only the one in our state is undone when the other is merged, as by any join that crosses a kick in a public room.
-A ban is not.
+Such a join still waits for its ancestors, since that resident's word [does not make it a head](another-users-resident-silenced-us.md). We tried signing a newcomer's join to a
+public room again, on our own heads. That ended the wait, but the user then had two joins, and a kick that followed only one of them was undone by the other. Signing the
+user's leave mended that for one of the two orders only. An undone kick is worse than a wait, so we took it out.

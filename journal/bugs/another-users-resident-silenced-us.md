@@ -7,7 +7,7 @@ the first user's messages got IDs and reached nobody.
 any resident. All our events followed it, and nobody could tell the state before it.
 
 **The fix.** Only the resident of our first join, and the other servers that its user named, are taken at their word. Through any other the join waits
-for its ancestors, as every event does, or is [signed again on our own heads](a-second-users-join-waited-and-failed.md).
+for its ancestors, as every event does.
 
 **The test.** `another_users_resident_cannot_hang_our_messages_on_an_invented_parent`.
 

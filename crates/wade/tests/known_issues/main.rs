@@ -107,6 +107,8 @@ known_issues! { scripted_peers:
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
         => "the room with the keyless event stays partial",
+    a_second_join_waits_for_its_ancestors
+        => "the second join waited for its ancestors",
     a_silent_room_is_not_joined_again_after_an_empty_disk
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
@@ -115,14 +117,10 @@ known_issues! { scripted_peers:
         => "a stranger's receipts cost far more than reading them",
     an_invented_parent_stops_a_scroll
         => "the scroll stands still at the invented parent",
-    an_invited_users_second_join_waits_for_its_ancestors
-        => "the invited user's join waited for its ancestors",
 }
 
 fixed! { further_joins:
     a_join_beside_a_ban_is_not_answered,
-    a_repeated_join_undoes_a_kick,
-    a_second_join_waits_for_its_ancestors,
 }
 
 fixed! { reading:

@@ -60,9 +60,6 @@ impl Engine {
         }
         self.stop_limiting_readers(event.index, auth_result.before)?;
         let is_shown = verdict == Verdict::Accepted && !soft_fails;
-        if is_shown {
-            self.extend_kick_to_repeated_join(event)?;
-        }
         let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event, display)?;
         if display == Display::Live {

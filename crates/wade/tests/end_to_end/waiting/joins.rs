@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::{
     harness::{Puppet, Speaks, World, eventually},
-    joining::{converge, has_membership, is_partial, public_room},
+    joining::{converge, is_partial, public_room},
 };
 
 /// Well below the timeouts of requests, and well above what a busy machine needs.
@@ -130,39 +130,6 @@ async fn a_second_user_joins_and_speaks_before_the_ancestors_of_their_join_have_
     converge(&cleo, &ada, &room).await;
     let has = async |event: &str| (bob.event(&room, event).await.status == 200).then_some(());
     eventually("what was missed has come", async || has(&missed).await.and(has(&said).await)).await;
-}
-
-#[tokio::test]
-async fn so_does_a_newcomer_whose_resident_the_first_user_did_not_name() {
-    let world = World::new();
-    let ((hub, gate), (other, other_gate), (mut home, home_gate)) = tokio::join!(
-        world.gated(Speaks::PlainMatrix),
-        world.gated(Speaks::PlainMatrix),
-        world.gated_wade()
-    );
-    let ((ada, room), bob, cleo, dan) =
-        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"), other.user("dan"));
-    dan.join(&room, hub.name()).await;
-    converge(&dan, &ada, &room).await;
-    let gates = [&gate, &other_gate];
-    gates.into_iter().for_each(|gate| gate.hold("/state"));
-    bob.join(&room, hub.name()).await;
-    home_gate.hold("/v1/send/");
-    for request in ["/event", "/get_missing_events/", "/backfill/"] {
-        gates.into_iter().for_each(|gate| gate.hold(request));
-    }
-    gate.hold("/make_join/");
-    dan.say(&room, "Meanwhile").await;
-
-    without_a_timeout(cleo.join(&room, other.name())).await;
-    ada.sees(&room, &without_a_timeout(cleo.say(&room, "Hello")).await).await;
-    assert!(is_partial(&cleo, &room).await);
-    cleo.leave(&room).await;
-
-    home.crash_and_restart().await;
-    [&gate, &other_gate, &home_gate].into_iter().for_each(|gate| gate.release());
-    converge(&bob, &ada, &room).await;
-    has_membership(&ada, &room, &cleo, "leave").await;
 }
 
 #[tokio::test]
