@@ -8,13 +8,21 @@ missed a stricter history visibility, and gave a newcomer what was said under it
 **The fix.** After a join, a room *awaits its witnesses* until each has been heard on the state, or the history has settled it, and for two minutes at most. That is on disk. Meanwhile:
 
 - No new server is let in. Its `make_join` or `send_join` has the witnesses asked at once, plain ones too, and waits 2 s for them. Then it gets the 404 of a server that is still joining.
+  A mere member that is being heard gives way to the witnesses then, and after 30 s in any case. After half a second the resident is asked for the history too, if that is short.
 - A message goes only to the servers that had a member when it was sent. From the others it is withheld, not redacted, and repair looks at it again.
+  A `/backfill` whose page would lack one is refused as under partial state, which means "not yet".
+
+The first version had three holes. One silent member kept the room closed for 90 s, since servers are heard one at a time. So did a silent witness where the history was short.
+And a later server took the messages that a page lacked for lost, and in the end stored them before the room's first events.
 
 **The tests.** `a_plain_witness_is_heard_before_we_let_in_a_user_whose_ban_the_resident_hid`, `no_server_is_let_in_while_a_witness_is_silent_though_we_restart` and
-`no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard`.
+`no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard`. For the holes, `a_silent_member_does_not_keep_the_witness_from_being_heard`,
+`a_short_history_stands_in_for_a_silent_witness` and `a_later_server_is_given_no_page_that_lacks_what_awaits_the_witnesses`.
 
-**The cost.** If a witness is silent, or is dead in a room whose history is too long to fetch, we are no resident for two minutes after our state is full. A restart within them begins them again.
-With a plain witness, later servers get no history from us for 30 s, unless one asks to join.
+**The cost.** If a witness is dead, silent or will not tell the state, and the history is too long to fetch or is not served, joins through us get 404 for two minutes after our state is full
+(`a_dead_witness_keeps_a_new_room_closed`). Later servers get no history from us for as long, and a restart begins the two minutes again. A witness that needs over 2 s costs a joiner a try.
+With a plain witness that answers, later servers get no history for 30 s, or for a minute beside a silent member, unless a server asks to join.
+Repair visits eight peers in a round, so among 100 plain peers a member that only seemed to be out got its withheld messages 90 s after full state in two runs, and not within 130 s in a third.
 
 **What is left.** After the two minutes the lie stands, until a witness is heard. And a liar can pass off a server that has left as a member, which is then sent what is said. Only
 silence until the witnesses are heard would prevent that, and the liar is sent those messages itself.

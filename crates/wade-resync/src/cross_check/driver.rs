@@ -1,6 +1,7 @@
 //! Connects one room's machine to the room, the clock and the network.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use futures_util::future::OptionFuture;
 use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::{Notify, mpsc, watch},
     time,
 };
 use wade_keys::Witnesses;
@@ -23,7 +24,7 @@ use wade_tasks::spawn_worker;
 use super::{
     MAX_DISPUTES, by_history,
     comparison::Hearing,
-    machine::{Candidate, Effect, Machine, Role},
+    machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
 };
 use crate::peer_client::PeerClients;
 
@@ -35,11 +36,14 @@ const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
 /// How long a room [awaits its witnesses](wade_rooms::Status::awaits_witnesses) at most. Some are
 /// dead for good, and must not keep it closed.
 const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
+/// How long the witnesses have to themselves when somebody waits, before the history is tried too.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(super) struct Handle {
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
+    try_history: Arc<Notify>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
 
@@ -50,6 +54,7 @@ impl Handle {
 
     pub(super) fn hurry(&self) {
         self.is_hurried.store(true, Relaxed);
+        self.try_history.notify_one();
         self.wake();
     }
 
@@ -74,9 +79,16 @@ pub(super) struct Driver {
 impl Driver {
     pub(super) fn spawn(us: OwnedServerName, room: Room, peer_clients: PeerClients) -> Handle {
         let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
-        let is_hurried = Arc::<AtomicBool>::default();
-        let handle =
-            Handle { news: news.clone(), is_hurried: is_hurried.clone(), disputes: sender };
+        let (is_hurried, try_history) = <(Arc<AtomicBool>, Arc<Notify>)>::default();
+        let history =
+            try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
+        spawn_worker("history in a hurry", history);
+        let handle = Handle {
+            news: news.clone(),
+            is_hurried: is_hurried.clone(),
+            try_history,
+            disputes: sender,
+        };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
         let (machine, forgeries, out_since) = Default::default();
         let mut driver = Self {
@@ -139,7 +151,31 @@ impl Driver {
             self.machine.hurry();
         }
 
-        let alarm = match self.machine.poll(Instant::now(), &candidates) {
+        let effect = self.machine.poll(Instant::now(), &candidates);
+        let may_hold_up_a_witness = status.awaits_witnesses
+            && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
+            && self.machine.next_witness(&candidates).is_some();
+        if !may_hold_up_a_witness {
+            return self.carry_out(effect, &candidates).await;
+        }
+        // A stranger that is cut short has not been heard, and so has its turn again.
+        let (news, is_hurried) = (self.news.clone(), self.is_hurried.clone());
+        let is_awaited = time::timeout(PLAIN_PEERS_WAIT, async {
+            while !is_hurried.load(Relaxed) {
+                news.notified().await;
+            }
+        });
+        tokio::select! {
+            biased;
+            outcome = self.carry_out(effect, &candidates) => return outcome,
+            _ = is_awaited => {}
+        }
+        self.machine.hurry();
+        Ok(())
+    }
+
+    async fn carry_out(&mut self, effect: Effect, candidates: &[Candidate]) -> Result<()> {
+        let alarm = match effect {
             Effect::Hear(witness, events) => {
                 let findings = self.hearing(&witness).about(&events).await;
                 self.machine.heard(&witness, &events, &findings.answered);
@@ -148,7 +184,7 @@ impl Driver {
                 }
                 if findings.is_unresolved {
                     self.machine.left_unresolved(&events);
-                    self.settle_by_history(&candidates).await?;
+                    self.settle_by_history(candidates).await?;
                 }
                 return Ok(());
             }
@@ -156,11 +192,11 @@ impl Driver {
                 let findings = self.hearing(&peer).about_all().await;
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
                 if findings.is_unresolved {
-                    self.settle_by_history(&candidates).await?;
+                    self.settle_by_history(candidates).await?;
                 }
                 return Ok(());
             }
-            Effect::SettleByHistory => return self.settle_by_history(&candidates).await,
+            Effect::SettleByHistory => return self.settle_by_history(candidates).await,
             Effect::MarkChecked(events) => {
                 let count = events.len();
                 self.room.mark_checked(events).await?;
@@ -210,12 +246,39 @@ impl Driver {
 
 /// It runs beside the driver, which one silent witness can keep busy for longer.
 async fn limit_waits_for_witnesses(room: Room) {
+    let mut status = room.watch();
+    while until_overdue(&mut status, |status| status.awaits_witnesses).await.is_some() {
+        tracing::info!(room = %room.id(), "it goes on without the witnesses that have not been heard");
+        room.stop_awaiting_witnesses().await.ok();
+    }
+}
+
+/// Returns when one wait has lasted for [`AWAIT_WITNESSES`], or with `None` if the room is gone.
+pub(super) async fn until_overdue<S>(
+    status: &mut watch::Receiver<S>,
+    awaits: fn(&S) -> bool,
+) -> Option<()> {
     loop {
-        room.until(|status| status.awaits_witnesses).await;
-        let heard = room.until(|status| !status.awaits_witnesses);
-        if time::timeout(AWAIT_WITNESSES, heard).await.is_err() {
-            tracing::info!(room = %room.id(), "it goes on without the witnesses that have not been heard");
-            room.stop_awaiting_witnesses().await.ok();
+        status.wait_for(awaits).await.ok()?;
+        match time::timeout(AWAIT_WITNESSES, status.wait_for(|it| !awaits(it))).await {
+            Ok(heard) => drop(heard.ok()?),
+            Err(_) => return Some(()),
+        }
+    }
+}
+
+/// This too runs beside the driver. It asks only the state sources, which have just answered us.
+async fn try_history_in_a_hurry(room: Room, peer_clients: PeerClients, hurry: Arc<Notify>) {
+    loop {
+        hurry.notified().await;
+        if time::timeout(HEAD_START, room.until(|status| !status.awaits_witnesses)).await.is_ok() {
+            continue;
+        }
+        let sources = BTreeSet::from_iter(room.status().unchecked.values().cloned());
+        if let Err(error) =
+            by_history::derive_supplied_states(&peer_clients, &room, sources.iter()).await
+        {
+            tracing::warn!(room = %room.id(), "its state cannot be checked: {error}");
         }
     }
 }

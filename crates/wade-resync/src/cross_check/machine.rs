@@ -136,8 +136,8 @@ impl Machine {
         candidates.iter().any(|witness| self.cases.values().any(|case| case.awaits(witness)))
     }
 
-    /// Each witness that has not failed lately, and then the history in place of the others.
-    fn next_in_a_hurry(&mut self, candidates: &[Candidate]) -> Option<Effect> {
+    /// The hearing of a witness that has yet to have its say, and has not failed lately.
+    pub(super) fn next_witness(&self, candidates: &[Candidate]) -> Option<Effect> {
         for witness in candidates {
             let open = |case: &Case| case.awaits(witness) && !case.failed.contains(witness);
             let events = self.cases.iter().filter_map(|(&event, case)| open(case).then_some(event));
@@ -145,6 +145,14 @@ impl Machine {
             if !events.is_empty() {
                 return Some(Effect::Hear(witness.clone(), events));
             }
+        }
+        None
+    }
+
+    /// Each witness that has not failed lately, and then the history in place of the others.
+    fn next_in_a_hurry(&mut self, candidates: &[Candidate]) -> Option<Effect> {
+        if let Some(hearing) = self.next_witness(candidates) {
+            return Some(hearing);
         }
         self.is_hurried = false;
         self.awaits_a_witness(candidates).then_some(Effect::SettleByHistory)

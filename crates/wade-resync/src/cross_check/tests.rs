@@ -6,8 +6,10 @@ use std::{
 };
 
 use ruma::OwnedServerName;
+use tokio::{sync::watch, time};
 use wade_graph::EventIndex;
 
+use super::driver::until_overdue;
 use super::machine::{
     BACKOFF, Candidate, Effect, Machine, PLAIN_PEERS_WAIT,
     Role::{self, Listed, Sender, Vouched},
@@ -205,4 +207,20 @@ fn the_history_is_sought_if_a_witness_cannot_answer_but_no_sooner_than_plain_pee
     let mut room = Room::new(&["hub"], vec![wade("dead", Vouched), wade("deceived", Sender)]);
     room.run(Duration::from_mins(2), |server| server == "deceived");
     assert!(room.histories_sought[0] >= PLAIN_PEERS_WAIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_wait_for_witnesses_ends_after_two_minutes_however_busy_the_room() {
+    let ((room, mut status), start) = (watch::channel(true), time::Instant::now());
+    tokio::spawn(async move {
+        // The first wait ends by itself at 100 s, and the second begins at 200 s.
+        for second in 1..1000 {
+            time::sleep_until(start + Duration::from_secs(second)).await;
+            room.send_replace(!(100..200).contains(&second));
+        }
+    });
+
+    assert_eq!(until_overdue(&mut status, |&awaits| awaits).await, Some(()));
+
+    assert_eq!(start.elapsed().as_secs(), 320);
 }

@@ -293,10 +293,7 @@ impl View {
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
             || meta.is_rejected();
-        let must_wait = was_there
-            && meta.log_index.is_some()
-            && !is_about(server, event)
-            && self.awaits_witnesses_for(server, event, meta.state_before())?;
+        let must_wait = was_there && self.is_kept_until_witnesses_are_heard(server, event)?;
         let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
@@ -310,6 +307,19 @@ impl View {
         } else {
             Share::Nothing
         })
+    }
+
+    /// Whether `server` must ask for `event` again once the room no longer
+    /// [awaits witnesses](Status::awaits_witnesses).
+    pub fn is_kept_until_witnesses_are_heard(
+        &self,
+        server: &ServerName,
+        event: &Event,
+    ) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        Ok(meta.log_index.is_some()
+            && !is_about(server, event)
+            && self.awaits_witnesses_for(server, event, meta.state_before())?)
     }
 
     /// Whether `event` is a message that only its history visibility could open to `server`, while

@@ -94,6 +94,11 @@ fixed! { liars:
     an_invented_parent_hides_messages_from_a_member_who_left,
 }
 
+known_issues! { witnesses:
+    a_dead_witness_keeps_a_new_room_closed
+        => "the invited user is turned away",
+}
+
 fixed! { stand_ins:
     an_event_counts_that_cites_made_up_power_levels,
 }

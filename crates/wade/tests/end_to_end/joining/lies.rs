@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use futures_util::future::join_all;
+use ruma::api::federation::backfill::get_backfill::v1 as backfill;
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
@@ -119,6 +120,8 @@ async fn a_hidden_ban_of_a_stranger() -> (Scene, Server, User) {
 async fn a_plain_witness_is_heard_before_we_let_in_a_user_whose_ban_the_resident_hid() {
     let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
     let Scene { hub, newcomer, room, bob, .. } = &scene;
+    // Or the history might correct the state before the witness does.
+    scene.liar.forbid(&["/backfill/"]);
     bob.join(room, hub.name()).await;
     newcomer.logs("the room has full state").await;
 
@@ -133,11 +136,87 @@ async fn a_plain_witness_is_heard_before_we_let_in_a_user_whose_ban_the_resident
 async fn no_server_is_let_in_while_a_witness_is_silent_though_we_restart() {
     let (mut scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;
     scene.witness.hold("/state");
+    scene.liar.forbid(&["/backfill/"]);
     scene.bob.join(&scene.room, scene.hub.name()).await;
     scene.newcomer.logs("the room has full state").await;
     scene.newcomer.crash_and_restart().await;
 
     assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
+}
+
+/// On a busy machine the first try can end before the witnesses are heard.
+async fn joins_soon(user: &User, room: &str, through: &Server) {
+    for _ in 0..4 {
+        if user.try_join(room, through.name()).await.status == 200 {
+            return;
+        }
+    }
+    panic!("the room stays closed");
+}
+
+#[tokio::test]
+async fn a_silent_member_does_not_keep_the_witness_from_being_heard() {
+    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
+    let Scene { world, hub, liar, newcomer, room, bob, cleo, .. } = &scene;
+    let (hung, silence) = world.gated_wade().await;
+    let dan = hung.user("dan").await;
+    dan.join(room, scene.honest.name()).await;
+    has_membership(&scene.ada, room, &dan, "join").await;
+    cleo.sees(room, &scene.ada.say(room, "Welcome").await).await;
+    liar.forbid(&["/backfill/"]);
+    liar.hold("/state");
+    scene.witness.hold("/state");
+    silence.hold("/state");
+    bob.join(room, hub.name()).await;
+    has_membership(&dan, room, bob, "join").await;
+    bob.sees(room, &dan.say(room, "Hello").await).await;
+    liar.stop_holding("/state");
+    newcomer.logs("the room has full state").await;
+    silence.is_asked("/state_ids/").await;
+    scene.witness.release();
+
+    joins_soon(&outside.user("gus").await, room, newcomer).await;
+
+    assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_short_history_stands_in_for_a_silent_witness() {
+    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
+    let Scene { hub, newcomer, room, bob, .. } = &scene;
+    scene.witness.hold("/state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+
+    joins_soon(&outside.user("gus").await, room, newcomer).await;
+
+    eve.try_join(room, newcomer.name()).await.refused(403, "M_FORBIDDEN");
+}
+
+/// A page with a hole would have the later server take the message for lost.
+#[tokio::test]
+async fn a_later_server_is_given_no_page_that_lacks_what_awaits_the_witnesses() {
+    let (scene, ..) = a_hidden_ban_of_a_stranger().await;
+    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, .. } = &scene;
+    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    witness.hold("/state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+    let said = bob.say(room, "Early").await;
+    ada.sees(room, &said).await;
+    let later = Puppet::new(world).await;
+    later.join(room, hub.name()).await;
+    bob.sees(room, &ada.say(room, "Welcome").await).await;
+    let page = || {
+        let from = vec![said.parse().unwrap()];
+        later.ask(newcomer.name(), backfill::Request::new(room.parse().unwrap(), from, 10u8.into()))
+    };
+
+    page().await.refused(403, "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE");
+
+    witness.release();
+    newcomer.logs(CORRECTED).await;
+    eventually("the page is served", async || (page().await.status == 200).then_some(())).await;
 }
 
 /// Cleo moderates. The hub hides a member, and may tell a further `lie`.
