@@ -7,14 +7,13 @@ and backfill also showed the whole chain of new messages that it cited. An outsi
 
 **The fix.** An old message is noted unless backfill has shown it to be an ancestor of our join, which nobody can become afterwards. A noted message is hidden if the full state at
 our join bans its sender, or has closed the room to a sender whom it lacks and whom nobody has let in (`backfill/backdated.rs`). It is shown after all if it proves to be an ancestor. So ancestry is now followed through an event that cannot be stored,
-and from the state events at which backfill resumes after a lost one. At first a side branch could lead below the ban before a lost event was given up, and then its user's true messages
-stayed hidden. So backfill also resumes at the bans, whose ancestors are as old as they claim.
+and from the state events at which backfill resumes after a lost one. At first this [hid true messages too](true-messages-were-taken-for-backdated.md).
 
 **Tests.** `what_a_banned_user_backdates_under_partial_state_is_not_in_the_history`, `what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_first`,
 `so_it_is_behind_an_event_that_cannot_be_stored`, `what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost`, `an_outsider_adds_nothing_to_the_history_of_a_closed_room_but_a_guest_does`.
 
 **The cost.** New fields of the room, which are empty in older databases. Such a message is shown until the state is full. An honest message of a user who was then banned, or whose join crossed the closing, is hidden
-if our join does not descend from it, or if backfill cannot see that it does.
+if our join does not descend from it, for as long as the current state keeps its sender out.
 
 **What is left.** The rule goes by the state at our join. A later ban would also hide what its user had honestly said beside the join, and a user who has merely left is owed their messages.
 A message that does not claim to be older than our join is news, and stays as on Synapse. Backdated changes of state are still shown in history, though they do not count.

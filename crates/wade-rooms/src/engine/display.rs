@@ -30,9 +30,8 @@ impl Engine {
         let (meta, row) = (self.buffer.meta(event.index)?, self.row_of(event.index)?);
         let is_shown = row.is_some_and(|row| row.display != Display::Hidden);
         let full_verdict = meta.under_full_state.map(|it| it.verdict);
-        Ok(match (full_verdict, finding) {
+        let is_allowed = match (full_verdict, finding) {
             (Some(Verdict::Rejected), _) => false,
-            _ if self.is_backdated(event.index)? => false,
             // That has looked at its auth events anew, which may have been cleared since it failed them.
             (None, Finding::Exact { is_allowed }) => is_allowed,
             _ if meta.fails_auth_events => false,
@@ -59,7 +58,11 @@ impl Engine {
                     && !self.is_left_to_backfill(event, &meta)?
                     && !self.has_expired(event)?
             }
-        })
+        };
+        if matches!(finding, Finding::Exact { is_allowed: false }) {
+            self.forget_held_back(event);
+        }
+        Ok(is_allowed && !self.holds_back(event)?)
     }
 
     /// Withdraws or reinstates `event`, if it has a row that says otherwise than it should.

@@ -151,6 +151,7 @@ pub(crate) struct Engine {
     gaps: Gaps,
     /// See [`backfill::backdated`].
     unanchored: Flags,
+    backdated: Saved<backfill::backdated::Backdated>,
 
     // Sending.
     announced: Announced,
@@ -211,6 +212,7 @@ impl Engine {
             seals: Saved::load(&cache, "seals")?,
             gaps: Gaps::load(&cache, log.participation())?,
             unanchored: Flags::named("no known ancestor"),
+            backdated: Saved::load(&cache, "backdated")?,
             announced: Announced::load(&cache, state, &identity.server_name)?,
             outbox,
             transactions: Transactions::default(),
@@ -246,7 +248,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, unanchored,
+            exits, unanchored, backdated,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
@@ -254,7 +256,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, unanchored,
+            exits, unanchored, backdated,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         ];
@@ -305,6 +307,7 @@ impl Engine {
     /// Returns once everything is on disk.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.flush_sender_order_if_due();
+        self.review_held_back()?;
         self.move_rows(self.cache().tuning.moved_rows)?;
         self.follow_removals()?;
         self.refresh_acl()?;

@@ -11,7 +11,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
-use crate::{Display, LogIndex};
+use crate::{Display, Gap, LogIndex};
 
 /// Mallory has `said` some things and been banned, and has made up a `backdated` chain since.
 struct Story {
@@ -166,6 +166,145 @@ fn what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost() {
     assert!(!server.engine.pass_lost_history(1).unwrap());
 }
 
+/// The lost event is older than the ban, and a late message leads backfill below it.
+#[test]
+fn a_lost_event_does_not_hide_the_older_history_of_a_banned_user() {
+    let mut model = room();
+    let said = Vec::from_iter((0..5).map(|_| model.add(message(MALLORY, "Hello"))));
+    let lost = model.add(message(FOUNDER, "Lost"));
+    chatter(&mut model);
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let trunk = model.heads();
+    let late = model.add_after(message(FOUNDER, "Late"), &said[4..], &[]);
+    let mut history = model.history();
+    history.events.retain(|id| *id != lost);
+    let mut server = joined(&mut model, &trunk);
+    server.push(&model, &late);
+    server.store_outliers(&model, history.events.clone());
+    server.engine.backfill(1, &history).unwrap();
+    server.resync(&model);
+    server.restart();
+
+    server.engine.pass_lost_history(1).unwrap();
+    server.run();
+
+    assert_eq!(count_shown(&server, &said), 5);
+}
+
+/// Backfill walks the side branch first. More rows follow than it would fetch unasked.
+#[test]
+fn nor_does_a_long_way_from_our_join_to_where_a_side_branch_left() {
+    let mut model = room();
+    let said = Vec::from_iter((0..5).map(|_| model.add(message(MALLORY, "Hello"))));
+    model.add(member(FOUNDER, FOUNDER, "join"));
+    let fork = [model.add(message(FOUNDER, "Fork"))];
+    let mut side = model.history();
+    let mut trunk = vec![model.add(member(FOUNDER, MALLORY, "ban"))];
+    for _ in 0..2010 {
+        trunk = vec![model.add_after(message(FOUNDER, "Trunk"), &trunk, &[])];
+    }
+    let history = model.history();
+    let late = model.add_after(message(FOUNDER, "Late"), &fork, &[]);
+    side.events.push(late.clone());
+    let mut server = joined(&mut model, &trunk);
+    server.push(&model, &late);
+    server.store_outliers(&model, side.events.clone());
+    server.engine.backfill(1, &side).unwrap();
+    server.resync(&model);
+    assert_eq!(count_shown(&server, &said), 0);
+
+    server.store_outliers(&model, history.events.clone());
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+
+    assert_eq!(count_shown(&server, &said), 5);
+}
+
+/// An older build leaves a frontier that is not known to be of ancestors, and no record of this rule.
+#[test]
+fn nor_does_a_frontier_that_an_older_build_has_saved() {
+    let Story { model, mut server, said, .. } = story();
+    server.resync(&model);
+    let (store, room) = (server.engine.cache().store.clone(), server.engine.cache().number);
+    let mut gap = Gap::default();
+    (gap.frontier, gap.oldest) = (said[4..].to_vec(), LogIndex::start_of(1));
+    let mut batch = wade_store::Batch::default();
+    batch.set_room_field(room, "gap 1", &gap);
+    batch.set_room_field(room, "backdated", &(Vec::<u32>::new(), Vec::<u32>::new()));
+    store.commit_blocking(batch).unwrap();
+    server.restart();
+
+    scroll_back(&mut server, &model, 0);
+
+    assert_eq!(count_shown(&server, &said), 5);
+}
+
+/// A partition heals after our join. On its other side Bob has spoken, and whoever banned him was demoted.
+#[test]
+fn a_ban_that_loses_in_resolution_hides_nothing() {
+    const BOB: &str = "@bob:north";
+    for scrolls_first in [false, true] {
+        let mut model = room();
+        let fork = [model.add(member(BOB, BOB, "join"))];
+        model.add(member(MALLORY, BOB, "ban"));
+        chatter(&mut model);
+        let trunk = model.heads();
+        let mut side = vec![model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
+        for n in 0..3 {
+            side.push(model.add_after(message(BOB, "Hello"), &side[n..], &[]));
+        }
+        let mut server = joined(&mut model, &trunk);
+        heal(&mut model, &mut server, &side, scrolls_first);
+
+        assert_eq!(count_shown(&server, &side[1..]), 3, "{scrolls_first}");
+    }
+}
+
+#[test]
+fn nor_does_a_closing_that_is_undone() {
+    const BOB: &str = "@bob:north";
+    let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": it}));
+    for scrolls_first in [false, true] {
+        let mut model = room();
+        let fork = model.heads();
+        model.add(member(FOUNDER, ADA, "invite"));
+        model.add(rule("invite"));
+        chatter(&mut model);
+        let trunk = model.heads();
+        let mut side = vec![model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+        for n in 0..3 {
+            side.push(model.add_after(message(BOB, "Hello"), &side[n..], &[]));
+        }
+        let mut server = joined(&mut model, &trunk);
+        let join = Vec::from_iter(model.order.last().cloned());
+        model.add_after(rule("public"), &join, &[]);
+        heal(&mut model, &mut server, &side, scrolls_first);
+
+        assert_eq!(count_shown(&server, &side[1..]), 3, "{scrolls_first}");
+    }
+}
+
+/// Merges `side` with the latest event. We may have backfilled it before, and have restarted since.
+fn heal(model: &mut Model, server: &mut Server, side: &[OwnedEventId], scrolls_first: bool) {
+    let parents = [model.order.last(), side.last()].map(|it| it.unwrap().clone());
+    if scrolls_first {
+        server.push(model, &parents[1]);
+    }
+    server.resync(model);
+    if scrolls_first {
+        scroll_back(server, model, 0);
+        assert_eq!(count_shown(server, &side[1..]), 0);
+        server.restart();
+    }
+    let merge = model.add_after(message(FOUNDER, "Together"), &parents, &[]);
+    server.push(model, &parents[0]);
+    server.push(model, &merge);
+    server.fetch_all(model);
+    server.supply_state(model, &parents[1]);
+    scroll_back(server, model, 0);
+    server.assert_agrees(model);
+}
+
 #[test]
 fn a_banned_users_message_does_not_cut_off_the_branch_behind_it() {
     for is_cited_first in [false, true] {
@@ -216,4 +355,40 @@ fn an_early_scroll_does_not_hide_a_user_who_joined_on_a_side_branch() {
     server.resync(&model);
 
     assert_eq!(count_shown(&server, &first), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a message that crossed its sender's ban is hidden")]
+fn a_true_message_beside_the_ban_and_our_join_is_shown() {
+    let mut model = room();
+    let fork = model.heads();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    chatter(&mut model);
+    let trunk = model.heads();
+    let said = [model.add_after(message(MALLORY, "Hello"), &fork, &[])];
+    let reply = model.add_after(message(FOUNDER, "Hello"), &said, &[]);
+    let mut server = joined(&mut model, &trunk);
+    server.push(&model, &reply);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model, 0);
+
+    assert_eq!(count_shown(&server, &[reply]), 1);
+    let shown = count_shown(&server, &said);
+    assert_eq!(shown, 1, "known issue: a message that crossed its sender's ban is hidden");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost ancestor lets backdated messages in")]
+fn backdated_messages_stay_hidden_though_an_ancestor_is_lost() {
+    let Story { model, mut server, backdated, .. } = story();
+    backdated.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    assert_eq!(count_shown(&server, &backdated), 0);
+
+    server.engine.pass_lost_history(1).unwrap();
+    scroll_back(&mut server, &model, 0);
+
+    let shown = count_shown(&server, &backdated);
+    assert_eq!(shown, 0, "known issue: a lost ancestor lets backdated messages in");
 }

@@ -34,6 +34,10 @@ impl Ancestry {
         self.next.contains(event.id())
     }
 
+    pub(crate) fn includes_any(&self, frontier: &[OwnedEventId]) -> bool {
+        frontier.iter().any(|id| self.next.contains(id))
+    }
+
     /// Gives those of its parents that this shows to be ancestors.
     pub(crate) fn pass<'a>(&mut self, event: &'a Pdu) -> Vec<&'a OwnedEventId> {
         self.pass_to(event.id(), event.prev_events())

@@ -261,7 +261,8 @@ impl Engine {
         for row in rows {
             if row.display != Display::Hidden && self.is_backdated(row.event)? {
                 let event = self.buffer.event(row.event)?;
-                self.reconcile(&event, Finding::CurrentState { is_allowed: false })?;
+                // Nothing else has been found against it.
+                self.reconcile(&event, Finding::CurrentState { is_allowed: true })?;
             }
             let verdict = self.buffer.meta(row.event)?.under_full_state.map(|it| it.verdict);
             // A full verdict settles it, unless the event is accepted and only backfill has hidden it.

@@ -87,6 +87,13 @@ pub enum Stop {
     UnconfirmedAuth,
 }
 
+impl Gap {
+    /// Whether it still lacks a known ancestor of our join.
+    pub(super) fn lacks_an_ancestor(&self) -> bool {
+        self.ancestry.includes_any(&self.frontier)
+    }
+}
+
 pub(crate) fn gap_field(participation: u32) -> String {
     format!("gap {participation}")
 }
@@ -139,6 +146,7 @@ impl Engine {
         levels.reach(&frontier, in_force);
         let ancestry = Ancestry::of(first);
         **gap = Gap { frontier, oldest, ancestry, previous, ..Gap::default() };
+        self.begin_tracing_ancestry(participation);
         Ok(())
     }
 
@@ -423,12 +431,10 @@ impl Engine {
             for parent in gap.ancestry.pass(&event) {
                 if !gap.frontier.contains(parent)
                     && let Some((index, meta)) = self.buffer.find_meta(parent)?
+                    && (self.anchor(index)?
+                        || meta.log_index.is_some_and(|it| walked.contains(&it)))
                 {
-                    if self.anchor(index)? {
-                        gap.frontier.push(parent.clone());
-                    } else if meta.log_index.is_some_and(|log_index| walked.contains(&log_index)) {
-                        unvisited.push(self.buffer.event(index)?);
-                    }
+                    unvisited.push(self.buffer.event(index)?);
                 }
             }
         }

@@ -35,15 +35,16 @@ impl Engine {
     /// See [`crate::Room::pass_lost_history`].
     pub(crate) fn pass_lost_history(&mut self, participation: u32) -> Result<bool> {
         let gap = self.gap(participation)?;
+        if gap.lacks_an_ancestor() {
+            self.stop_tracing_ancestry(participation)?;
+        }
         let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(false) };
         let (reached, mut beyond) = (self.buffer.event(oldest.event)?.depth(), Vec::new());
-        let mut bans = Vec::new();
         for index in self.small_state_with_auth_chain()? {
             let event = self.buffer.event(index)?;
             let is_ban =
                 event.membership() == Some(Membership::Ban) && self.is_boundary_event(&event);
-            bans.extend(is_ban.then(|| event.clone()));
-            // A side branch may have led below a ban, and only that shows what its user said before it.
+            // A side branch may have led below a ban, and have missed what its user said last.
             if (event.depth() < reached || is_ban && participation == self.log.participation())
                 && self.buffer.meta(index)?.log_index.is_none()
                 && !gap.frontier.iter().any(|id| id == event.id())
@@ -52,18 +53,7 @@ impl Engine {
             }
         }
         beyond.sort_by_key(|event| Reverse(event.depth()));
-        let mut ids =
-            Vec::from_iter(beyond.iter().take(RESUMED_AT_ONCE).map(|it| it.id().to_owned()));
-        for event in self.with_ancestors(bans, |_| false)?.iter().rev() {
-            if ids.len() < 2 * RESUMED_AT_ONCE
-                && self
-                    .row_of(event.index)?
-                    .is_some_and(|it| it.log_index.participation() == participation)
-                && self.anchor(event.index)?
-            {
-                ids.push(event.id().to_owned());
-            }
-        }
+        let ids = Vec::from_iter(beyond.iter().take(RESUMED_AT_ONCE).map(|it| it.id().to_owned()));
         self.resume_at(participation, &ids)?;
         Ok(!ids.is_empty())
     }
