@@ -7,7 +7,7 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     history_order::backfill,
-    latecomers::{ADA, MALLORY, chatter, room},
+    latecomers::{ADA, MALLORY, chatter, is_redacted, room},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
@@ -391,4 +391,28 @@ fn backdated_messages_stay_hidden_though_an_ancestor_is_lost() {
 
     let shown = count_shown(&server, &backdated);
     assert_eq!(shown, 0, "known issue: a lost ancestor lets backdated messages in");
+}
+
+#[test]
+fn what_a_banned_user_has_deleted_beside_their_ban_stays_deleted() {
+    for scrolls_first in [false, true] {
+        let mut model = room();
+        let secret = [model.add(message(MALLORY, "Secret"))];
+        model.add(member(FOUNDER, MALLORY, "ban"));
+        chatter(&mut model);
+        let trunk = model.heads();
+        let redaction = draft(MALLORY, "m.room.redaction", None, json!({"redacts": secret[0]}));
+        let redaction = model.add_after(redaction, &secret, &[]);
+        let reply = model.add_after(message(FOUNDER, "Why?"), &[redaction], &[]);
+        let mut server = joined(&mut model, &trunk);
+        server.push(&model, &reply);
+        if scrolls_first {
+            scroll_back(&mut server, &model, 0);
+        }
+
+        server.resync(&model);
+        scroll_back(&mut server, &model, 0);
+
+        assert!(is_redacted(&server, &secret[0]), "{scrolls_first}");
+    }
 }

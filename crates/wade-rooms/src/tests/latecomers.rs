@@ -84,7 +84,7 @@ fn redactions_around_a_demotion(model: &mut Model, levels: &[OwnedEventId]) -> [
     targets
 }
 
-fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
+pub(super) fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
     let view = server.view();
     view.shown(view.find(id).unwrap().unwrap()).unwrap().redacted_because.is_some()
 }

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruma::events::StateEventType;
+use ruma::events::{StateEventType, TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{
     AuthEvents, Entry, Event, EventIndex, Graph, Membership, RoomState, Slot, State, cites,
@@ -145,7 +145,9 @@ impl Engine {
             return Ok(false);
         };
         let event = self.buffer.event(event)?;
+        // A hidden redaction would not apply, and a backdated use of power has a rule of its own.
         Ok(event.state_key().is_none()
+            && *event.kind() != TimelineEventType::RoomRedaction
             && self.backdated.traced.contains(&row.participation())
             && self.shuts_out(at_join, &event)?
             && (self.join.is_partial() || self.shuts_out(self.current.state(), &event)?))
