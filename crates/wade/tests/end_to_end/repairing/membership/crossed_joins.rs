@@ -1,0 +1,95 @@
+//! Users whom the room has put out without their server's knowing.
+
+use axum::{Router, routing::any};
+use http::StatusCode;
+use serde_json::json;
+
+use super::{Scene, has_left};
+use crate::{
+    harness::{Puppet, Speaks, World},
+    joining::{Pen, converge, pdu, promote, push},
+};
+
+/// The hub does not know of the join when it bans, and its ban is shallower than the join.
+async fn a_ban_crosses_the_join(speaks: Speaks) {
+    let Scene { room, hub, other, home, .. } = &Scene::new(speaks).await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &home.user).await.ok();
+    for _ in 0..3 {
+        other.user.say(room, "Meanwhile").await;
+    }
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    has_left(&home.user, room).await;
+}
+
+#[tokio::test]
+async fn a_user_whose_join_crossed_their_ban_does_not_stay_joined_at_home() {
+    a_ban_crosses_the_join(Speaks::Wade).await;
+}
+
+#[tokio::test]
+async fn nor_do_they_on_a_server_that_never_asks_anybody() {
+    a_ban_crosses_the_join(Speaks::PlainMatrix).await;
+}
+
+#[tokio::test]
+async fn a_user_whose_join_lost_to_a_join_rule_is_told_before_the_turn_of_plain_peers() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    // It would find out by comparing heads, but does that ever more rarely while it hears nothing.
+    scene.home.server.set("federation.repair", false).crash_and_restart().await;
+    let Scene { room, hub, other, home, .. } = &scene;
+    other.server.logs("the feed has ended").await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    let rule =
+        hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    for _ in 0..5 {
+        other.user.say(room, "Deeper than the rule").await;
+    }
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other].into_iter().for_each(|member| member.gate.release());
+    other.gets(room, &rule).await;
+    other.user.say(room, "This merges the two").await;
+
+    let is_told =
+        tokio::time::timeout(std::time::Duration::from_secs(15), has_left(&home.user, room));
+    is_told.await.expect("the first round among plain peers is after 30 s");
+}
+
+/// A plain server gives neither events nor states to a server whose last user is out.
+#[tokio::test]
+async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_before_it() {
+    let world = World::new();
+    let home = world.wade().await;
+    let (ada, bob) = (home.user("ada").await, home.user("bob").await);
+    for membership in ["ban", "leave"] {
+        let refusing =
+            ["state_ids", "get_missing_events"].iter().fold(Router::new(), |all, path| {
+                all.route(
+                    &format!("/_matrix/federation/v1/{path}/{{room}}"),
+                    any(StatusCode::FORBIDDEN),
+                )
+            });
+        let (moderator, room) =
+            (Puppet::serving(&world, refusing).await, &ada.create_public_room().await);
+        bob.join(room, home.name()).await;
+        let powerless = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
+        promote(&ada, room, moderator.user().as_str()).await;
+        let pen = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
+        let (missed, content) =
+            (format!("${}", "A".repeat(43)), json!({ "membership": membership }));
+        let [void, removal] = [powerless, pen]
+            .map(|pen| pen.event("m.room.member", Some(&bob.id), content.clone(), &missed));
+
+        push(&moderator, &home, &[pdu(&void), pdu(&removal)]).await.ok();
+
+        has_left(&bob, room).await;
+        let member = &ada.state(room).await[&("m.room.member".to_owned(), bob.id.clone())];
+        assert_eq!(member, removal.id().as_str());
+    }
+}
