@@ -1,0 +1,130 @@
+//! Beginning a participation, and finding out who counts us in.
+
+use std::time::Instant;
+
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
+use wade_graph::{EventHash, EventIndex, State, Verified};
+
+use super::Room;
+use crate::{Error, Members, Result, StateIds, Status, engine::Engine};
+
+/// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
+pub struct JoinAnswer {
+    pub join: Verified,
+    pub resident: OwnedServerName,
+    /// Servers in the room by the user's word, which owes nothing to the resident's.
+    pub via: Vec<OwnedServerName>,
+    /// The state before the join.
+    pub state: Vec<EventHash>,
+    pub members: Members,
+    /// When the user asked to join.
+    pub asked: Instant,
+}
+
+impl Room {
+    /// Begins a participation in the room. If one of our users is in it already, the join is instead
+    /// received like any event, and may still be pending when this returns.
+    pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
+        let JoinAnswer { join, resident, via, state, members, asked } = answer;
+        let state = StateIds::Whole(state.into_iter().collect()).into();
+        let state = match self.make_state(State::EMPTY, state).await? {
+            Ok(state) => state,
+            Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
+        };
+        let join = move |engine: &mut Engine| {
+            engine.hurry_first_messages(asked);
+            engine.join(join, resident, via, state, members)
+        };
+        self.writer.call(join).await
+    }
+
+    /// Has a further user's `join`, which [`Self::join`] was given, count without waiting for its
+    /// ancestors, as far as that can be done. Says whether the state now shows what comes of it.
+    /// Fails with [`Error::PartialState`] if the join is older than our first, and must be made again.
+    pub async fn count_join(&self, join: OwnedEventId, resident: OwnedServerName) -> Result<bool> {
+        self.writer.call(move |engine| engine.count_join(&join, &resident)).await
+    }
+
+    /// Records that `server` has the same state as we have before our `join`.
+    pub async fn lift_seals_of(&self, server: OwnedServerName, join: EventIndex) -> Result<()> {
+        let lift = move |engine: &mut Engine| engine.lift_seals_if_latest(&server, join);
+        self.writer.call(lift).await
+    }
+
+    /// Rejects `events`, which [`View::contradicted_by`] gave, and has the next [join](Self::join)
+    /// begin a new participation.
+    pub async fn overturn_join(
+        &self,
+        events: Vec<EventIndex>,
+        proven_create: Option<EventIndex>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
+    }
+
+    /// Takes a witness's word that `servers` are in the room too, if the witness is known to be in
+    /// it or the room is public. Full state needs nobody's word.
+    pub async fn add_listed_servers(
+        &self,
+        witness: OwnedServerName,
+        servers: Vec<OwnedServerName>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
+    }
+
+    /// Takes the resident's word that the stored `event` is the membership of `user`, or that they have none, so that our
+    /// own events know what to cite. It does nothing if they have one to cite already, as under full state.
+    pub async fn confirm_member(
+        &self,
+        user: OwnedUserId,
+        event: Option<OwnedEventId>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.confirm_member(&user, event.as_deref())).await
+    }
+
+    /// Pushes the join that began our participation to the room's servers, which is otherwise left
+    /// to its resident.
+    pub async fn push_own_join(&self) -> Result<()> {
+        self.writer.call(Engine::push_own_join).await
+    }
+
+    /// Records that peers count the [unconfirmed](Status::unconfirmed) `event`.
+    pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
+        self.update(move |engine| engine.confirm_join(event)).await
+    }
+
+    /// Records that they cannot. The next [join](Self::join) then begins a new participation.
+    pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
+        self.update(move |engine| engine.refute_join(event)).await
+    }
+
+    /// Makes `event`, a join of one of our users, [unconfirmed](Status::unconfirmed) again, unless
+    /// another is.
+    pub async fn doubt_join(&self, event: EventIndex) -> Result<()> {
+        self.update(move |engine| engine.doubt_join(event)).await
+    }
+
+    /// `server` has asked about the room. If it is out, it is shown why once more.
+    pub async fn record_request_from(&self, server: &ServerName) -> Result<()> {
+        let is_settled =
+            |it: &Status| it.destinations.contains(server) || it.removed.contains(server);
+        if is_settled(&self.watch().borrow()) {
+            return Ok(());
+        }
+        let (asker, server) = (server.to_owned(), server.to_owned());
+        if self.read(move |view| view.removal(&asker)).await?.is_some() {
+            self.update(move |engine| engine.record_contact_from(&server)).await?;
+        }
+        Ok(())
+    }
+
+    /// For when no member answers. Shows our heads to the servers that went shortly before our join,
+    /// which may not know that they are out, and may know members that we do not.
+    pub async fn turn_to_former_members(&self) -> Result<()> {
+        self.writer.call(Engine::turn_to_former_members).await
+    }
+
+    /// Takes `server` off [`Status::removed`].
+    pub async fn mark_removal_shown(&self, server: OwnedServerName) -> Result<()> {
+        self.update(move |engine| engine.mark_removal_shown(&server)).await
+    }
+}

@@ -1,0 +1,113 @@
+//! Taking events from peers, and hearing what has become of those that are missing.
+
+use ruma::{OwnedEventId, OwnedServerName};
+use wade_graph::{EventIndex, Listed, Verified};
+
+use super::Room;
+use crate::{
+    Arrival, Authenticity, Backfilled, History, KeySearch, Result,
+    engine::{Demand, Engine},
+    writer::Urgency,
+};
+
+/// So many events cost more than the commit that they would wait to share.
+const WORTH_A_COMMIT: usize = 20;
+
+impl Room {
+    /// Takes events from a peer. Those that must wait for others show up in [`crate::Status::missing`].
+    /// A rejected event is not an error.
+    pub async fn receive(
+        &self,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+        arrival: Arrival,
+    ) -> Result<()> {
+        let events = self.read_ahead(events).await?;
+        let (events, refused) = self.screen(events).await?;
+        let receive = move |engine: &mut Engine| engine.receive(events, &origin, arrival);
+        self.writer.call(|engine| engine.receive_screened(refused, receive)).await
+    }
+
+    /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
+    pub async fn receive_tips(&self, tips: Vec<Verified>, origin: OwnedServerName) -> Result<()> {
+        let (tips, refused) = self.screen(tips).await?;
+        let receive = move |engine: &mut Engine| engine.receive_tips(tips, &origin);
+        self.writer.call(|engine| engine.receive_screened(refused, receive)).await
+    }
+
+    /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
+    /// a moment in order to share a commit with the others. Gives the events that are too old to keep.
+    pub async fn receive_transaction(
+        &self,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+    ) -> Result<Vec<OwnedEventId>> {
+        let urgency = match events.len() {
+            ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
+            _ => Urgency::AtOnce,
+        };
+        let events = self.read_ahead(events).await?;
+        let (events, refused) = self.screen(events).await?;
+        let take = move |engine: &mut Engine| {
+            let too_old = engine.too_old_among(&events)?;
+            engine.receive_screened(refused, |it| it.receive(events, &origin, Arrival::Pushed))?;
+            Ok(too_old)
+        };
+        self.writer.call_with(urgency, take).await
+    }
+
+    /// Stores events as outliers, in any order, and gives back those whose auth events are neither
+    /// stored nor among them. Live events wait meanwhile, so give about a thousand at most.
+    pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
+        self.writer.call(move |engine| engine.store_outliers(events, Demand::Soon)).await
+    }
+
+    /// Takes a finding on a stored event whose key was contradicted. A later one may overturn it.
+    pub async fn authenticate(&self, event: EventIndex, finding: Authenticity) -> Result<()> {
+        self.writer.call(move |engine| engine.authenticate(event, finding)).await
+    }
+
+    /// Lets the room turn full without a boundary event whose state nobody will supply. It and its
+    /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
+    pub async fn set_aside(&self, boundary_event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
+    }
+
+    /// Records that a peer does not know the state before `event`, so that messages do not wait for it.
+    pub async fn report_denied(&self, event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.report_denied(&event)).await
+    }
+
+    /// Makes boundary events of some pushed events that have waited for too long. Call it about once
+    /// a minute, while peers answer and events are still missing.
+    pub async fn review_waiting(&self) -> Result<()> {
+        self.writer.call(|engine| engine.review_waiting()).await
+    }
+
+    /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
+    /// meanwhile. If the `search` has failed, we ask for the state before the event's children instead.
+    pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<()> {
+        self.update(move |engine| engine.report_keyless(&id, search)).await
+    }
+
+    /// Says that no peer has a copy of these state events that a key verifies. Under full state, our
+    /// own entries then stand in for them where they are cited as auth events, as far as their credence allows.
+    pub async fn go_on_without(&self, events: Vec<(Listed, crate::Credence)>) -> Result<()> {
+        self.update(move |engine| engine.go_on_without(events)).await
+    }
+
+    /// Extends a participation's history with those events of `history` that continue it.
+    pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
+        self.writer.call(move |engine| engine.backfill(participation, &history)).await
+    }
+
+    /// Extends a participation's history with events that are held already, and says whether it has grown.
+    pub async fn backfill_from_store(&self, participation: u32) -> Result<bool> {
+        self.writer.call(move |engine| engine.backfill_from_store(participation)).await
+    }
+
+    /// For a frontier that no server knows. Adds older state events to it, and says whether there were any.
+    pub async fn pass_lost_history(&self, participation: u32) -> Result<bool> {
+        self.writer.call(move |engine| engine.pass_lost_history(participation)).await
+    }
+}

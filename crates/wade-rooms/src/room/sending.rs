@@ -1,0 +1,135 @@
+//! Making our own users' events.
+
+use std::sync::Arc;
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId};
+use wade_graph::{Draft, Event, EventIndex, Verified};
+use wade_store::{Store, rooms::ClientTransaction};
+
+use super::Room;
+use crate::{
+    CatchingUp, Result, blocking,
+    engine::Engine,
+    send_gate::{self, SendBlock},
+};
+
+impl Room {
+    pub fn block_sends(&self) -> SendBlock {
+        SendBlock::new(&self.send_gate)
+    }
+
+    /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.
+    pub async fn caught_up(&self) {
+        send_gate::wait_until_open(&self.send_gate).await;
+    }
+
+    /// The same room, where the events that are sent or built through this handle bear `date`
+    /// instead of the present time. A bridge gives a message the time that it had on its own network.
+    pub fn dated(self, date: Option<MilliSecondsSinceUnixEpoch>) -> Self {
+        Self { date, ..self }
+    }
+
+    /// It is read in the writer, so that a room's events are dated in the order in which they are made.
+    pub(super) fn clock(&self) -> impl Fn() -> MilliSecondsSinceUnixEpoch + Copy + use<> {
+        let date = self.date;
+        move || date.unwrap_or_else(MilliSecondsSinceUnixEpoch::now)
+    }
+
+    /// Makes, saves and queues for delivery an event of one of our own users. A transaction that
+    /// has been seen before gives the event that it made then.
+    pub async fn send(
+        &self,
+        draft: Draft,
+        transaction: Option<ClientTransaction>,
+    ) -> Result<OwnedEventId> {
+        blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
+        self.caught_up().await;
+        if self.has_policy() {
+            return self.send_under_policy(draft, transaction).await;
+        }
+        let now = self.clock();
+        let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
+            return self.writer.call(move |engine| engine.send(&draft, transaction, now())).await;
+        };
+        let (claim, room) = (self.in_flight.claim(transaction).await, self.cache.number);
+        let look_up = move |store: &Store| {
+            store.event_of_transaction(room, &claim.transaction).map(|made| (claim, made))
+        };
+        let (claim, made) = self.cache.store.read(look_up).await?;
+        // The claim is a part of the outcome, so it is dropped only after the commit.
+        let send = move |engine: &mut Engine| {
+            Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
+        };
+        Ok(self.writer.call(send).await?.0)
+    }
+
+    /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
+    pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
+        self.caught_up().await;
+        if self.has_policy() {
+            return self.replace_under_policy(old, draft).await;
+        }
+        let now = MilliSecondsSinceUnixEpoch::now;
+        self.writer.call(move |engine| engine.replace(old, &draft, now())).await
+    }
+
+    /// Makes an authorized event and does not save it: a template for a peer, or an invite that
+    /// the invited server must sign first. It carries our signature, whoever the sender is.
+    pub async fn build(&self, draft: Draft) -> Result<Verified> {
+        blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
+        self.caught_up().await;
+        let now = self.clock();
+        self.writer.call(move |engine| engine.build(&draft, now())).await
+    }
+
+    /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
+    /// changes nothing. Admitting it again is harmless.
+    pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
+        let event = self.with_policy_signature(event).await?;
+        loop {
+            let event = event.clone();
+            match self.writer.call(move |engine| engine.admit_if_cheap(event)).await? {
+                Ok(admitted) => return Ok(admitted),
+                // It fails only if the engine is reloaded, and then the merge is asked for again.
+                Err(resolved) => resolved.await.unwrap_or_default(),
+            }
+        }
+    }
+
+    /// Records that `user` has turned the room down or forgotten it, without an event in its graph.
+    /// If the room then turns out to count them in, they leave it.
+    pub async fn record_departure(&self, user: OwnedUserId) -> Result<()> {
+        self.update(move |engine| engine.record_departure(&user, MilliSecondsSinceUnixEpoch::now()))
+            .await
+    }
+
+    /// Sends a dummy event that cites the heads, in the name of one of our members who may send.
+    pub async fn merge_heads(&self) -> Result<OwnedEventId> {
+        self.caught_up().await;
+        self.writer.call(|engine| engine.merge_heads(MilliSecondsSinceUnixEpoch::now())).await
+    }
+
+    /// Has our next [merge](Self::merge_heads) cite an event that is a head for `witness` and not
+    /// for us. Until then it does not count in our state.
+    pub async fn add_uncounted_head(
+        &self,
+        head: EventIndex,
+        witness: OwnedServerName,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.add_uncounted_head(head, &witness)).await
+    }
+
+    /// Has a room that may be shared sign nothing until it has caught up, since its disk is known to be old.
+    pub async fn begin_catching_up(&self) -> Result<()> {
+        self.writer.call(Engine::begin_catching_up).await
+    }
+
+    /// Lets the room sign again, unless more of our lost events have come back since `as_of`.
+    pub async fn end_catching_up(&self, as_of: CatchingUp) -> Result<()> {
+        let end = move |engine: &mut Engine| {
+            engine.end_catching_up(as_of);
+            Ok(())
+        };
+        self.writer.call(end).await
+    }
+}

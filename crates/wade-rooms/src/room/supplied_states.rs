@@ -1,0 +1,225 @@
+//! Taking peers' word on states, and checking it.
+
+use std::sync::Arc;
+
+use ruma::{OwnedEventId, OwnedServerName};
+use wade_graph::{
+    Edits, Event, EventHash, EventIndex, FullState, Listed, Prefix, State, Trust, Verified,
+};
+
+use super::Room;
+use crate::{
+    Error, Lacking, Result, StateIds, View,
+    engine::{Engine, MemberBatch},
+    full_state::full,
+    view::Reconciled,
+};
+
+/// How many entries of a large state are written in one turn, so that live events pass between.
+const ENTRIES_PER_TURN: usize = 16_384;
+
+/// A peer's word on the state before an event.
+pub struct SuppliedState {
+    pub before: OwnedEventId,
+    pub state: FullState,
+    pub source: OwnedServerName,
+}
+
+/// What came of comparing a witness's state with a peer-supplied one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    /// In how many slots the two differ.
+    pub differing: usize,
+    /// In how many of those the witness proved us wrong. The room is then re-authorized.
+    pub corrected: usize,
+    /// Whether its state has events that we reject. A lie about another state can be the cause.
+    pub has_rejected: bool,
+    /// Some of the events that we keep and that its state lacks, each after its auth events.
+    pub surplus: Vec<EventIndex>,
+}
+
+impl Room {
+    /// [`Self::store_outliers`], and then adds the `listed` members to `members`.
+    pub async fn store_listed(
+        &self,
+        events: Vec<Verified>,
+        listed: Vec<Listed>,
+        mut members: MemberBatch,
+    ) -> Result<(Vec<Verified>, MemberBatch)> {
+        self.writer
+            .call(|engine| Ok((engine.store_listed(events, listed, &mut members)?, members)))
+            .await
+    }
+
+    /// Replaces the [gathered](Self::gathered) members under `within` with `members`. Gives back
+    /// those that are not stored.
+    pub async fn gather(&self, within: Prefix, members: MemberBatch) -> Result<Vec<EventHash>> {
+        self.writer.call(move |engine| engine.gather(within, members)).await
+    }
+
+    /// The members that the present resync has gathered, before and after any restart.
+    pub async fn gathered(&self) -> Result<FullState> {
+        self.writer.call(|engine| engine.gathered().map(full)).await
+    }
+
+    /// The state that a peer has listed, less the events that we reject. Nothing rests on it yet.
+    pub async fn assemble(&self, state: Arc<StateIds>) -> Result<Result<FullState, Lacking>> {
+        let reference = match *state {
+            StateIds::Whole(_) => self.status.borrow().reference_state,
+            StateIds::Relative { base, .. } => base.state(),
+        };
+        let state = self.make_state(reference, state).await?;
+        let is_all_listed = self.status.borrow().unproven.unlisted().is_empty();
+        let (Ok(made), false) = (&state, is_all_listed) else {
+            return Ok(state.map(full));
+        };
+        let made = *made;
+        Ok(self.read(move |view| view.lacking_proof(made)).await?.map_or(Ok(full(made)), Err))
+    }
+
+    /// An [assembled](Self::assemble) state before `event`, with what another server's word proves it
+    /// to lack (ruling 9).
+    pub async fn improve(
+        &self,
+        event: EventIndex,
+        ours: FullState,
+        theirs: Arc<StateIds>,
+        trust: Trust,
+    ) -> Result<Result<FullState, Lacking>> {
+        let ours = ours.state();
+        Ok(match self.read(move |view| view.reconcile(event, ours, &theirs, trust)).await? {
+            Ok(Reconciled { edits, .. }) => Ok(full(self.write_state(ours, edits).await?)),
+            Err(lacking) => Err(lacking),
+        })
+    }
+
+    /// Takes peers' word on the states before some events, in one commit and only as far as it fills
+    /// what we cannot know (ruling 9). Each event must be stored, and be a boundary event or one
+    /// whose parent nobody serves. Gives those for which another server must be asked.
+    pub async fn supply_states(&self, told: Vec<SuppliedState>) -> Result<Vec<OwnedEventId>> {
+        let (mut believed, mut refused) = (Vec::new(), Vec::new());
+        for SuppliedState { before, state, source } in told {
+            let (id, teller, state) = (before.clone(), source.clone(), state.state());
+            let believe = move |view: &View| {
+                let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+                view.edits_to_believe(&event, state, &teller)
+            };
+            match self.read(believe).await? {
+                Some(edits) => {
+                    believed.push((before, self.write_state(state, edits).await?, source))
+                }
+                None => refused.push(before),
+            }
+        }
+        let supply = move |engine: &mut Engine| {
+            (believed.iter())
+                .try_for_each(|(id, state, source)| engine.supply_state(id, *state, source))
+        };
+        self.writer.call(supply).await.map(|()| refused)
+    }
+
+    /// Takes `supplied` off [`crate::Status::unchecked`].
+    pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
+        self.update(move |engine| supplied.into_iter().for_each(|event| engine.mark_checked(event)))
+            .await
+    }
+
+    /// Ends [`crate::Status::awaits_witnesses`].
+    pub async fn stop_awaiting_witnesses(&self) -> Result<()> {
+        self.update(Engine::stop_awaiting_witnesses).await
+    }
+
+    /// Checks one of the [peer-supplied states](View::events_with_supplied_state) against a second
+    /// server's, and corrects ours where that proves it wrong (ruling 9).
+    pub async fn compare(
+        &self,
+        supplied_at: EventIndex,
+        state: Arc<StateIds>,
+        trust: Trust,
+    ) -> Result<Result<Comparison, Lacking>> {
+        loop {
+            self.until(|status| status.is_steady).await;
+            let events = state.clone();
+            let reconcile = move |view: &View| {
+                let supplied_state = view.meta(supplied_at)?.supplied_state;
+                let ours =
+                    supplied_state.ok_or_else(|| Error::invalid("no peer supplied that state"))?;
+                view.reconcile(supplied_at, ours, &events, trust)
+            };
+            let Reconciled { ours, differing, edits, has_rejected, surplus } =
+                match self.read(reconcile).await? {
+                    Ok(reconciled) => reconciled,
+                    Err(lacking) => return Ok(Err(lacking)),
+                };
+            let corrected = edits.len();
+            let new = self.write_state(ours, edits).await?;
+            // Another comparison may have corrected it meanwhile.
+            if new == ours
+                || self
+                    .writer
+                    .call(move |engine| engine.replace_supplied_state(supplied_at, ours, new))
+                    .await?
+            {
+                return Ok(Ok(Comparison { differing, corrected, has_rejected, surplus }));
+            }
+        }
+    }
+
+    /// The events that we lack and that [`Self::derive_supplied_states`] needs next, or `None` if
+    /// the room's history is too long for that.
+    pub async fn history_to_fetch(&self) -> Result<Option<Vec<OwnedEventId>>> {
+        self.writer.call(Engine::history_to_fetch).await
+    }
+
+    /// The events of that history which are taken for forgeries, or held without proof. No state that
+    /// follows one can be derived.
+    pub async fn history_to_prove(&self) -> Result<Vec<Arc<Event>>> {
+        self.writer.call(Engine::history_to_prove).await
+    }
+
+    /// Replaces each peer-supplied state whose event's ancestors are all stored by the state that
+    /// follows from them, and likewise gives boundary events theirs. Says how many were wrong.
+    pub async fn derive_supplied_states(&self) -> Result<usize> {
+        self.writer.call(Engine::derive_supplied_states).await
+    }
+
+    /// Lets the [unproven](crate::Unproven) events count that `state`, the state at our join, has
+    /// or rests on.
+    pub async fn list_unproven(&self, state: FullState) -> Result<()> {
+        if self.status.borrow().unproven.unlisted().is_empty() {
+            return Ok(());
+        }
+        let listed = self.read(move |view| view.unproven_behind(state)).await?;
+        let list = move |engine: &mut Engine| {
+            engine.list_unproven(&listed);
+            Ok(())
+        };
+        self.writer.call(list).await
+    }
+
+    /// `state` less the events that were found to be forged, and all that rests on them.
+    pub async fn without_forgeries(&self, state: FullState) -> Result<FullState> {
+        self.writer.call(move |engine| engine.without_forgeries(state.state()).map(full)).await
+    }
+
+    /// The state that consists of `events`, sharing all it can with `reference`.
+    pub(super) async fn make_state(
+        &self,
+        reference: State,
+        events: Arc<StateIds>,
+    ) -> Result<Result<State, Lacking>> {
+        Ok(match self.read(move |view| view.edits_towards(reference, &events)).await? {
+            Ok(edits) => Ok(self.write_state(reference, edits).await?),
+            Err(lacking) => Err(lacking),
+        })
+    }
+
+    async fn write_state(&self, mut state: State, edits: Edits) -> Result<State> {
+        let mut edits = edits.into_iter();
+        while edits.len() > 0 {
+            let some: Edits = edits.by_ref().take(ENTRIES_PER_TURN).collect();
+            state = self.writer.call(move |engine| engine.edit_state(state, some)).await?;
+        }
+        Ok(state)
+    }
+}
