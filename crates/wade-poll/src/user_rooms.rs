@@ -25,6 +25,8 @@ pub struct UserRooms {
 pub struct UserRoom {
     pub record: MembershipRecord,
     pub source: Source,
+    /// The room, if we hold it. The user may have been in it before a membership from outside.
+    pub graph: Option<Room>,
 }
 
 /// Where a membership is known from.
@@ -44,12 +46,13 @@ impl UserRooms {
         let read_at = store.changes().head();
         let mut by_id = BTreeMap::new();
         for mut record in store.memberships(user)? {
-            let source = match (record.outside.take(), rooms.get(&record.room_id)) {
+            let graph = rooms.get(&record.room_id);
+            let source = match (record.outside.take(), graph.clone()) {
                 (Some(outside), _) => Source::Outside(outside),
                 (None, Some(room)) => Source::Graph(room),
                 (None, None) => return Ok(None),
             };
-            by_id.insert(record.room_id.clone(), UserRoom { record, source });
+            by_id.insert(record.room_id.clone(), UserRoom { record, source, graph });
         }
         let newest = by_id.values().map(|room| room.record.position).max().unwrap_or_default();
         let followed = by_id.iter().filter(|(_, room)| room.is_joined() || room.left_early());

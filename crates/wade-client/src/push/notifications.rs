@@ -111,7 +111,10 @@ fn recent<'s>(
 }
 
 /// The user's invite to a room, if that is open and notifies.
-fn invite(recipient: &Recipient, UserRoom { record, source }: &UserRoom) -> Result<Option<Listed>> {
+fn invite(
+    recipient: &Recipient,
+    UserRoom { record, source, .. }: &UserRoom,
+) -> Result<Option<Listed>> {
     const FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
     let (Membership::Invite, Some(id)) = (record.membership, &record.event_id) else {
         return Ok(None);

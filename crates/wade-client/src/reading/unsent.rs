@@ -6,6 +6,8 @@ use wade_store::StreamPosition;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Unsent {
+    /// Some membership from after this was kept back, so that the stay before it could be told first.
+    pub memberships_after: Option<StreamPosition>,
     /// Some room has public receipts after this that the client has not been given.
     pub receipts_after: Option<StreamPosition>,
     /// The number of the first to-device message that a full disk kept us from postponing.
@@ -17,7 +19,10 @@ impl Unsent {
     pub(crate) fn split_off(text: &str) -> (&str, Self) {
         let (text, to_device_from) = split_off_number(text, 'D');
         let (text, receipts_after) = split_off_number(text, 'R');
-        (text, Self { receipts_after: receipts_after.map(StreamPosition), to_device_from })
+        let (text, memberships_after) = split_off_number(text, 'M');
+        let [receipts_after, memberships_after] =
+            [receipts_after, memberships_after].map(|it| it.map(StreamPosition));
+        (text, Self { memberships_after, receipts_after, to_device_from })
     }
 
     pub(crate) fn is_empty(self) -> bool {
@@ -33,6 +38,7 @@ fn split_off_number(text: &str, letter: char) -> (&str, Option<u64>) {
 
 impl fmt::Display for Unsent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.memberships_after.map_or(Ok(()), |position| write!(f, "M{}", position.0))?;
         self.receipts_after.map_or(Ok(()), |position| write!(f, "R{}", position.0))?;
         self.to_device_from.map_or(Ok(()), |number| write!(f, "D{number}"))
     }

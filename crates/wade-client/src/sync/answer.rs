@@ -54,6 +54,7 @@ pub(super) fn answer(
     };
     let mut updates = answer.updates(sent)?;
     answer.add_unread_counts(&mut updates)?;
+    let owes_memberships = updates.iter().any(|(_, it)| matches!(it, RoomUpdate::LeftMeanwhile(_)));
     let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
     let rooms = answer.sections(updates, presence.as_mut())?;
 
@@ -71,6 +72,7 @@ pub(super) fn answer(
             loss: ask.after_loss.and_then(|since| since.loss),
             is_lost: false,
             unsent: Unsent {
+                memberships_after: since.filter(|_| owes_memberships),
                 receipts_after: receipts.unsent_after(),
                 to_device_from: to_device.unsent_from,
             },
@@ -102,8 +104,10 @@ impl<'a> Answer<'a> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
         ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
-        if ask.full_state || changed.user.has(Kind::Memberships) {
-            let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, ask);
+        let owed_after = ask.unsent.memberships_after;
+        if ask.full_state || changed.user.has(Kind::Memberships) || owed_after.is_some() {
+            let since = owed_after.or(ask.position());
+            let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, since);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
         }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
@@ -198,7 +202,7 @@ impl<'a> Answer<'a> {
                 RoomUpdate::Knocked(events) => {
                     sections.knock.insert(id.to_owned(), Preview::KnockState { events });
                 }
-                RoomUpdate::Left(mut entry) => {
+                RoomUpdate::Left(mut entry) | RoomUpdate::LeftMeanwhile(mut entry) => {
                     let filter = &self.ask.filter.room.account_data;
                     entry.extras.account_data =
                         filtered_in(id, self.account_data.changes_in(id), filter);

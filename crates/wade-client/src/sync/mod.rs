@@ -12,6 +12,7 @@ mod account_data;
 mod answer;
 mod ask;
 mod encryption;
+mod hidden_stay;
 mod lost;
 mod outside;
 mod presence;

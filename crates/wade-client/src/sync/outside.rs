@@ -43,7 +43,7 @@ pub(super) fn preview(
 }
 
 /// Who sent the user's member event.
-pub(super) fn sender(UserRoom { record, source }: &UserRoom) -> Result<Option<OwnedUserId>> {
+pub(super) fn sender(UserRoom { record, source, .. }: &UserRoom) -> Result<Option<OwnedUserId>> {
     Ok(match (source, &record.event_id) {
         (Source::Graph(room), Some(id)) => room.view().find(id)?.map(|it| it.sender().to_owned()),
         (Source::Graph(_), None) => None,
@@ -55,10 +55,15 @@ pub(super) fn sender(UserRoom { record, source }: &UserRoom) -> Result<Option<Ow
 }
 
 /// The end of an invite or a knock, in a room whose graph we do not hold.
-pub(super) fn left(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> RoomEntry {
+pub(super) fn left(
+    ask: &Ask,
+    record: &MembershipRecord,
+    outside: &Outside,
+    has_moved: bool,
+) -> RoomEntry {
     let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
     event.extend(to_raw_value(&record.event_id).map(|id| ("event_id".to_owned(), id)));
-    let is_news = ask.position().is_none_or(|since| record.position > since);
+    let is_news = has_moved || ask.since.is_none();
     let is_state = ask.style != Style::StateBefore || !is_news;
     let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
     let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));

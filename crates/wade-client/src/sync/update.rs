@@ -4,10 +4,10 @@ use wade_account_data::IgnoredUsers;
 use wade_graph::Membership;
 use wade_poll::{Source, UserRoom};
 use wade_rooms::{Mark, MembershipRecord, Result, View};
-use wade_store::Moment;
+use wade_store::{Moment, StreamPosition};
 
 use super::{
-    Ask, outside,
+    Ask, hidden_stay, outside,
     response::{Extras, RawFields, RoomEntry},
     room::{self, Joined},
     sent_members::SentInRoom,
@@ -18,6 +18,8 @@ pub(super) enum RoomUpdate {
     Invited(Vec<RawFields>),
     Knocked(Vec<RawFields>),
     Left(Box<RoomEntry>),
+    /// The end of a [`hidden_stay`]. The next answer owes the client the user's membership.
+    LeftMeanwhile(Box<RoomEntry>),
 }
 
 pub(super) struct JoinedUpdate {
@@ -32,18 +34,27 @@ impl RoomUpdate {
     /// `None` if there is nothing to say. `extras` is asked only about a joined room, and is told
     /// whether that is new to the client.
     pub(super) fn of(
-        room @ UserRoom { record, source }: &UserRoom,
+        room @ UserRoom { record, source, .. }: &UserRoom,
         ask: &Ask,
         now: Moment,
         ignored: &IgnoredUsers,
         sent: &mut SentInRoom,
         extras: impl FnOnce(bool) -> Result<Extras>,
     ) -> Result<Option<Self>> {
-        if !is_due(room, ask)? && !owes_notice(room, ask, now)? || is_ignored_invite(room, ignored)?
+        let user = &ask.session.user_id;
+        if let Some(view) = hidden_stay::after(room, user, ask.position())? {
+            *sent = SentInRoom::default();
+            let until_then = MembershipRecord { event_id: None, ..record.clone() };
+            return Ok(Some(Self::LeftMeanwhile(room::left(&view, ask, &until_then, now)?.into())));
+        }
+        let is_news = has_moved(record, ask.position())
+            || hidden_stay::after(room, user, ask.unsent.memberships_after)?.is_some();
+        if !is_news && !is_due(room, ask)? && !owes_notice(room, ask, now)?
+            || is_ignored_invite(room, ignored)?
         {
             return Ok(None);
         }
-        let preview = || outside::preview(source, &ask.session.user_id, now.position);
+        let preview = || outside::preview(source, user, now.position);
         Ok(Some(match (record.membership, source) {
             (Membership::Invite, _) => Self::Invited(preview()?),
             (Membership::Knock, _) => Self::Knocked(preview()?),
@@ -63,7 +74,9 @@ impl RoomUpdate {
                 *sent = SentInRoom::default();
                 Self::Left(room::left(&room.view(), ask, record, now)?.into())
             }
-            (_, Source::Outside(known)) => Self::Left(outside::left(ask, record, known).into()),
+            (_, Source::Outside(known)) => {
+                Self::Left(outside::left(ask, record, known, is_news).into())
+            }
         }))
     }
 }
@@ -73,17 +86,16 @@ pub(super) fn is_ignored_invite(room: &UserRoom, ignored: &IgnoredUsers) -> Resu
         && outside::sender(room)?.is_some_and(|sender| ignored.contains(&sender)))
 }
 
-/// Whether the user's member event has changed since the token.
-pub(super) fn has_moved(record: &MembershipRecord, ask: &Ask) -> bool {
-    ask.position().is_some_and(|since| record.position > since)
+/// Whether the user's member event has changed after `since`.
+pub(super) fn has_moved(record: &MembershipRecord, since: Option<StreamPosition>) -> bool {
+    since.is_some_and(|since| record.position > since)
 }
 
-/// Whether the answer may have to speak of the room.
+/// Whether the answer may have to speak of the room, though the membership is no news.
 fn is_due(room @ UserRoom { record, .. }: &UserRoom, ask: &Ask) -> Result<bool> {
     let wants_all = ask.since.is_none() || ask.full_state;
     Ok(match record.membership {
         Membership::Join => true,
-        _ if has_moved(record, ask) => true,
         Membership::Invite | Membership::Knock => wants_all,
         Membership::Leave | Membership::Ban => {
             wants_all

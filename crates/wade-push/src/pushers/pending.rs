@@ -123,7 +123,7 @@ impl Pending {
         &mut self,
         recipient: &Recipient,
         user: &UserId,
-        UserRoom { record, source }: &UserRoom,
+        UserRoom { record, source, .. }: &UserRoom,
         since: StreamPosition,
     ) -> Result<bool> {
         let Some(event_id) = &record.event_id else { return Ok(false) };

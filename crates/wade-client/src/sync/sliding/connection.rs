@@ -48,7 +48,7 @@ impl Serialize for Pos {
 pub(super) struct Connection {
     /// Drawn anew for each answer.
     pub id: u64,
-    /// The fingerprint of the request that it answered.
+    /// The fingerprint of the request that it answered, if it did so in full.
     pub asked: Option<u64>,
     pub counts: Vec<usize>,
     pub rooms: Arc<BTreeMap<OwnedRoomId, SentRoom>>,
@@ -68,6 +68,8 @@ pub(super) type Followed = Arc<BTreeSet<OwnedRoomId>>;
 pub(super) struct SentRoom {
     /// Where the room dropped out of the window. `None` while it is in it, and so up to date.
     pub until: Option<StreamPosition>,
+    /// Where it was before an answer that ended at a departure, and kept the user's membership back.
+    pub owed_after: Option<StreamPosition>,
     /// The fingerprint of its `required_state`.
     pub required_state: u64,
 }

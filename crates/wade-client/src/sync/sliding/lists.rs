@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -16,7 +16,7 @@ use super::{
     Context,
     request::{Body, List, RoomConfig},
 };
-use crate::sync::{required_state::RequiredState, update::is_ignored_invite};
+use crate::sync::{hidden_stay, required_state::RequiredState, update::is_ignored_invite};
 
 pub(super) struct Selection<'s> {
     /// How many rooms each list has in all, in the order of the lists' names.
@@ -29,6 +29,7 @@ pub(super) struct Selected<'s> {
     /// A bit for each list in whose ranges it is.
     pub lists: u32,
     pub is_subscribed: bool,
+    pub has_hidden_stay: bool,
     pub wanted: Arc<Wanted>,
 }
 
@@ -55,14 +56,22 @@ impl<'s> Selection<'s> {
             }
             counts.push(count);
         }
+        let (user, since) = (&context.request.session.user_id, context.since.map(|it| it.position));
+        let mut hidden_stays = BTreeSet::new();
+        for (id, room) in all {
+            hidden_stays.extend(hidden_stay::after(room, user, since)?.map(|_| &**id));
+        }
+        let has_left = |room: &UserRoom| {
+            hidden_stays.contains(&*room.record.room_id) || has_news_after_leaving(room, context)
+        };
         for room in body.room_subscriptions.keys().filter_map(|id| all.get(id)) {
-            if is_listed(room, context)? || has_news_after_leaving(room, context) {
+            if is_listed(room, context)? || has_left(room) {
                 lists_by_room.entry(&room.record.room_id).or_default();
             }
         }
         // The client may have the room from any list, however far out of the window it is by now.
         if !body.lists.is_empty() {
-            let left = all.values().filter(|room| has_news_after_leaving(room, context));
+            let left = all.values().filter(|room| has_left(room));
             lists_by_room.extend(left.map(|room| (&*room.record.room_id, u32::MAX)));
         }
 
@@ -71,7 +80,9 @@ impl<'s> Selection<'s> {
             let subscription = body.room_subscriptions.get(id);
             let merge = || Arc::new(Wanted::of(body, lists, subscription, context));
             let wanted = merged.entry((lists, subscription)).or_insert_with(merge).clone();
-            (id, Selected { room: &all[id], lists, is_subscribed: subscription.is_some(), wanted })
+            let (is_subscribed, has_hidden_stay) =
+                (subscription.is_some(), hidden_stays.contains(id));
+            (id, Selected { room: &all[id], lists, is_subscribed, has_hidden_stay, wanted })
         };
         Ok(Self { counts, rooms: lists_by_room.into_iter().map(select).collect() })
     }

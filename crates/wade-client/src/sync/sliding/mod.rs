@@ -110,6 +110,7 @@ fn answer(
     let context =
         Context { store, sources, snapshot, request, since: request.since(), ignored, facts };
     let Selection { counts, rooms: selected } = Selection::of(&context)?;
+    connection.asked = Some(request.fingerprint());
     let rooms = rooms::results(&context, &selected, connection)?;
     let extensions = Extensions::of(&context, &selected, connection)?;
     let is_empty = rooms.is_empty()
@@ -120,7 +121,6 @@ fn answer(
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();
     (connection.id, connection.counts) = (rand::random(), counts);
-    connection.asked = Some(request.fingerprint());
     let pos = Pos {
         connection: connection.id,
         token: Token::Stream(snapshot.now, snapshot.cursor.memory),

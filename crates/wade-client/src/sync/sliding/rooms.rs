@@ -13,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Membership, Slot};
 use wade_push::Counts;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
-use wade_store::change_index::{Cursor, Kind};
+use wade_store::{
+    StreamPosition,
+    change_index::{Cursor, Kind},
+};
 
 use super::{
     Context,
@@ -136,10 +139,15 @@ pub(super) fn results(
     context.sources.notifications.of(&context.request.session.user_id, |recipient| {
         let joined = visited.iter().flatten().filter_map(|room| room.joined.as_ref());
         recipient.advance(&Vec::from_iter(joined.map(|(view, end)| (view, *end))))?;
-        for Visited { id, mut result, joined, sent } in visited.into_iter().flatten() {
+        for Visited { id, mut result, joined, sent, owed_after } in visited.into_iter().flatten() {
             let counts = joined.map(|(view, end)| recipient.counts(&view, end)).transpose()?;
             result.counts = counts.map(|counts| counts.total());
             connection.members.set(&id, sent);
+            if owed_after.is_some() {
+                let sent = Arc::make_mut(&mut connection.rooms).entry(id.clone());
+                sent.and_modify(|sent| sent.owed_after = owed_after);
+                connection.asked = None;
+            }
             results.insert(id, result);
         }
         Ok(results)
@@ -162,7 +170,8 @@ fn record(context: &Context, selected: &BTreeMap<&RoomId, Selected>, connection:
         if !connection.rooms.contains_key(id) && is_held_back(room) {
             continue;
         }
-        let sent = SentRoom { until: None, required_state: room.wanted.state.fingerprint };
+        let required_state = room.wanted.state.fingerprint;
+        let sent = SentRoom { until: None, owed_after: None, required_state };
         changes.extend((connection.rooms.get(id) != Some(&sent)).then(|| (id.to_owned(), sent)));
     }
     for (id, sent) in connection.rooms.iter().filter(|(_, sent)| sent.until.is_none()) {
@@ -186,6 +195,8 @@ struct Visited {
     result: RoomResult,
     joined: Option<(View, Mark)>,
     sent: SentInRoom,
+    /// As in [`SentRoom`].
+    owed_after: Option<StreamPosition>,
 }
 
 impl<'v> Visit<'v> {
@@ -200,18 +211,20 @@ impl<'v> Visit<'v> {
         let (id, sent) = (&record.room_id, connection.rooms.get(&record.room_id));
         let pos = context.since.map(|since| since.position);
         // A forgotten room is never sent whole, but the client must hear that the user has left it.
-        let since = sent.map_or(pos.filter(|_| record.is_forgotten), |sent| sent.until.or(pos));
+        let is_gone = record.is_forgotten || selected.has_hidden_stay;
+        let since = sent.map_or(pos.filter(|_| is_gone), |sent| sent.until.or(pos));
         let wants_other_state =
             sent.is_some_and(|it| it.required_state != wanted.state.fingerprint);
         let wants_other_state = wants_other_state && record.membership == Membership::Join;
         let has_new_counts = newly_read.contains(id) || sent.is_some_and(|it| it.until.is_some());
-        let has_changed = since.is_none_or(|since| record.position > since)
+        let owed_after = sent.and_then(|sent| sent.owed_after);
+        let has_changed = owed_after.or(since).is_none_or(|since| record.position > since)
             || context.snapshot.changed.in_room(id).has(Kind::Events);
         (has_changed || wants_other_state || has_new_counts).then(|| {
             let since = since.map(|position| Cursor { position, ..Cursor::default() });
             let session = context.request.session.clone();
             let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
-            ask.full_state = wants_other_state;
+            (ask.full_state, ask.unsent.memberships_after) = (wants_other_state, owed_after);
             Self { selected, ask, has_new_counts, sent: connection.members.in_room(id) }
         })
     }
@@ -225,13 +238,14 @@ impl<'v> Visit<'v> {
             return Ok(None);
         };
         let mut result = RoomResult { is_dm: context.facts.is_direct(&id)?, ..Default::default() };
+        let owed_after = ask.position().filter(|_| matches!(update, RoomUpdate::LeftMeanwhile(_)));
         let mut joined = None;
         match update {
             RoomUpdate::Invited(state) | RoomUpdate::Knocked(state) => {
                 (result.initial, result.invite_state) = (true, Some(state));
                 result.bump_stamp = Some(MilliSecondsSinceUnixEpoch::now());
             }
-            RoomUpdate::Left(entry) => {
+            RoomUpdate::Left(entry) | RoomUpdate::LeftMeanwhile(entry) => {
                 let live = entry.timeline.events.len().min(usize::from(context.since.is_some()));
                 (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
             }
@@ -244,7 +258,7 @@ impl<'v> Visit<'v> {
                 (result.events, joined) = (Some(events(entry, live)), Some((view, end)));
             }
         }
-        Ok(Some(Visited { id, result, joined, sent }))
+        Ok(Some(Visited { id, result, joined, sent, owed_after }))
     }
 }
 

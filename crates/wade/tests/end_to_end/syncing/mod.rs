@@ -6,5 +6,6 @@ mod filters;
 mod follower;
 mod late;
 mod partial;
+mod sleepers;
 mod sliding;
 mod stream;

@@ -47,7 +47,7 @@ impl<'u> Slider<'u> {
         self.sync(600_000).await
     }
 
-    async fn until(&mut self, room: &str, is_it: impl Fn(&Value) -> bool) -> Value {
+    pub(super) async fn until(&mut self, room: &str, is_it: impl Fn(&Value) -> bool) -> Value {
         let waiting = async {
             loop {
                 if let Some(entry) = self.wait().await["rooms"].get(room).filter(|it| is_it(it)) {

@@ -302,46 +302,6 @@ async fn an_invite_opens_only_history_that_is_for_the_invited() {
     }
 }
 
-/// The same follows if a join loses in resolution to the invite or knock before it, and wins again.
-#[tokio::test]
-#[should_panic(expected = "known issue: what was said before the kick is in no timeline or gap")]
-async fn a_client_that_sleeps_through_a_kick_and_an_invite_gets_what_was_said_before() {
-    let hub = World::new().wade().await;
-    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
-    let room = ada.create_public_room().await;
-    bob.join(&room, hub.name()).await;
-    let asleep = bob.token_now().await;
-    ada.say(&room, "Before the kick").await;
-    ada.act(&room, "kick", &bob).await.ok();
-    ada.act(&room, "invite", &bob).await.ok();
-
-    let invited = bob.sync(Some(&asleep)).await;
-    assert!(invited["rooms"]["invite"][&room].is_object(), "{invited}");
-    let since = invited["next_batch"].as_str().unwrap();
-    bob.join(&room, hub.name()).await;
-    let joined = bob.sync(Some(since)).await;
-
-    let mut shown = Vec::new();
-    for (entry, since) in
-        [(&invited["rooms"]["leave"][&room], &*asleep), (&joined["rooms"]["join"][&room], since)]
-    {
-        let timeline = &entry["timeline"];
-        if timeline.is_object() {
-            shown.extend(bodies(entry));
-        }
-        if timeline["limited"] == true {
-            let from = timeline["prev_batch"].as_str().unwrap();
-            let path = format!("/rooms/{room}/messages?dir=b&limit=100&from={from}&to={since}");
-            shown.extend(texts(&bob.get(&path).await.ok()["chunk"], "/content/body"));
-        }
-    }
-    assert_eq!(bob.history(&room).await, ["Before the kick"]);
-    assert!(
-        !shown.is_empty(),
-        "known issue: what was said before the kick is in no timeline or gap"
-    );
-}
-
 #[tokio::test]
 async fn a_room_whose_name_is_redacted_has_heroes() {
     let hub = World::new().wade().await;
