@@ -139,6 +139,18 @@ known_issues! { backlogs:
         => "the first send waited for the backlog",
 }
 
+known_issues! { returns:
+    a_restored_server_signs_in_a_room_that_it_joined_since
+        => "the message after the restore does not follow the last one",
+    a_second_return_forgets_the_leave
+        => "the message after the second return does not follow the last one",
+}
+
+known_issues! { newcomers:
+    a_silent_servers_key_keeps_a_newcomer_from_reading
+        => "the newcomer's reading waited for the silent server's key",
+}
+
 fixed! { lost_history:
     a_lost_event_hides_what_a_banned_user_truly_said,
 }
