@@ -44,8 +44,8 @@ that send nothing. A delegate also passes on what its origin gave it, to members
 routes from the server's own table, and fails on one that it does not know. It also watches what delivery, gossip, repair and a delegate send.
 
 The check is only as good as the list of servers that it consults. A witness's list was once added to it unexamined, though anybody can be
-named in a join's `via`. Now it counts only if the witness is on the resident's list or the room is public. So in a private room, a witness
-that the resident left out hears the newcomer only by gossip, by repair or at the end of the resync.
+named in a join's `via`. Now it counts only if the witness is listed itself, [even in a public room](bugs/a-removed-server-listed-itself.md). So a witness
+that no other lists hears the newcomer only by gossip, by repair or at the end of the resync.
 
 We planted the two bugs again, taking history visibility out of `missed` and then out of the gossip stream. Each failed its test.
 

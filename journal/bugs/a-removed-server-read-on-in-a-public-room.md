@@ -15,7 +15,7 @@ later message, not even redacted. A message without a state is kept from a serve
 **The cost.** A server that does have an omitted member gets those messages from others, or by repair once our state is full. One leave is enough for that, if we know of no other member there, and
 so is a forged kick. A push under partial state costs a read for each peer, which has not been measured. If a ban's parent is lost, its target's server is never given the messages that wait behind it.
 
-**What is left.** We know nothing against a server whose removal is older than our join, if a list names it. In a public room it can name itself, if the join's `via` or the power levels have it.
+**What is left.** We know nothing against a server whose removal is older than our join, if a list names it. It can [no longer name itself](a-removed-server-listed-itself.md).
 Changes of state still go to a server that seems out.
 
 With the stricter check, 3 of 500 seeds now fail. One is that self-named server. In two a kick lost in resolution, so the server was a member again without a new join, and was rightly given what was

@@ -61,8 +61,8 @@ impl Room {
         self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
     }
 
-    /// Takes a witness's word that `servers` are in the room too, if the witness is known to be in
-    /// it or the room is public. Full state needs nobody's word.
+    /// Takes a witness's word that `servers` are in the room too, if the witness is listed itself
+    /// and does not seem to be out. Full state needs nobody's word.
     pub async fn add_listed_servers(
         &self,
         witness: OwnedServerName,

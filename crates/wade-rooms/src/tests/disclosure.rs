@@ -176,6 +176,53 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
 }
 
 #[test]
+fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
+    for is_banned_before_our_join in [true, false] {
+        let (mut model, ban) = (room(), || member(FOUNDER, MALLORY, "ban"));
+        let (mut model, mut server) = if is_banned_before_our_join {
+            model.add(ban());
+            let server = ada_joins(&mut model);
+            (model, server)
+        } else {
+            let (mut model, mut server) = joined_partially(model);
+            let ban = model.add(ban());
+            server.push(&model, &ban);
+            server.fetch_all(&model);
+            (model, server)
+        };
+        let said = ada_says(&mut model, &mut server);
+
+        let list = [owned_server_name!("rogue"), owned_server_name!("accomplice")];
+        server.engine.add_listed_servers(server_name!("rogue"), &list).unwrap();
+
+        assert!(!is_given(&server, "rogue", &said) && !is_given(&server, "accomplice", &said));
+    }
+}
+
+#[test]
+fn a_witness_that_the_resident_hid_is_listed_by_another_or_at_the_end_of_the_resync() {
+    for is_listed in [true, false] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        let said = ada_says(&mut model, &mut server);
+
+        match is_listed {
+            true => {
+                let list = [owned_server_name!("rogue")];
+                server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
+            }
+            false => server.resync(&model),
+        }
+
+        let status = server.engine.status();
+        let owed =
+            status.destinations.owed(server_name!("rogue"), Default::default()..status.outbox_end);
+        assert!(server.view().outbox(owed.unwrap()).unwrap().iter().any(|it| it.id() == said));
+        assert_eq!(is_sent(&server, "rogue", &said), [true; 2]);
+    }
+}
+
+#[test]
 fn a_server_that_only_a_link_names_is_no_witness_under_partial_state() {
     let (_, server) = partial_room();
 

@@ -45,7 +45,7 @@ async fn add_servers_of(
     let status = room.status();
     let is_new =
         |server: &OwnedServerName| *server != status.us && !status.destinations.contains(server);
-    let new = Vec::from_iter(listed.chain([witness.clone()]).filter(is_new));
+    let new = Vec::from_iter(listed.filter(is_new));
     if !new.is_empty() {
         let count = new.len();
         room.add_listed_servers(witness.clone(), new).await?;

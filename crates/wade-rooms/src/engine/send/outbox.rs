@@ -147,9 +147,11 @@ impl Engine {
     ) -> Result<()> {
         // Anybody can be named in a join's `via`, and a listed server may read the room. A member
         // could as well pass the events on itself.
-        let is_member =
-            self.outbox.destinations.contains(witness) && self.announced.acl().allows(witness);
-        if self.join.is_partial() && (is_member || self.is_surely_public()?) {
+        let known = self.state().known_on(&self.buffer, witness)?;
+        let is_member = self.outbox.destinations.contains(witness)
+            && self.announced.acl().allows(witness)
+            && (known.entries == 0 || known.joined > 0);
+        if self.join.is_partial() && is_member {
             for server in servers {
                 if !self.outbox.destinations.contains(server) {
                     self.entitle(server, Span { start: self.outbox.floor(), end: None });

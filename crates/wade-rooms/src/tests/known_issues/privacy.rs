@@ -1,6 +1,6 @@
 //! What is shown or served to those who may not have it, and forgeries that count.
 
-use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name, server_name};
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::json;
 use wade_graph::Trust;
 
@@ -66,24 +66,6 @@ fn a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_serv
 
     let is_served = server.serves("far", &secret);
     assert!(!is_served, "known issue: a stricter setting that is missing closes nothing");
-}
-
-/// A server that the resident has hidden looks just the same, and is owed what our users say.
-#[test]
-#[should_panic(expected = "known issue: under partial state a removed server can list itself")]
-fn a_banned_server_that_a_link_names_cannot_have_itself_listed_in_a_public_room() {
-    let mut model = room();
-    model.add(member(FOUNDER, MALLORY, "ban"));
-    let mut server = ada_joins(&mut model);
-    let said = ada_says(&mut model, &mut server);
-
-    server
-        .engine
-        .add_listed_servers(server_name!("rogue"), &[owned_server_name!("rogue")])
-        .unwrap();
-
-    let is_served = server.serves("rogue", &said);
-    assert!(!is_served, "known issue: under partial state a removed server can list itself");
 }
 
 /// Only a witness or the whole history could show the ban, and neither need ever be had.
