@@ -63,8 +63,8 @@ too much in the first room or stop the timeline in the second, and ruling 4 choo
 | Take the state from a peer at once, and not after a minute | Every backlog would be bridged on a peer's word at dozens of places, and a wrong state is the worse bug. |
 | Ask the pusher which member events its state has, and use that only to hold messages back | It takes a whole `/state_ids` for each missing parent, and an ID that we lack may be a ban or an older membership. Without an answer the choice is the same. |
 
-A member who invents a parent can also have a false state told for it, which then decides who reads its descendants. That member could as well pass those messages on.
-To keep the limit on readers after that would hide every true gap's messages for good from those who joined within it (`nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it`).
+A member who invents a parent can also have a false state told for it. To keep the limit on readers after that would hide every true gap's messages from those who joined within it.
+So [the messages' own dates decide](bugs/a-false-state-opened-messages-to-later-members.md).
 
 ## Whether it still stands
 

@@ -6,14 +6,15 @@
 
 use std::time::{Duration, Instant};
 
-use wade_graph::{Event, HistoryVisibility, RoomState, State};
+use ruma::events::StateEventType;
+use wade_graph::{Event, EventIndex, HistoryVisibility, RoomState, State};
 use wade_store::{
     Batch,
     rooms::{Display, EventMeta, LogIndex},
 };
 
 use super::{
-    Engine, may_predate_its_setting,
+    Engine, may_be_secret_below, may_predate_its_setting,
     saved::{Part, Saved},
 };
 use crate::{Result, cache::ReadCache, full_state::full};
@@ -108,6 +109,21 @@ impl Engine {
             && row.display != Display::Hidden
         {
             self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+
+    /// A parent of `bridge` has turned up. The messages from `row` on may have been kept from a user
+    /// while only a peer's word showed that they follow that user's join, or a more open setting.
+    pub(crate) fn owe_notice_for_filled_gap(
+        &mut self,
+        bridge: EventIndex,
+        row: LogIndex,
+    ) -> Result<()> {
+        let Some(state) = self.buffer.meta(bridge)?.state_before() else { return Ok(()) };
+        let setting = state.event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
+        if setting.is_some_and(|setting| may_be_secret_below(&setting) > 0) {
+            self.gap_notices.owe(row);
         }
         Ok(())
     }

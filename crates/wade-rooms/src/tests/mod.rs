@@ -17,6 +17,7 @@ mod false_states;
 mod forged_gaps;
 mod forks;
 mod gaps;
+mod hearsay;
 mod history_order;
 mod history_states;
 mod hostile;

@@ -199,10 +199,10 @@ fn until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again
     assert!(server.engine.status().boundary_events.contains_key(&secret));
 }
 
-const DEE: &str = "@dee:newcomer";
+pub(super) const DEE: &str = "@dee:newcomer";
 
 /// Ada's server has full state, in a room whose history is for those who were joined.
-fn among_members() -> (Server, Model) {
+pub(super) fn among_members() -> (Server, Model) {
     let mut model = room();
     let content = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), content));
@@ -224,7 +224,7 @@ fn pass_a_gap(server: &mut Server, model: &mut Model, parents: &[OwnedEventId]) 
     secret
 }
 
-fn may_read(server: &Server, user: &str, id: &OwnedEventId) -> bool {
+pub(super) fn may_read(server: &Server, user: &str, id: &OwnedEventId) -> bool {
     let view = server.view();
     let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
     view.user_may_see(user.try_into().unwrap(), LogIndex::MAX, &entry).unwrap()
@@ -340,7 +340,6 @@ fn nor_to_a_user_whose_ban_is_missing() {
 
 /// Its parent does not exist, and it claims a great depth. So nothing shows that it is older than Dee's join.
 #[test]
-#[should_panic(expected = "known issue: a false state across a gap decides who reads")]
 fn nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it() {
     let (mut server, mut model) = among_members();
     let invented = [model.add(message(MALLORY, "Never sent"))];
@@ -356,8 +355,7 @@ fn nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it() {
     told.extend(model.oracle.state_of([join]));
     assert!(server.is_told_state(&model, &lie[0], &told, "rogue"));
 
-    let may_read = may_read(&server, DEE, &secret);
-    assert!(!may_read, "known issue: a false state across a gap decides who reads");
+    assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
 }
 
 #[test]

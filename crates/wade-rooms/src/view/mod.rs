@@ -4,6 +4,7 @@ mod across_a_gap;
 mod chains;
 mod disclosure;
 mod heads;
+mod hearsay;
 mod history;
 mod join_state;
 mod made_up;

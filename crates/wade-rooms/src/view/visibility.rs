@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How many changes of a user's profile are followed back to find their join.
-const MAX_PROFILE_CHANGES: usize = 16;
+pub(super) const MAX_PROFILE_CHANGES: usize = 16;
 
 /// The state that tells someone outside a room what it is.
 const PREVIEW: [StateEventType; 7] = [
@@ -145,7 +145,10 @@ impl View {
         // Users see how they came and went, whichever side of the event they were in the room on.
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
         let shows_after = visibility.min(HistoryVisibility::Invited).shows_to(event.membership());
-        Ok(visibility.shows_to(before) || is_about_user && (ends_invite || shows_after))
+        Ok(visibility.shows_to(None)
+            || visibility.shows_to(before)
+                && !self.is_membership_hearsay(entry, state, user, visibility)?
+            || is_about_user && (ends_invite || shows_after))
     }
 
     /// Whether the history visibility shows `entry` to every member, whenever they joined.
@@ -237,6 +240,9 @@ impl View {
             && !entry.is_backfilled()
             && may_predate_its_setting(self, &entry.event, &self.meta(entry.event.index)?)?
         {
+            return Ok(HistoryVisibility::Joined);
+        }
+        if self.is_setting_hearsay(entry, before)? {
             return Ok(HistoryVisibility::Joined);
         }
         self.visibility_at(&entry.event, before)

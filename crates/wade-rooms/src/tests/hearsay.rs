@@ -1,0 +1,178 @@
+//! A state across a gap does not open a message to those who came after it.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+
+use super::{
+    cases::Case,
+    history_states::visibility,
+    latecomers::{ADA, MALLORY, room},
+    model::{FOUNDER, Model, member, message, reissued},
+    server::Server,
+    visibility::{DEE, among_members, may_read},
+};
+
+const BO: &str = "@bo:far";
+
+/// Mallory cites a parent that nobody has, and claims a great depth and a late date, so that nothing
+/// seems newer than her message. Bo answers it. Gives their common past, her message and his.
+fn an_answer_to_a_lie(model: &mut Model) -> (Vec<OwnedEventId>, OwnedEventId, OwnedEventId) {
+    let fork = model.heads();
+    let parents = [fork.clone(), vec![model.add(message(MALLORY, "Never sent"))]].concat();
+    model.clock += 1_000_000;
+    let lie = model.sign_after(message(MALLORY, "Psst"), &parents, &[]);
+    model.clock -= 1_000_000;
+    let lie = model.adopt(reissued(model.oracle.version, &lie, "depth", json!(1000)));
+    let answer = model.add_after(message(BO, "Between us"), std::slice::from_ref(&lie), &[]);
+    (fork, lie, answer)
+}
+
+/// Mallory's server tells a state before her `lie` that has the `later` events.
+fn tell(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
+    let mut told = model[lie].before.clone();
+    told.extend(model.oracle.state_of(later.iter().cloned()));
+    server.push(model, lie);
+    assert!(server.is_told_state(model, lie, &told, "rogue"));
+}
+
+#[test]
+fn a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message() {
+    let joins = || member(DEE, DEE, "join");
+    for (setting, changes) in [
+        ("joined", vec![joins()]),
+        ("joined", vec![joins(), joins()]),
+        ("invited", vec![member(FOUNDER, DEE, "invite")]),
+        ("joined", vec![visibility("shared"), joins()]),
+        ("joined", vec![visibility("world_readable")]),
+    ] {
+        let (mut server, mut model) = among_members();
+        let setting = model.add(visibility(setting));
+        server.push(&model, &setting);
+        let (mut last, lie, secret) = an_answer_to_a_lie(&mut model);
+        let mut later = Vec::new();
+        for change in changes {
+            last = vec![model.add_after(change, &last, &[])];
+            server.push(&model, &last[0]);
+            later.push(last[0].clone());
+        }
+
+        tell(&mut server, &model, &lie, &later);
+        server.push(&model, &secret);
+        let merge = [last, vec![secret.clone()]].concat();
+        let open = model.add_after(message(BO, "Welcome"), &merge, &[]);
+        server.push(&model, &open);
+        server.restart();
+
+        assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+        assert!(may_read(&server, DEE, &open));
+    }
+}
+
+#[test]
+fn nor_does_the_join_with_which_our_server_came() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    model.add(member(BO, BO, "join"));
+    let (fork, lie, secret) = an_answer_to_a_lie(&mut model);
+    let join = [model.add_after(member(ADA, ADA, "join"), &fork, &[])];
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join[0]);
+    server.resync(&model);
+
+    tell(&mut server, &model, &lie, &join);
+    server.push(&model, &secret);
+
+    assert!(!may_read(&server, ADA, &secret));
+}
+
+#[test]
+fn a_later_change_of_name_in_a_false_state_closes_nothing() {
+    let (mut server, mut model) = among_members();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let (fork, lie, answer) = an_answer_to_a_lie(&mut model);
+    let renamed = [model.add_after(member(DEE, DEE, "join"), &fork, &[])];
+    server.push(&model, &renamed[0]);
+
+    tell(&mut server, &model, &lie, &renamed);
+    server.push(&model, &answer);
+
+    assert!(may_read(&server, DEE, &answer));
+}
+
+#[test]
+fn a_slow_clock_hides_nothing_that_is_known_to_follow_a_join() {
+    let (mut server, mut model) = among_members();
+    let slow_clock = model.clock;
+    model.clock += 600_000;
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    model.clock = slow_clock;
+    let first = model.add(message(BO, "Welcome"));
+    server.push(&model, &first);
+    let (_, lie, second) = an_answer_to_a_lie(&mut model);
+
+    tell(&mut server, &model, &lie, &[]);
+    server.push(&model, &second);
+
+    assert!(may_read(&server, DEE, &first) && may_read(&server, DEE, &second));
+}
+
+#[test]
+fn across_a_true_gap_it_does_so_until_that_is_filled_and_then_clients_are_told() {
+    let (mut server, mut model) = among_members();
+    let slow_clock = model.clock;
+    model.clock += 600_000;
+    model.add(member(DEE, DEE, "join"));
+    model.add(message(FOUNDER, "Late"));
+    let timely = model.add(message(FOUNDER, "Hello"));
+    model.clock = slow_clock;
+    let slow = model.add(message(BO, "Welcome"));
+    [&timely, &slow].iter().for_each(|id| server.push(&model, id));
+    server.supply_state(&model, &timely);
+    assert!(may_read(&server, DEE, &timely) && !may_read(&server, DEE, &slow));
+    server.wait_for(std::time::Duration::from_secs(10));
+    let since = server.engine.status().position;
+
+    server.fetch_all(&model);
+    server.wait_for(std::time::Duration::from_secs(10));
+
+    assert!(may_read(&server, DEE, &slow));
+    assert!(server.view().noticed_from(since).unwrap().is_some());
+}
+
+/// It looks just like a message from a slow clock that does follow her leave.
+#[test]
+#[should_panic(expected = "known issue: a false state across a gap closes a message")]
+fn a_later_leave_in_a_false_state_closes_no_honest_message() {
+    let (mut server, mut model) = among_members();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let (fork, lie, answer) = an_answer_to_a_lie(&mut model);
+    let leave = [model.add_after(member(DEE, DEE, "leave"), &fork, &[])];
+    server.push(&model, &leave[0]);
+
+    tell(&mut server, &model, &lie, &leave);
+    server.push(&model, &answer);
+
+    assert!(
+        may_read(&server, DEE, &answer),
+        "known issue: a false state across a gap closes a message"
+    );
+}
+
+/// It looks just like a message that follows her join across a true gap.
+#[test]
+#[should_panic(expected = "known issue: a false state across a gap opens a postdated message")]
+fn nor_does_it_open_one_from_a_fast_clock() {
+    let (mut server, mut model) = among_members();
+    let now = model.clock;
+    model.clock += 600_000;
+    let (fork, lie, secret) = an_answer_to_a_lie(&mut model);
+    model.clock = now;
+    let join = [model.add_after(member(DEE, DEE, "join"), &fork, &[])];
+    server.push(&model, &join[0]);
+
+    tell(&mut server, &model, &lie, &join);
+    server.push(&model, &secret);
+
+    let may_read = may_read(&server, DEE, &secret);
+    assert!(!may_read, "known issue: a false state across a gap opens a postdated message");
+}
