@@ -76,7 +76,7 @@ Every failure that remains is on a server that has lost its disk and joined agai
 - **Joining a second user again is only half a cure** (seeds 72, 122 and 123). It waits for the resident, which may be paused, and the join is a change of
   state, so it waits for its parents: 7 s in a partition, and 87 s on a plain server whose peers kept citing old parents. So now the user's old member event
   goes straight into the state that our own events cite, and we sign the new join ourselves, on our own heads. Only the wait for the resident's answer is left.
-- **A user who is not a member waits for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone.
+- **A user who is not a member waited for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone, so [the witnesses are now asked too](bugs/a-non-member-waited-for-full-state.md).
 - **So did a ban of an omitted member.** A Wade resident is now [asked for that one member](../docs/extensions.md). A ban that cited no member event would be valid
   too, and would need no resident. But resolution could then order an earlier kick of the same user after it, which would undo it.
   An invite that cited none would reach a user who may be banned, and nothing could take it back once full state had rejected it. So through a plain resident both still wait.

@@ -62,6 +62,25 @@ impl Memberships {
         .await
     }
 
+    /// A join that is sent as a state event. A partial state cannot let anybody in, so a user whom it
+    /// does not have as joined goes through another server, as for any join. Otherwise `None`.
+    pub(super) async fn join_if_partial(
+        &self,
+        id: &RoomId,
+        join: &Draft,
+    ) -> Result<Option<OwnedEventId>> {
+        let is_partial = |room: &Room| room.status().is_live() && room.status().state.is_partial();
+        let Some(room) = self.rooms.get(id).filter(is_partial) else { return Ok(None) };
+        let slot = Slot::member(&join.sender);
+        let current = || room.read(move |view| view.status().state.known().event(view, slot));
+        if current().await?.is_some_and(|event| event.membership() == Some(Membership::Join)) {
+            return Ok(None);
+        }
+        self.enter(id, &join.sender, Vec::new(), [].into(), join.content.clone()).await?;
+        let made = current().await?.filter(|event| event.membership() == Some(Membership::Join));
+        Ok(Some(made.ok_or_else(not_in_room)?.id().to_owned()))
+    }
+
     /// A profile that changed while the user was entering a room was not announced there.
     pub(super) async fn renew_introduction(
         &self,

@@ -80,11 +80,17 @@ pub(crate) async fn send_state(
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
+    let is_own = draft.state_key.as_deref() == Some(draft.sender.as_str());
+    if is_own
+        && draft.stated_membership() == Some(Membership::Join)
+        && let Some(join) = memberships.join_if_partial(&request.room_id, &draft).await?
+    {
+        return Ok(send_state::Response::new(join));
+    }
     let room =
         state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     let room = room.dated(date);
     check_state(&draft)?;
-    let is_own = draft.state_key.as_deref() == Some(draft.sender.as_str());
     if is_own && draft.stated_membership() == Some(Membership::Leave) {
         notices.check_may_leave(&draft.sender, room.id()).await?;
     }

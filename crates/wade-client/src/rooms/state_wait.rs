@@ -96,7 +96,7 @@ impl StateWait {
     }
 
     /// The room in which `sender` is about to send. Such a user does not wait for full state if the
-    /// resident can show that they are a member.
+    /// resident can show that they are a member, or no witness counts them as one.
     pub(super) async fn find_for_sender(
         self,
         (rooms, remote): (&Rooms, &Remote),
@@ -105,9 +105,12 @@ impl StateWait {
     ) -> Result<Room> {
         let room = find(rooms, id).await?;
         if may_be_omitted(&room, sender).await? {
-            tokio::select! {
-                _ = timeout(self.0.min(RECOVERY), room.full_state()) => {}
-                () = remote.recover_membership(&room, sender) => {}
+            let may_be_joined = tokio::select! {
+                _ = timeout(self.0.min(RECOVERY), room.full_state()) => true,
+                may_be_joined = remote.recover_membership(&room, sender) => may_be_joined,
+            };
+            if !may_be_joined && may_be_omitted(&room, sender).await? {
+                return Err(not_in_room());
             }
         }
         Ok(room)

@@ -3,7 +3,7 @@ use serde_json::json;
 use super::keep_only_the_key;
 use crate::{
     harness::{Puppet, Speaks, World, eventually},
-    joining::{Pen, converge, pdu, public_room, push},
+    joining::{Pen, converge, pdu, promote, public_room, push},
 };
 
 #[tokio::test]
@@ -86,7 +86,32 @@ async fn through_a_plain_resident_they_do_too_and_a_user_who_had_left_stays_out(
     gate.hold("/send_join/");
 
     ada.sees(&room, &cleo.say(&room, "Still here").await).await;
-    dora.try_say(&room, "And me?").await.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
+    dora.try_say(&room, "And me?").await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn a_witness_keeps_a_resident_from_having_a_member_refused() {
+    let world = World::new();
+    let ((hub, gate), (other, other_gate), mut home) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade()
+    );
+    let ((ada, room), moderator) = tokio::join!(public_room(&hub), other.user("mo"));
+    moderator.join(&room, hub.name()).await;
+    promote(&ada, &room, &moderator.id).await;
+    home.user("cleo").await.join(&room, hub.name()).await;
+    converge(&moderator, &ada, &room).await;
+
+    home.set("rooms.partial_state_wait_s", 4).set("federation.rejoin_after_s", u16::MAX);
+    keep_only_the_key(&mut home).await;
+    let (bob, cleo, sam) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("sam"));
+    [&gate, &other_gate].into_iter().for_each(|gate| gate.hold("/state"));
+    bob.join(&room, hub.name()).await;
+    gate.falsify("/make_join/", |answer| answer["event"]["auth_events"] = json!([]));
+
+    sam.try_say(&room, "Am I here?").await.refused(403, "M_FORBIDDEN");
+    cleo.try_say(&room, "And I?").await.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
 }
 
 #[tokio::test]

@@ -146,3 +146,24 @@ async fn a_join_is_pushed_to_the_room_if_a_plain_resident_stops_before_it_has_do
 
     without_a_timeout(peer.is_pushed(|pdu| pdu["state_key"] == bob.id)).await;
 }
+
+#[tokio::test]
+async fn a_join_that_is_sent_as_a_state_event_does_not_wait_for_full_state() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    let member = format!("m.room.member/{}", cleo.id);
+
+    // The second time, the partial state has her as one who has left.
+    for name in ["Cleo", "Cleo again"] {
+        let join = json!({ "membership": "join", "displayname": name });
+        ada.sees(&room, &without_a_timeout(cleo.set_state(&room, &member, join)).await).await;
+        assert_eq!(ada.content(&room, &member).await.ok()["displayname"], name);
+        ada.sees(&room, &cleo.set_state(&room, &member, json!({ "membership": "leave" })).await)
+            .await;
+    }
+    assert!(is_partial(&bob, &room).await);
+}
