@@ -29,7 +29,7 @@ boundary is below its own server's heads, so they cannot both leave the other's 
 - **Two rows, not one.** Re-authorization can begin only at a checkpoint, so events leave the graph only up to the last checkpoint. From there to the horizon they lose their content.
 - **Ages are by our own clock.** With senders' timestamps, one could hold expiry up for ever or hasten it. A row every few minutes ties the time to a stream position, and a room's mark does the rest.
 - **The budget takes from the cache, and then from rooms that hold more than an equal share.** Oldest first over all rooms is simpler, but lets one public room erase everybody's direct messages.
-  What cannot expire may take half of it from the rest. With none, no server that has uploads would meet its budget.
+  Uploads have [a part of their own](bugs/uploads-cost-the-rooms-their-history.md), and nothing outside the rooms makes a message expire.
 - **What must stay keeps its row:** heads, what is owed to a peer, a redaction of power levels. So the log before the horizon is the list of what to look at again, and a sweep saves no progress.
 - **A parent is named by its number only within 1,024.** A sweep then knows where the children of what it removes may be, and rewrites those to name the hash.
 - **States are marked and swept.** Reference counts would cost every change of state a write for each child of each new node. A child's number is below its

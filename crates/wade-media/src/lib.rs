@@ -53,6 +53,8 @@ pub struct Settings {
     /// Both for an upload and for another server's file.
     pub max_file_bytes: u64,
     pub user_quota_bytes: u64,
+    /// For all our users' uploads together.
+    pub total_quota_bytes: Option<u64>,
     /// For other servers' files and for all thumbnails.
     pub cache_bytes: u64,
     /// Whether the endpoints from before Matrix 1.11 serve files, to anyone.
@@ -93,9 +95,8 @@ impl Media {
         settings: Settings,
     ) -> Self {
         let folder = Folder::new(settings.folder.clone(), settings.max_file_bytes);
-        let quota = settings.user_quota_bytes;
         Self(Arc::new(Shared {
-            uploads: Uploads::new(server_name.clone(), store.clone(), folder.clone(), quota),
+            uploads: Uploads::new(server_name.clone(), store.clone(), folder.clone(), &settings),
             cache: Cache::new(store.clone(), folder.clone(), settings.cache_bytes),
             fetcher: Fetcher::new(transport, folder.clone(), settings.rate_limits),
             thumbnailer: Thumbnailer::new(folder.clone()),

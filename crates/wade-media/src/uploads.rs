@@ -12,19 +12,27 @@ use wade_http::{MatrixError, Result, UnreadBody};
 use wade_limits::media::{
     FILE_OVERHEAD, RESERVATION_LIFETIME, RESERVATIONS_PER_USER, TRANSFERS_PER_USER,
 };
-use wade_store::{Batch, Store, media::MediaRecord};
+use wade_store::{
+    Batch, Store,
+    media::{MediaRecord, MediaUsage},
+};
 use wade_tasks::Turns;
 
-use crate::{answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, uri::MediaUri};
+use crate::{
+    Settings, answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, uri::MediaUri,
+};
 
 pub struct Uploads {
     server_name: OwnedServerName,
     store: Store,
     folder: Folder,
     quota_bytes: u64,
+    total_quota_bytes: Option<u64>,
     transfers: Turns<OwnedUserId>,
     /// Held from the check of a user's quota or reservations until the commit.
     changes: Turns<OwnedUserId>,
+    /// Likewise for the quota of all users together.
+    change_of_total: Turns<()>,
     /// Wakes the downloads that are waiting for an upload.
     completed: watch::Sender<()>,
 }
@@ -40,11 +48,19 @@ impl Uploads {
         server_name: OwnedServerName,
         store: Store,
         folder: Folder,
-        quota_bytes: u64,
+        settings: &Settings,
     ) -> Self {
-        let (transfers, changes) = (Turns::new(TRANSFERS_PER_USER), Turns::new(1));
-        let completed = watch::Sender::new(());
-        Self { server_name, store, folder, quota_bytes, transfers, changes, completed }
+        Self {
+            server_name,
+            store,
+            folder,
+            quota_bytes: settings.user_quota_bytes,
+            total_quota_bytes: settings.total_quota_bytes,
+            transfers: Turns::new(TRANSFERS_PER_USER),
+            changes: Turns::new(1),
+            change_of_total: Turns::new(1),
+            completed: watch::Sender::new(()),
+        }
     }
 
     /// Returns once the file and its record are on the disk.
@@ -120,6 +136,10 @@ impl Uploads {
         let draft = self.folder.receive(&mut body, labels).await?;
 
         let _turn = self.changes.take(user.to_owned()).await;
+        let _turn_of_all = match self.total_quota_bytes {
+            Some(_) => Some(self.change_of_total.take(()).await),
+            None => None,
+        };
         check_uri().await?;
         self.check_quota(user, draft.size).await?;
         let mut batch = Batch::default();
@@ -133,8 +153,13 @@ impl Uploads {
     async fn check_quota(&self, user: &UserId, size: u64) -> Result<()> {
         let user = user.to_owned();
         let used = self.store.read(move |store| store.uploaded_media_usage(&user)).await?;
-        if used.bytes + size + (used.files + 1) * FILE_OVERHEAD > self.quota_bytes {
+        let with_it = |used: MediaUsage| used.bytes + size + (used.files + 1) * FILE_OVERHEAD;
+        if with_it(used) > self.quota_bytes {
             return Err(MatrixError::forbidden("You have used up your space for uploads"));
+        } else if let Some(total) = self.total_quota_bytes
+            && with_it(self.store.read(Store::usage_of_all_uploads).await?) > total
+        {
+            return Err(MatrixError::forbidden("This server has no more space for uploads"));
         }
         Ok(())
     }

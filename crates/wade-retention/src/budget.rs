@@ -1,11 +1,14 @@
 //! Which rows to give up when the disk budget runs short.
 //!
-//! Each room has an equal share of the space, and what a small room leaves of its share goes to the
-//! others. Only a room that holds more than its share gives up rows. If it cannot, the budget is not
-//! met: no room pays for another.
+//! Only the rooms' own size counts against them. Each room has an equal share of the space, and what a
+//! small room leaves of its share goes to the others. Only a room that holds more than its share gives up
+//! rows. If it cannot, the budget is not met: no room pays for another.
+//!
+//! Rooms are free to make, so each of our users has an equal share too, which protects their rooms.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
+use ruma::OwnedUserId;
 use wade_rooms::LogIndex;
 
 use crate::Budget;
@@ -22,6 +25,15 @@ const ROWS_ALWAYS_KEPT: u64 = 2048;
 const FEWEST_ROWS: u64 = 1024;
 
 impl Budget {
+    /// What the rooms have, whatever else is on the disk.
+    pub(crate) fn for_rooms(self) -> Self {
+        Self { bytes: self.bytes.saturating_sub(self.for_uploads), for_uploads: 0, ..self }
+    }
+
+    pub(crate) fn is_exceeded(self, used: u64) -> bool {
+        used > self.share(100)
+    }
+
     pub(crate) fn is_short(self, used: u64) -> bool {
         used > self.share(SHORT_ABOVE)
     }
@@ -44,6 +56,8 @@ pub(crate) struct Holding {
     pub(crate) stretches: Vec<Range<LogIndex>>,
     /// The rows before this are old enough to go.
     pub(crate) old_until: LogIndex,
+    /// Ours that are in it.
+    pub(crate) users: Vec<OwnedUserId>,
 }
 
 impl Holding {
@@ -69,30 +83,47 @@ impl Holding {
 }
 
 /// Which room is to give up rows, and those before which row, so that `excess` of the `used` bytes go.
+/// Those are all the rooms', with their indexes.
 pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize, LogIndex)> {
     let (target, all) = (used.saturating_sub(excess), rooms.iter().map(|it| it.bytes).sum::<u64>());
-    // Uploads, and rooms that can give nothing however many they are, have half of the budget at most
-    // at the cost of the other rooms.
-    let share = share_of(all.saturating_sub(excess), rooms.iter())
-        .max(share_of(target / 2, rooms.iter().filter(|room| room.can_give())));
-    let over = rooms.iter().enumerate().filter(|(_, room)| room.bytes > share && room.can_give());
-    let (at, room) = over.max_by_key(|(_, room)| room.bytes)?;
+    let space = all.saturating_sub(excess);
+    let floors = floors(rooms, space);
+    let need = |share: u64, at: usize| rooms[at].bytes.min(share.max(floors[at]));
+    // Rooms that can give nothing, however many they are, have half of the budget at most at the cost
+    // of the others.
+    let share = highest(|share| (0..rooms.len()).map(|at| need(share, at)).sum::<u64>() <= space);
+    let givers = || (0..rooms.len()).filter(|&at| rooms[at].can_give());
+    let share =
+        share.max(highest(|share| givers().map(|at| need(share, at)).sum::<u64>() <= target / 2));
+    let over = givers().filter(|&at| rooms[at].bytes > need(share, at));
+    let (at, room) = over.map(|at| (at, &rooms[at])).max_by_key(|(_, room)| room.bytes)?;
     // The rows that are shown are only a part of what it holds, so this is too few rather than too many.
-    let count = (room.bytes - share) / room.bytes.div_ceil(room.rows());
+    let count = (room.bytes - need(share, at)) / room.bytes.div_ceil(room.rows());
     Some((at, room.after_oldest(count.max(FEWEST_ROWS))?))
 }
 
-/// The most that each room may hold, if they are all to fit in `space`.
-fn share_of<'r>(mut space: u64, rooms: impl Iterator<Item = &'r Holding>) -> u64 {
-    let mut sizes = Vec::from_iter(rooms.map(|room| room.bytes));
-    sizes.sort_unstable();
-    for (&bytes, left) in sizes.iter().zip((1..=sizes.len() as u64).rev()) {
-        if bytes > space / left {
-            return space / left;
-        }
-        space -= bytes;
+/// What each room may keep out of the share of one of its users. A room counts in full for each of them.
+fn floors(rooms: &[Holding], space: u64) -> Vec<u64> {
+    let mut by_user = BTreeMap::<_, Vec<u64>>::new();
+    for room in rooms {
+        room.users.iter().for_each(|user| by_user.entry(user).or_default().push(room.bytes));
     }
-    u64::MAX
+    let each_user = share_of(space, &Vec::from_iter(by_user.values().map(|it| it.iter().sum())));
+    let each_room =
+        BTreeMap::from_iter(by_user.iter().map(|(&user, its)| (user, share_of(each_user, its))));
+    let floor = |room: &Holding| room.users.iter().map(|user| each_room[user]).max().unwrap_or(0);
+    rooms.iter().map(floor).collect()
+}
+
+/// The most that each of `sizes` may be, if they are all to fit in `space`.
+fn share_of(space: u64, sizes: &[u64]) -> u64 {
+    highest(|share| sizes.iter().map(|&bytes| bytes.min(share)).sum::<u64>() <= space)
+}
+
+/// The highest number that `fits`, given that all below it do. Zero if none does.
+fn highest(fits: impl Fn(u64) -> bool) -> u64 {
+    let with_bit = |so_far: u64, bit: u32| Some(so_far | 1 << bit).filter(|&it| fits(it));
+    (0..u64::BITS).rev().fold(0, |so_far, bit| with_bit(so_far, bit).unwrap_or(so_far))
 }
 
 fn length(stretch: &Range<LogIndex>) -> u64 {
@@ -106,8 +137,8 @@ mod tests {
     /// Each row takes 1,000 bytes.
     fn room(stretches: &[(u64, u64)], old_until: u64) -> Holding {
         let stretches = stretches.iter().map(|&(start, end)| LogIndex(start)..LogIndex(end));
-        let room =
-            Holding { bytes: 0, stretches: stretches.collect(), old_until: LogIndex(old_until) };
+        let (stretches, old_until) = (stretches.collect(), LogIndex(old_until));
+        let room = Holding { bytes: 0, stretches, old_until, users: Vec::new() };
         Holding { bytes: room.rows() * 1000, ..room }
     }
 
@@ -140,13 +171,6 @@ mod tests {
     }
 
     #[test]
-    fn uploads_leave_the_rooms_half_of_the_budget() {
-        let rooms = [room(&[(0, 10_000)], 10_000)];
-        assert_eq!(choose(&rooms, 980_000_000, 1_000_000_000), None);
-        assert_eq!(choose(&rooms, 990_000_000, 1_000_000_000), Some((0, LogIndex(5_000))));
-    }
-
-    #[test]
     fn rows_are_counted_across_participations() {
         let rooms = [room(&[(50_000, 58_000), (0, 2_000)], 58_000)];
         assert_eq!(choose(&rooms, 3_000_000, 10_000_000), Some((0, LogIndex(51_000))));
@@ -161,24 +185,28 @@ mod tests {
         assert_eq!(choose(&rooms, u64::MAX, 1), Some((2, LogIndex(952))));
     }
 
-    /// The room has 60 MB of a budget of 100 MB, and uploads have grown to 90 MB.
-    #[test]
-    #[should_panic(expected = "known issue: uploads cost a room its history")]
-    fn no_room_pays_for_uploads() {
-        let chosen = choose(&[room(&[(0, 60_000)], 60_000)], 50_000_000, 150_000_000);
-        assert_eq!(chosen, None, "known issue: uploads cost a room its history");
+    /// Whether Ada's room of 20 MB pays when `flooder` has 180 MB in so many rooms, and 100 MB must go.
+    fn pays_for_a_flood(flooder: &str, flooded_rooms: u64) -> bool {
+        let of = |user: &str, rows| Holding {
+            users: vec![user.try_into().unwrap()],
+            ..room(&[(0, rows)], rows)
+        };
+        let mut rooms = vec![of("@ada:home", 20_000)];
+        rooms.extend((0..flooded_rooms).map(|_| of(flooder, 180_000 / flooded_rooms)));
+        choose(&rooms, 100_000_000, 200_000_000).unwrap().0 == 0
     }
 
     #[test]
-    #[should_panic(expected = "known issue: whoever fills many rooms lowers the others' shares")]
-    fn a_flood_costs_no_more_in_many_rooms_than_in_one() {
-        let payer = |flooded_rooms: u64| {
-            let rows = 180_000 / flooded_rooms;
-            let mut rooms = vec![room(&[(0, 20_000)], 20_000)];
-            rooms.extend((0..flooded_rooms).map(|_| room(&[(0, rows)], rows)));
-            choose(&rooms, 100_000_000, 200_000_000).unwrap().0
-        };
-        assert_eq!(payer(1), 1);
-        assert_ne!(payer(20), 0, "known issue: whoever fills many rooms lowers the others' shares");
+    fn another_users_flood_costs_no_more_in_many_rooms_than_in_one() {
+        assert!(!pays_for_a_flood("@mallory:home", 1));
+        assert!(!pays_for_a_flood("@mallory:home", 20));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a flood in a user's other rooms lowers a room's share")]
+    fn nor_does_a_flood_in_the_users_own_rooms() {
+        assert!(!pays_for_a_flood("@ada:home", 1));
+        let pays = pays_for_a_flood("@ada:home", 20);
+        assert!(!pays, "known issue: a flood in a user's other rooms lowers a room's share");
     }
 }

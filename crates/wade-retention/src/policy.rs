@@ -24,6 +24,8 @@ pub struct Policy {
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub bytes: u64,
+    /// The part of it that is set aside for our users' uploads.
+    pub for_uploads: u64,
     /// No younger message is given up for it.
     pub messages_at_least: Duration,
 }

@@ -1,7 +1,8 @@
 //! The task that applies the policy.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
+use ruma::OwnedUserId;
 use tokio::time::{self, Instant};
 use wade_delivery::outbound::Delivery;
 use wade_limits::media::FILE_OVERHEAD;
@@ -19,8 +20,7 @@ use crate::{
 /// Between hiding rows and removing them, so that a request which has just found one can still read it.
 const GRACE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_hours(1);
-/// Measuring the rooms reads much of the database. When it was in vain, this many times as long passes
-/// before the next.
+/// Measuring the rooms reads much of the database. This many times as long passes before the next.
 const REST_PER_MEASURING: u32 = 20;
 
 pub struct Parts {
@@ -31,6 +31,9 @@ pub struct Parts {
 }
 
 pub fn start(policy: Policy, Parts { store, rooms, media, delivery }: Parts) {
+    if policy.budget.is_some() && media.settings().total_quota_bytes.is_none() {
+        tracing::warn!("without `media.total_quota_mib`, uploads come on top of the disk budget");
+    }
     let sweeper = Sweeper::new(delivery);
     let (noted, warned, measure_after) = (None, None, Instant::now());
     let service = Service { policy, store, rooms, media, sweeper, noted, warned, measure_after };
@@ -129,33 +132,49 @@ impl Service {
     }
 
     async fn keep_within(&mut self, budget: Budget) -> Result<()> {
-        let before = self.bytes_used().await?;
-        if !budget.is_short(before) {
-            return Ok(());
+        let (for_rooms, (database, all)) = (budget.for_rooms(), self.bytes_used().await?);
+        if budget.is_short(all) {
+            // What can be fetched again goes first.
+            self.media.shrink_cache(budget.excess(all)).await?;
         }
-        let mut used = self.shrink_cache(budget, before).await?;
         // A purged room's space is about to be free.
-        if !budget.is_short(used) || self.store.read(Store::is_erasing_rooms).await? {
+        if self.store.read(Store::is_erasing_rooms).await? {
             return Ok(());
         }
-        while budget.excess(used) > 0 && self.give_up_rows(budget, used).await? {
-            self.store.read(Store::reclaim).await?;
-            used = self.shrink_cache(budget, self.bytes_used().await?).await?;
+        let began = Instant::now();
+        let mut are_rooms_short = false;
+        if for_rooms.is_short(database) && began >= self.measure_after {
+            let before = self.bytes_of_rooms().await?;
+            let (mut used, mut measured) = (before, began);
+            while for_rooms.is_short(before)
+                && for_rooms.excess(used) > 0
+                && self.give_up_rows(for_rooms, used).await?
+            {
+                self.store.read(Store::reclaim).await?;
+                measured = Instant::now();
+                used = self.bytes_of_rooms().await?;
+            }
+            self.measure_after = Instant::now() + measured.elapsed() * REST_PER_MEASURING;
+            are_rooms_short = for_rooms.is_short(used);
+            if used < before && !are_rooms_short {
+                let (used_mib, freed_mib) = (used >> 20, (before - used) >> 20);
+                tracing::info!(
+                    used_mib,
+                    freed_mib,
+                    "old messages have expired for the disk budget"
+                );
+            }
         }
-        let (used_mib, freed_mib) = (used >> 20, before.saturating_sub(used) >> 20);
-        if !budget.is_short(used) {
-            tracing::info!(used_mib, freed_mib, "old messages have expired for the disk budget");
-        } else if self.warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+        if self.warned.is_none_or(|at| at.elapsed() > WARN_EVERY)
+            && (are_rooms_short || budget.is_exceeded(all))
+            && let (_, all) = self.bytes_used().await?
+            && (are_rooms_short || budget.is_exceeded(all))
+        {
             self.warned = Some(Instant::now());
+            let used_mib = all >> 20;
             tracing::warn!(used_mib, "the disk budget is short, and no more messages may expire");
         }
         Ok(())
-    }
-
-    /// What can be fetched again goes before any message. Gives the bytes that are then used.
-    async fn shrink_cache(&self, budget: Budget, used: u64) -> Result<u64> {
-        self.media.shrink_cache(budget.excess(used)).await?;
-        self.bytes_used().await
     }
 
     /// Says whether any room could.
@@ -163,14 +182,17 @@ impl Service {
         // A long series of these must not leave the messages that come meanwhile without a time.
         clock::note_time(&self.store, &mut self.noted).await?;
         let cutoff = Cutoff::at(&self.store, budget.messages_at_least).await?;
-        let began = Instant::now();
-        let Some(cutoff) = cutoff.filter(|_| began >= self.measure_after) else { return Ok(false) };
+        let Some(cutoff) = cutoff else { return Ok(false) };
+        let mut users = HashMap::<_, Vec<_>>::new();
+        for (user, room) in self.store.read(Store::all_joined).await? {
+            users.entry(room).or_default().push(user);
+        }
         let (rooms, mut holdings) = (self.rooms.all(), Vec::new());
         for room in &rooms {
-            holdings.push(room.read(move |view| holding(view, cutoff)).await?);
+            let users = users.remove(room.id()).unwrap_or_default();
+            holdings.push(room.read(move |view| holding(view, cutoff, users)).await?);
         }
         let Some((chosen, row)) = budget::choose(&holdings, budget.excess(used), used) else {
-            self.measure_after = Instant::now() + began.elapsed() * REST_PER_MEASURING;
             return Ok(false);
         };
         rooms[chosen].expire_before(row, cutoff.time).await?;
@@ -178,18 +200,28 @@ impl Service {
         self.sweeper.sweep(&rooms[chosen]).await
     }
 
-    async fn bytes_used(&self) -> Result<u64> {
+    /// By the database, and by that and the media together.
+    async fn bytes_used(&self) -> Result<(u64, u64)> {
         let measure = |store: &Store| {
-            let media = store.media_usage()?;
-            Ok(store.bytes_in_use()? + media.bytes + media.files * FILE_OVERHEAD)
+            let (database, media) = (store.bytes_in_use()?, store.media_usage()?);
+            Ok((database, database + media.bytes + media.files * FILE_OVERHEAD))
+        };
+        self.store.read(measure).await
+    }
+
+    async fn bytes_of_rooms(&self) -> Result<u64> {
+        let measure = |store: &Store| {
+            // A queue may grow or empty meanwhile, and must not be taken for history.
+            let (before, all) = (store.bytes_beside_history()?, store.bytes_in_use()?);
+            Ok(all.saturating_sub(before.max(store.bytes_beside_history()?)))
         };
         self.store.read(measure).await
     }
 }
 
-fn holding(view: &View, cutoff: Cutoff) -> Result<Holding> {
+fn holding(view: &View, cutoff: Cutoff, users: Vec<OwnedUserId>) -> Result<Holding> {
     let may_expire = view.status().is_steady && !view.status().state.is_partial();
     let old_until = if may_expire { cutoff.row_in(view)? } else { LogIndex::MIN };
     let bytes = view.store().bytes_of_room(view.number())?;
-    Ok(Holding { bytes, stretches: view.stretches()?, old_until })
+    Ok(Holding { bytes, stretches: view.stretches()?, old_until, users })
 }

@@ -43,6 +43,10 @@ impl<D: Database> Database for Guarded<D> {
         self.attempt(D::bytes_in_use)
     }
 
+    fn bytes_beside(&self, tables: &[&str]) -> Result<u64> {
+        self.attempt(|database| database.bytes_beside(tables))
+    }
+
     fn reclaim(&self) -> Result<()> {
         self.attempt(D::reclaim)
     }

@@ -39,6 +39,11 @@ pub trait Database: Send + Sync + 'static {
     /// The bytes that it takes, without those that are free for new rows.
     fn bytes_in_use(&self) -> Result<u64>;
 
+    /// Those of them that are in other tables than these. It may read all of those.
+    fn bytes_beside(&self, _tables: &[&str]) -> Result<u64> {
+        Ok(0)
+    }
+
     /// Frees the space of rows that have been deleted or replaced. It may take long.
     fn reclaim(&self) -> Result<()>;
 

@@ -23,6 +23,9 @@ pub enum Error {
     Damaged(String),
     #[error("the database has schema version {found}, and this build knows only up to {known}")]
     TooNew { found: u64, known: u64 },
+    /// It is left as it was.
+    #[error("the database was made by an early build, and only that build can use it: {0}")]
+    TooOld(String),
     #[error("the database failed: {0}")]
     Failed(String),
 }

@@ -75,6 +75,12 @@ impl Store {
         self.row(sql, params![]).map(usage)
     }
 
+    pub fn usage_of_all_uploads(&self) -> Result<MediaUsage> {
+        let sql = "SELECT COUNT(*), CAST(COALESCE(SUM(size), 0) AS BIGINT) FROM media
+                   WHERE uploader IS NOT NULL";
+        self.row(sql, params![]).map(usage)
+    }
+
     pub fn cached_media_usage(&self) -> Result<MediaUsage> {
         let sql = "SELECT COUNT(*), CAST(COALESCE(SUM(size), 0) AS BIGINT) FROM media
                    WHERE uploader IS NULL";

@@ -20,7 +20,7 @@ use rusqlite::{
 };
 
 pub use self::file::SqliteFile;
-use crate::{Database, Error, Result, Transaction, Value};
+use crate::{Database, Error, Result, Transaction, Value, value::Row};
 
 const MAX_READERS: usize = 4;
 
@@ -67,6 +67,15 @@ impl Sqlite {
     /// A database that lasts as long as this value, for simulations.
     pub fn in_memory() -> Result<Self> {
         Ok(Self { path: None, ..Self::open(Path::new(":memory:"))? })
+    }
+
+    /// A script that reads no row, and fails on a database that lacks any of this one's columns.
+    pub(crate) fn select_every_column(&self) -> Result<String> {
+        let sql = "SELECT 'SELECT ' || group_concat(c.name) || ' FROM ' || t.name || ' LIMIT 0;'
+                   FROM sqlite_schema AS t, pragma_table_info(t.name) AS c
+                   WHERE t.type = 'table' GROUP BY t.name";
+        let rows = self.query(sql, &[])?.into_iter();
+        rows.map(|row| Row::read(row).map(|(statement,): (String,)| statement)).collect()
     }
 
     fn with_reader<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
@@ -153,6 +162,10 @@ impl Database for Sqlite {
 
     fn bytes_in_use(&self) -> Result<u64> {
         self.with_reader(space::bytes_in_use)
+    }
+
+    fn bytes_beside(&self, tables: &[&str]) -> Result<u64> {
+        self.with_reader(|reader| space::bytes_beside(reader, tables))
     }
 
     fn reclaim(&self) -> Result<()> {

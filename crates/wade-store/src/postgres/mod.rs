@@ -102,7 +102,11 @@ impl Database for Postgres {
     }
 
     fn bytes_in_use(&self) -> Result<u64> {
-        space::bytes_in_use(&self.0.readers)
+        self.bytes_beside(&[])
+    }
+
+    fn bytes_beside(&self, tables: &[&str]) -> Result<u64> {
+        space::bytes_beside(&self.0.readers, tables)
     }
 
     fn reclaim(&self) -> Result<()> {

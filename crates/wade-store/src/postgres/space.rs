@@ -24,10 +24,12 @@ fn tables(readers: &Readers) -> Result<Vec<(String, u64, u64, u64)>> {
     readers.read(&[(TABLES, &[])])?.into_iter().map(Row::read).collect()
 }
 
-pub(super) fn bytes_in_use(readers: &Readers) -> Result<u64> {
+pub(super) fn bytes_beside(readers: &Readers, left_out: &[&str]) -> Result<u64> {
     let mut bytes = 0;
     for (table, pages, files, indexes) in tables(readers)? {
-        if files <= SMALL_TABLE {
+        if left_out.contains(&table.trim_matches('"')) {
+            continue;
+        } else if files <= SMALL_TABLE {
             bytes += files;
             continue;
         }

@@ -134,6 +134,12 @@ impl Store {
         Ok(self.value(sql, params![since, limit - 1])?.map_or(until, |last| until.min(last)))
     }
 
+    /// Each of our users with each room that they are in. It reads the whole table.
+    pub fn all_joined(&self) -> Result<Vec<(OwnedUserId, OwnedRoomId)>> {
+        let sql = "SELECT user_id, room_id FROM memberships WHERE membership = ?1";
+        self.rows(sql, params![Packed(Membership::Join)])
+    }
+
     /// Those of our users who have had to do with a room. No index serves this.
     pub fn users_in(&self, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
         let sql = "SELECT user_id, membership FROM memberships WHERE room_id = ?1";

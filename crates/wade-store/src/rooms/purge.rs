@@ -42,6 +42,7 @@ const BY_ID: &[&str] = &[
 
 /// Some of a room's rows in one table.
 struct Rows {
+    table: &'static str,
     any: &'static str,
     /// Removes few enough that other commits hardly wait.
     delete_some: &'static str,
@@ -50,6 +51,7 @@ struct Rows {
 macro_rules! rows {
     ($table:literal ($key:literal) where $condition:literal) => {
         Rows {
+            table: $table,
             any: concat!("SELECT 1 FROM ", $table, " WHERE ", $condition, " LIMIT 1"),
             delete_some: concat!(
                 "DELETE FROM ",
@@ -66,6 +68,11 @@ macro_rules! rows {
             ),
         }
     };
+}
+
+/// The tables that hold rooms' events and states, and what is derived from those.
+pub(super) fn tables_of_history() -> impl Iterator<Item = &'static str> {
+    BY_NUMBER.iter().chain(BY_KEY).chain([&EVENT_IDS]).map(|rows| rows.table).chain(["recent"])
 }
 
 const BY_NUMBER: &[Rows] = &[
@@ -170,7 +177,7 @@ impl Store {
         Ok(())
     }
 
-    async fn erase(&self, &Rows { any, delete_some }: &Rows, params: Vec<Value>) -> Result<()> {
+    async fn erase(&self, &Rows { any, delete_some, .. }: &Rows, params: Vec<Value>) -> Result<()> {
         loop {
             let (mut batch, params) = (Batch::default(), params.clone());
             batch.push(delete_some, params.clone());

@@ -32,6 +32,11 @@ impl Store {
         Ok(bytes.unwrap_or(0))
     }
 
+    /// The part of [`Self::bytes_in_use`] that is no room's history, such as accounts and queues.
+    pub fn bytes_beside_history(&self) -> Result<u64> {
+        self.database.bytes_beside(&Vec::from_iter(super::purge::tables_of_history()))
+    }
+
     /// A quick estimate.
     pub fn room_size(&self, room: RoomNumber) -> Result<RoomSize> {
         let (events, event_bytes) = self.sample(Table::Events, room)?;

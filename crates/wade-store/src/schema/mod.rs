@@ -1,6 +1,8 @@
 //! The versioned schema. A database's version is the number of scripts that it has run.
 
-use crate::{Database, Error, Result, value::Row};
+use std::sync::LazyLock;
+
+use crate::{Database, Error, Result, Sqlite, value::Row};
 
 /// Only ever added to: a released script has already run on somebody's disk. The end-to-end tests in
 /// `operating/upgrading.rs` open the databases of earlier builds.
@@ -56,6 +58,16 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("knocks.sql"),
 ];
 
+/// Builds with fewer scripts changed them in place, and packed their records in other ways.
+const EARLIEST: u64 = 23;
+
+/// Names every column that the scripts make. It fails on a database that ran one in another form.
+static EVERY_COLUMN: LazyLock<Result<String>> = LazyLock::new(|| {
+    let model = Sqlite::in_memory()?;
+    model.transaction(&mut |it| SCRIPTS.iter().try_for_each(|script| it.define(script)))?;
+    model.select_every_column()
+});
+
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {
     database.transaction(&mut |transaction| {
         transaction.define("CREATE TABLE IF NOT EXISTS migrations (version INTEGER PRIMARY KEY)")
@@ -65,11 +77,23 @@ pub(crate) fn migrate(database: &impl Database) -> Result<()> {
     let known = SCRIPTS.len() as u64;
     if found > known {
         return Err(Error::TooNew { found, known });
+    } else if (1..EARLIEST).contains(&found) {
+        return Err(Error::TooOld(format!(
+            "its schema has version {found}, not {EARLIEST} or more"
+        )));
     }
     database.transaction(&mut |transaction| {
         (1..=known).zip(SCRIPTS).skip(found as usize).try_for_each(|(version, script)| {
             transaction.define(script)?;
             transaction.execute("INSERT INTO migrations VALUES (?1)", &[version.into()])
-        })
+        })?;
+        if found == 0 {
+            return Ok(());
+        }
+        transaction.wait()?;
+        match transaction.define(EVERY_COLUMN.as_ref().map_err(Error::clone)?) {
+            Err(Error::Failed(lack)) => Err(Error::TooOld(lack)),
+            outcome => outcome,
+        }
     })
 }

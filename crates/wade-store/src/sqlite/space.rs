@@ -28,6 +28,13 @@ pub(super) fn bytes_in_use(connection: &Connection) -> Result<u64> {
     Ok(pages * pragma(connection, "page_size")?)
 }
 
+pub(super) fn bytes_beside(connection: &Connection, tables: &[&str]) -> Result<u64> {
+    let sql = "SELECT SUM((SELECT pgsize FROM dbstat WHERE name = trees.name AND aggregate = TRUE))
+               FROM sqlite_schema AS trees WHERE rootpage > 0 AND instr(?1, ' ' || tbl_name || ' ') = 0";
+    let names = format!(" {} ", tables.join(" "));
+    Ok(connection.query_one(sql, [names], |row| row.get::<_, i64>(0))?.unsigned_abs())
+}
+
 /// Deleted content is overwritten where its page stays in use. Free pages and the write-ahead log
 /// still have it, so both are cut off.
 pub(super) fn reclaim(writer: &Mutex<Connection>) -> Result<()> {

@@ -85,6 +85,34 @@ fn a_database_from_a_newer_build_is_refused() {
     }
 }
 
+/// The database as a build with so many scripts left it, after `change`.
+fn make_earlier(database: &impl crate::Database, scripts: usize, change: &'static str) {
+    let mut make = |transaction: &mut dyn crate::Transaction| {
+        transaction.define("CREATE TABLE migrations (version INTEGER PRIMARY KEY)")?;
+        for (version, script) in (1_u64..).zip(&crate::schema::SCRIPTS[..scripts]) {
+            transaction.define(script)?;
+            transaction.execute("INSERT INTO migrations VALUES (?1)", &[version.into()])?;
+        }
+        transaction.define(change)
+    };
+    database.transaction(&mut make).unwrap();
+}
+
+#[test]
+fn a_database_from_an_early_build_is_refused_and_left_as_it_was() {
+    for (scripts, change) in [(22, ""), (23, "ALTER TABLE devices DROP COLUMN last_address")] {
+        let database = crate::Sqlite::in_memory().unwrap();
+        make_earlier(&database, scripts, change);
+        let schema = || crate::Database::query(&database, "SELECT sql FROM sqlite_schema", &[]);
+        let before = schema().unwrap();
+
+        let refusal = crate::schema::migrate(&database).unwrap_err();
+
+        assert!(refusal.to_string().contains("an early build"), "{refusal}");
+        assert_eq!(schema().unwrap(), before);
+    }
+}
+
 #[test]
 fn a_file_that_is_no_database_is_named_as_damaged() {
     let folder = tempfile::tempdir().unwrap();

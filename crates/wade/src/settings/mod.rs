@@ -157,8 +157,8 @@ impl Settings {
         }
         let appservices: Vec<PathBuf> =
             source.take("appservices.registrations")?.unwrap_or_default();
-        let retention = retention::read(&mut source)?;
         let mut media = read_media(&mut source, &data_dir, rate_limits)?;
+        let retention = retention::read(&mut source, media.total_quota_bytes)?;
         if let Some(budget) = retention.budget {
             media.cache_bytes = media.cache_bytes.min(budget.for_media_cache());
         }
@@ -339,6 +339,9 @@ fn read_media(
         max_file_bytes: bytes("media.max_file_mib", 50)?,
         user_quota_bytes: bytes("media.user_quota_mib", 5120)?,
         cache_bytes: bytes("media.cache_mib", 2048)?,
+        total_quota_bytes: source
+            .take::<u32>("media.total_quota_mib")?
+            .map(|it| u64::from(it) << 20),
         allow_unauthenticated: source.take("media.allow_unauthenticated")?.unwrap_or(false),
         folder: source.resolve(folder),
         lost_until,

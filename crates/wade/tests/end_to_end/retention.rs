@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{
     harness::{Server, Speaks, User, World, escape, eventually},
     joining::{converge, public_room, scroll_back},
-    media::{bytes_in, download, noise, upload},
+    media::{bytes_in, download, noise, try_upload, upload},
 };
 
 /// Whether `text` is anywhere in its files, or in a dump of its PostgreSQL.
@@ -211,4 +211,54 @@ async fn the_cache_of_media_goes_before_any_message() {
     };
     eventually("the budget has been applied", is_settled).await;
     ada.event(&quiet, &oldest).await.ok();
+}
+
+/// A budget that is over for good, after every message has become old enough to go.
+async fn outgrows_a_budget(server: &mut Server) {
+    server.stop().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    server.set("retention.disk_budget_mib", 32).start().await;
+    server.logs("no more messages may expire").await;
+}
+
+#[tokio::test]
+async fn no_room_pays_for_uploads_or_for_messages_that_wait_for_a_device() {
+    for are_uploads in [true, false] {
+        let (mut server, ada, room, oldest) = with_a_quiet_room(&World::new()).await;
+        // That is more than half of what the budget leaves, and less than all.
+        for _ in 0..190 {
+            ada.say(&room, &long_text()).await;
+        }
+        let abandoned = ada.on_another_device().await;
+        for number in 0..200 {
+            if are_uploads {
+                upload(&ada, "ours", "x/y", &noise(60_000)).await;
+            } else {
+                let messages =
+                    json!({ &ada.id: { &abandoned.device_id: { "text": long_text() } } });
+                let path = format!("/sendToDevice/org.example.note/{number}");
+                ada.put(&path, json!({ "messages": messages })).await.ok();
+            }
+        }
+        outgrows_a_budget(&mut server).await;
+        ada.event(&room, &oldest).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn uploads_keep_to_the_part_of_the_budget_that_is_set_aside_for_them() {
+    let mut server = Server::new(&World::new());
+    server.set("retention.disk_budget_mib", 1032).set("media.total_quota_mib", 1000);
+    server.set("retention.messages_at_least", "1s").start().await;
+    let (ada, room) = public_room(&server).await;
+    chat(&ada, &room, 5000, &long_text()[..3900]).await;
+    server.logs("old messages have expired for the disk budget").await;
+
+    server.stop().await;
+    server.set("media.total_quota_mib", 2).start().await;
+    let (users, file) =
+        ([ada, server.user("bob").await, server.user("cy").await], noise(900 << 10));
+    let racing = users.iter().map(|user| try_upload(user, "file", "x/y", &file));
+    let answers = futures_util::future::join_all(racing).await;
+    assert_eq!(answers.iter().filter(|it| it.status == 200).count(), 2);
 }

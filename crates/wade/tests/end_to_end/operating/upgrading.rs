@@ -207,16 +207,16 @@ async fn a_database_with_a_record_in_an_earlier_layout_opens() {
     server.crash_and_restart().await;
 }
 
-/// Before `a99f779` scripts were changed in place. This is what a build from before `83b55de` left.
+/// Scripts were once changed in place. This is what a build from before `83b55de` left.
 #[tokio::test]
-#[should_panic(expected = "known issue: an early database lacks a column for good")]
-async fn a_database_whose_scripts_have_since_been_changed_can_be_used() {
+async fn a_database_whose_scripts_have_since_been_changed_is_refused() {
     let mut server = World::on_postgres().wade().await;
-    let ada = server.user("ada").await;
     assert!(server.stop().await.success());
     let (cluster, url) = server.postgres().unwrap();
     cluster.sql(url, "ALTER TABLE devices DROP COLUMN last_address").unwrap();
-    server.start().await;
-    let status = ada.get("/devices").await.status;
-    assert_eq!(status, 200, "known issue: an early database lacks a column for good");
+
+    let output = server.command("sign-anyway").output().unwrap();
+
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("an early build") && said.contains("last_address"), "{said}");
 }
