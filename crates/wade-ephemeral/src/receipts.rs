@@ -1,10 +1,10 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use ruma::{
-    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName,
-    OwnedUserId, RoomId, ServerName, UserId,
+    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId,
+    RoomId, ServerName, UserId,
     events::receipt::{self, ReceiptThread, ReceiptType},
 };
 use serde::Deserialize;
@@ -14,7 +14,7 @@ use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, receipts::Receipt};
 
-use crate::sharing::Sharing;
+use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
 /// For each user in each room. A thread whose receipt is lost to this may count as unread again.
@@ -32,8 +32,11 @@ pub struct Receipts {
     sharing: Sharing,
 }
 
-/// One receipt of an EDU: its room, its user, the event that it names, and the rest.
-type Claimed = (Arc<OwnedRoomId>, OwnedUserId, String, receipt::Receipt);
+/// One receipt of an EDU: its user, the event that it names, and the rest.
+type Claimed = (OwnedUserId, String, receipt::Receipt);
+
+/// For each room of ours that an EDU names.
+type Claims = BTreeMap<OwnedRoomId, Vec<Claimed>>;
 
 /// Unlike ruma's, it takes any string for an event ID, as Synapse does.
 #[derive(Deserialize)]
@@ -47,7 +50,7 @@ impl Receipts {
         let receipts = Self { store, sharing };
         let receiver = receipts.clone();
         handlers.register_raw(EDU_TYPE, move |origin, content| {
-            let claimed = claimed_in(&origin, content)?;
+            let claimed = receiver.claimed_in(&origin, content)?;
             Ok(receiver.clone().receive(origin, claimed))
         });
         receipts
@@ -92,65 +95,77 @@ impl Receipts {
         self.sharing.send([room_id], EDU_TYPE, &json!({ room_id: { "m.read": read } }))
     }
 
-    async fn receive(self, origin: OwnedServerName, all: Vec<Claimed>) -> Result<()> {
-        for some in all.chunks(PER_COMMIT) {
-            let mut batch = Batch::default();
-            for claimed in some {
-                match self.check(&origin, claimed.clone()).await {
-                    Ok(receipt) => batch.set_receipt(&receipt, MAX_REMOTE_THREADS),
-                    Err(error) if error.status().is_server_error() => return Err(error),
-                    Err(error) => tracing::debug!(%origin, %error, "a receipt is invalid"),
+    /// The well-formed receipts of `origin`'s own users. Only public receipts are federated, and none
+    /// is read in a room that `origin` is not in.
+    fn claimed_in(&self, origin: &ServerName, content: &RawValue) -> Result<Claims> {
+        let mut all = Claims::new();
+        each_field(content.get(), |room, by_type| {
+            let room = RoomId::parse(room).ok().and_then(|id| self.sharing.room(&id));
+            let Some(room) = room else { return Ok(()) };
+            let claimed = all.entry(room.id().to_owned()).or_default();
+            if !room.watch().borrow().destinations.contains(origin) {
+                return Ok(());
+            }
+            each_field(by_type.get(), |receipt_type, by_user| match receipt_type {
+                "m.read" => each_field(by_user.get(), |user, it| {
+                    claimed.extend(parse(origin, user, it.get()));
+                    Ok(())
+                }),
+                _ => Ok(()),
+            })
+        })?;
+        Ok(all)
+    }
+
+    /// A read and a commit each take many receipts, since an EDU may have 100,000.
+    async fn receive(self, origin: OwnedServerName, all: Claims) -> Result<()> {
+        for (room, mut claimed) in all {
+            let Some(room) = self.sharing.room(&room) else { continue };
+            while !claimed.is_empty() {
+                let some = claimed.split_off(claimed.len().saturating_sub(PER_COMMIT));
+                let batch = room.read(move |view| checked(view, some)).await?;
+                if !batch.is_empty() {
+                    self.store.commit(batch).await?;
                 }
             }
-            if !batch.is_empty() {
-                self.store.commit(batch).await?;
-            }
+            // It may have lost its ban with a disk, and this is all that a reader shows.
+            room.record_request_from(&origin).await?;
         }
         Ok(())
     }
+}
 
-    /// The event need not be here: a receipt may overtake it.
-    async fn check(
-        &self,
-        origin: &OwnedServerName,
-        (room_id, user_id, event_id, data): Claimed,
-    ) -> Result<Receipt> {
-        let room = self.sharing.remote_room(origin, &room_id, &user_id).await?;
-        Ok(Receipt {
-            room_id: room.id().to_owned(),
+fn parse(origin: &ServerName, user: &str, json: &str) -> Option<Claimed> {
+    let user = UserId::parse(user).ok().filter(|user| require_own_user(origin, user).is_ok())?;
+    let json = Some(json).filter(|json| json.len() <= MAX_BYTES)?;
+    let ReceiptData { data, mut event_ids } = serde_json::from_str(json).ok()?;
+    let event = event_ids.pop().filter(|id| id.len() <= ID_MAX_BYTES && !id.contains('\0'))?;
+    Some((user, event, data))
+}
+
+/// Saves those whose users are in the room. The event need not be here: a receipt may overtake it.
+fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<Batch> {
+    let mut batch = Batch::default();
+    for (user_id, event_id, data) in claimed {
+        let Ok(thread) = thread_name(&data.thread) else { continue };
+        if !is_remote_member(view, &user_id)? {
+            continue;
+        }
+        let receipt = Receipt {
+            room_id: view.id().to_owned(),
             user_id,
             is_private: false,
-            thread: thread_name(&data.thread)?,
-            log_index: match event_id.parse() {
-                Ok(id) => log_index(&room, id).await?.flatten(),
+            thread,
+            log_index: match EventId::parse(&event_id) {
+                Ok(id) => log_index(view, &id)?.flatten(),
                 Err(_) => None,
             },
             event_id,
             time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
-        })
+        };
+        batch.set_receipt(&receipt, MAX_REMOTE_THREADS);
     }
-}
-
-/// The well-formed receipts of `origin`'s own users. Only public receipts are federated.
-fn claimed_in(origin: &ServerName, content: &RawValue) -> Result<Vec<Claimed>> {
-    let (mut all, parse) = (Vec::new(), |room: &Arc<OwnedRoomId>, user: &str, json: &str| {
-        let user = UserId::parse(user).ok().filter(|user| user.server_name() == origin)?;
-        let json = Some(json).filter(|json| json.len() <= MAX_BYTES)?;
-        let ReceiptData { data, mut event_ids } = serde_json::from_str(json).ok()?;
-        let event = event_ids.pop().filter(|id| id.len() <= ID_MAX_BYTES && !id.contains('\0'))?;
-        Some((room.clone(), user, event, data))
-    });
-    each_field(content.get(), |room, by_type| {
-        let Ok(room) = RoomId::parse(room).map(Arc::new) else { return Ok(()) };
-        each_field(by_type.get(), |receipt_type, by_user| match receipt_type {
-            "m.read" => each_field(by_user.get(), |user, it| {
-                all.extend(parse(&room, user, it.get()));
-                Ok(())
-            }),
-            _ => Ok(()),
-        })
-    })?;
-    Ok(all)
+    Ok(batch)
 }
 
 fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
@@ -165,17 +180,15 @@ fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
 }
 
 /// `None` if the room lacks the event, and `Some(None)` if it has it outside the log.
-async fn log_index(room: &Room, id: OwnedEventId) -> Result<Option<Option<LogIndex>>> {
-    let find = move |view: &View| {
-        let meta = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
-        Ok(meta.map(|meta| meta.log_index.or(meta.shown_early)))
-    };
-    room.read(find).await
+fn log_index(view: &View, id: &EventId) -> wade_rooms::Result<Option<Option<LogIndex>>> {
+    let meta = view.find(id)?.map(|event| view.meta(event.index)).transpose()?;
+    Ok(meta.map(|meta| meta.log_index.or(meta.shown_early)))
 }
 
 /// An event outside the log, such as state from before a join, comes before all that is in it.
 async fn own_log_index(room: &Room, event: &EventId) -> Result<LogIndex> {
-    let found = log_index(room, event.to_owned()).await?;
+    let event = event.to_owned();
+    let found = room.read(move |view| log_index(view, &event)).await?;
     match found.ok_or_else(|| MatrixError::not_found("No such event"))? {
         Some(row) => Ok(room.read(move |view| view.last_row_read_with(row)).await?),
         None => Ok(LogIndex::MIN),

@@ -23,6 +23,10 @@ impl Sharing {
         Self { rooms, queue }
     }
 
+    pub(crate) fn room(&self, id: &RoomId) -> Option<Room> {
+        self.rooms.get(id)
+    }
+
     /// The room, if one of our users is in it.
     pub(crate) async fn joined_room(&self, id: &RoomId, user: &UserId) -> Result<Room> {
         let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());
@@ -93,7 +97,7 @@ fn is_small(status: &Status) -> bool {
 
 /// The room's ACL applies to these EDUs too (Server-Server API, "Server Access Control Lists").
 /// A partial state may omit the user, and then it is enough that their server is in the room.
-fn is_remote_member(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
+pub(crate) fn is_remote_member(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
     Ok(view.status().is_live()
         && view.is_open_to(user.server_name())?
         && match view.lookup(view.status().state, Slot::member(user))? {

@@ -118,10 +118,12 @@ known_issues! { scripted_peers:
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
         => "the state with over 16,000 keyless events is not used",
-    a_strangers_receipts_cost_much_cpu
-        => "a stranger's receipts cost far more than reading them",
     an_invented_parent_stops_a_scroll
         => "the scroll stands still at the invented parent",
+}
+
+fixed! { costs:
+    a_strangers_receipts_cost_much_cpu,
 }
 
 fixed! { further_joins:

@@ -25,5 +25,10 @@ async def story(world):
     print(f"{reading:.2f} s and {receipts:.2f} s of CPU")
     expect(receipts < 3 * reading + 0.03, "a stranger's receipts cost far more than reading them")
 
+    await stranger.join(home, room)
+    reading, receipts = await cost("org.example.unknown"), await cost("m.receipt")
+    print(f"{reading:.2f} s and {receipts:.2f} s of CPU as a member")
+    expect(receipts < 10 * reading + 0.3, "a member's void receipts cost far more than reading them")
+
 
 run(story)
