@@ -44,7 +44,7 @@ else, so its EDUs are taken in any case, and after a minute the busy room's even
 | That state is denied. | The messages that follow are shown early. After a minute we ask about its children. |
 | Theirs is denied too. | After a minute we also ask about the newest descendant. |
 | Every request for a state fails in some other way. | After five minutes that counts as a denial, except for the state at our join. |
-| An ancestor is served, but its own are endless or its auth event is withheld. | After two reviews, a minute or two apart, we ask for the state before each server's first event that still waits. While over a hundred ancestors come between two reviews, we wait for eight. |
+| An ancestor is served, but its own are endless or its auth event is withheld. | After two reviews, a minute or two apart, we ask for the state before each server's first event that still waits. While over a hundred ancestors come between two reviews, [from that event's sender or from moderators' servers](bugs/endless-ancestors-held-up-the-state.md), we wait for eight. |
 
 ## What it costs
 

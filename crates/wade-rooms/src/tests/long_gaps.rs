@@ -327,6 +327,36 @@ fn an_event_that_is_served_and_leads_nowhere_holds_up_its_descendants_for_two_re
     assert!(server.engine.status().boundary_events.keys().eq([&next]));
 }
 
+/// After how many reviews we ask for the state before a change that Bob has pushed, while `source`
+/// serves its ancestors without end, which are by `author`.
+fn reviews_until_bridged(author: &str, source: &ServerName) -> usize {
+    let (mut server, mut model, _folder) = room();
+    let mut endless = Vec::from_iter((0..1000).map(|_| model.add(message(author, "And so on"))));
+    let mut name = member(BOB, BOB, "join");
+    name.content.insert("displayname".into(), "Bob".into());
+    let change = model.add(name);
+    server.push(&model, &change);
+    let is_asked_about = |_: &usize| {
+        let page = endless.drain(endless.len() - 110..).map(|id| model[&id].event.clone());
+        server.engine.receive(page.collect(), source, Arrival::Fetched).unwrap();
+        server.engine.review_waiting().unwrap();
+        server.run();
+        server.engine.status().boundary_events.contains_key(&change)
+    };
+    (1..=8).find(is_asked_about).unwrap()
+}
+
+#[test]
+fn a_member_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_two_reviews() {
+    assert_eq!(reviews_until_bridged(ROGUES[0], server_name!("rogue")), 2);
+}
+
+#[test]
+fn a_gap_that_the_sender_serves_or_a_moderator_wrote_is_given_longer() {
+    assert_eq!(reviews_until_bridged(ROGUES[0], server_name!("far")), 8);
+    assert_eq!(reviews_until_bridged(FOUNDER, server_name!("rogue")), 8);
+}
+
 /// Gives forty holes that one server has left, oldest first.
 fn many_holes(server: &mut Server, model: &mut Model) -> Vec<OwnedEventId> {
     let hole = |_| {

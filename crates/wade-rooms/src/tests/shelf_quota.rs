@@ -46,6 +46,20 @@ fn what_a_member_pushes_behind_parents_that_never_come_stays_within_its_quota() 
 }
 
 #[test]
+fn a_backlog_of_few_but_large_events_gives_its_senders_quota_back() {
+    let (mut server, mut model, _) = under_full_state();
+    model.add(message(MALLORY, "Expired"));
+    let backlog = [(); 6].map(|()| model.add(message(MALLORY, &"x".repeat(BYTES))));
+    backlog.iter().for_each(|id| server.push(&model, id));
+    server.supply_state(&model, &backlog[5]);
+
+    (0..2).for_each(|_| server.engine.review_waiting().unwrap());
+    server.run();
+
+    assert_eq!(server.engine.status().pending, 1, "only the first is still being asked about");
+}
+
+#[test]
 fn shelved_events_give_their_share_back_once_they_are_in_the_graph() {
     let (mut server, mut model, _) = under_full_state();
     for _ in 0..2 {

@@ -36,8 +36,9 @@ pub(crate) struct Pending {
     /// How many missing events have come since the [shelf](super::shelf) last looked.
     arrivals: usize,
     /// How many fetched events have been taken up since the last [review](super::stuck), and how many
-    /// that were waiting then have been added to the graph.
-    progress: usize,
+    /// that were waiting then have been added to the graph. Each counts for the server that gave it to us,
+    /// and a fetched one for its author too.
+    progress: HashMap<OwnedServerName, usize>,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -96,7 +97,7 @@ impl Pending {
             holes,
             keyless,
             arrivals: 0,
-            progress: 0,
+            progress: HashMap::new(),
             missing,
             boundary_events,
         };
@@ -238,7 +239,13 @@ impl Pending {
         }
         waiting.needed_as = waiting.needed_as.max(needed_as);
         waiting.is_needed |= arrival == Arrival::Fetched && needed_as == NeededAs::Parent;
-        self.progress += usize::from(arrival == Arrival::Fetched);
+        if arrival == Arrival::Fetched {
+            for server in
+                waiting.event.author().filter(|&it| it != origin).into_iter().chain([origin])
+            {
+                *self.progress.entry(server.to_owned()).or_default() += 1;
+            }
+        }
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
             self.quotas.move_to_pushed(&mut waiting.charge);
@@ -397,7 +404,9 @@ impl Pending {
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {
-        self.progress += usize::from(self.get(id).is_some_and(|it| it.reviews > 0));
+        if let Some(waiting) = self.events.get(id).filter(|it| it.reviews > 0) {
+            *self.progress.entry(waiting.origin.clone()).or_default() += 1;
+        }
         self.boundary_events.remove(id);
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
@@ -501,19 +510,23 @@ impl Pending {
         })
     }
 
-    pub(super) fn take_progress(&mut self) -> usize {
+    pub(super) fn take_progress(&mut self) -> HashMap<OwnedServerName, usize> {
         std::mem::take(&mut self.progress)
     }
 
-    /// Counts a review, and gives the pushed events that have now seen `at_least` that many.
-    pub(super) fn count_review(&mut self, at_least: u8) -> Vec<std::sync::Arc<Verified>> {
+    /// Counts a review, and gives the pushed events that have now seen as many as their origin's
+    /// `patience`.
+    pub(super) fn count_review(
+        &mut self,
+        patience: impl Fn(&ServerName) -> u8,
+    ) -> Vec<std::sync::Arc<Verified>> {
         if let Some((hole, request)) = self.holes.count_review() {
             self.seek(&hole, request);
         }
         let pushed = self.events.values_mut().filter(|it| it.arrival == Arrival::Pushed);
         let overdue = pushed.filter_map(|waiting| {
             waiting.reviews = waiting.reviews.saturating_add(1);
-            (waiting.reviews >= at_least).then(|| waiting.event.clone())
+            (waiting.reviews >= patience(&waiting.origin)).then(|| waiting.event.clone())
         });
         overdue.collect()
     }

@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use ruma::{EventId, OwnedEventId};
+use ruma::{EventId, OwnedEventId, ServerName};
 use wade_graph::{EventHash, Graph};
 
-use super::pending::Waiting;
-use crate::{Result, engine::Engine};
+use super::{pending::Waiting, quotas::weight};
+use crate::{
+    Result,
+    engine::{Engine, send::merge::moderators_in},
+};
 
 /// An honest gap closes within this many [reviews](Engine::review_waiting), unless it is huge. To
 /// fill it is better than to bridge it, since that takes nobody's word.
@@ -68,8 +71,16 @@ impl Engine {
     /// nowhere: its own ancestors are endless, or it cites an auth event that nobody has. So each
     /// server's first pushed event that has waited for too long is asked about, whatever it waits for.
     pub(crate) fn review_waiting(&mut self) -> Result<()> {
-        let is_flowing = self.pending.take_progress() >= FLOWING;
-        let patience = if is_flowing { PATIENCE } else { PATIENCE_AT_A_STANDSTILL };
+        let progress = self.pending.take_progress();
+        let of = |server: &ServerName| progress.get(server).copied().unwrap_or(0);
+        let moderators = moderators_in(&self.buffer, self.version, self.current.state())?;
+        let trusted = BTreeSet::from_iter(moderators.iter().map(|user| user.server_name()));
+        // Any member can make up ancestors, so what else it serves buys time only for its own events.
+        let in_room: usize = trusted.into_iter().map(of).sum();
+        let patience = |origin: &ServerName| match in_room.max(of(origin)) {
+            FLOWING.. => PATIENCE,
+            _ => PATIENCE_AT_A_STANDSTILL,
+        };
         self.give_the_postponed_a_turn()?;
         let mut first = BTreeMap::new();
         let overdue = self.pending.count_review(patience);
@@ -85,7 +96,8 @@ impl Engine {
         let oldest_first = BTreeSet::from_iter(first.into_values().filter(is_new));
         oldest_first.iter().take(ASKED_IN_A_REVIEW).for_each(|(_, id)| self.ask_for_state_at(id));
         // A few do no harm, and are better off in memory, where they are shown and passed on.
-        if overdue.len() > self.cache().tuning.fetched_in_memory && !self.join.is_partial() {
+        let weight: usize = overdue.iter().map(|event| weight(event)).sum();
+        if weight > self.cache().tuning.fetched_in_memory && !self.join.is_partial() {
             self.shelve_behind_bridges(&overdue)?;
         }
         Ok(())

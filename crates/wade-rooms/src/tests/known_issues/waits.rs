@@ -11,7 +11,7 @@ use crate::{
     Arrival, Display,
     tests::{
         latecomers::MALLORY,
-        model::{FOUNDER, member, message, reissued, topic},
+        model::{FOUNDER, member, message, reissued},
         returns::under_full_state,
     },
 };
@@ -72,25 +72,4 @@ fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join()
     let outcome = server.offer(model[&hello].event.clone(), Arrival::Pushed);
 
     assert!(outcome.is_ok(), "known issue: an outsider keeps the strangers' pool full for good");
-}
-
-#[test]
-#[should_panic(expected = "known issue: endless ancestors hold up changes of state for minutes")]
-fn a_member_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_two_minutes_at_most() {
-    let (mut server, mut model, _) = under_full_state();
-    let mut endless = Vec::from_iter((0..301).map(|_| model.add(message(MALLORY, "And so on"))));
-    let change = model.add(topic(FOUNDER, "Soldering"));
-    server.push(&model, &change);
-
-    for _minute in 0..2 {
-        let page = endless.drain(endless.len() - 150..).map(|id| model[&id].event.clone());
-        server.engine.receive(page.collect(), server_name!("rogue"), Arrival::Fetched).unwrap();
-        server.engine.review_waiting().unwrap();
-        server.run();
-    }
-
-    assert!(
-        server.engine.status().boundary_events.contains_key(&change),
-        "known issue: endless ancestors hold up changes of state for minutes"
-    );
 }
