@@ -21,7 +21,7 @@ async fn send(client: &Client, method: Method, path: &str, kind: &str, bytes: &[
     Answer::parse(in_time("the upload is answered", exchange).await.unwrap()).unwrap()
 }
 
-pub async fn try_upload(client: &Client, name: &str, kind: &str, bytes: &[u8]) -> Answer {
+pub(crate) async fn try_upload(client: &Client, name: &str, kind: &str, bytes: &[u8]) -> Answer {
     let path = format!("/_matrix/media/v3/upload?filename={}", escape(name));
     send(client, Method::POST, &path, kind, bytes).await
 }
