@@ -4,18 +4,23 @@
 
 **The cause.** We join again only through a witness, since whoever we join through becomes one (ruling 9). Without one nothing happened.
 
-**The fix.** If nobody has given us the state at the join, nobody confirms it, and members have denied it for eight times `rejoin_after_s`, our users leave.
+**The fix.** If the room has never confirmed the join, nobody does now, and members have denied it for eight times `rejoin_after_s`, our users leave.
 They can then join through a server of their own choice.
 
-**The test.** `if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves`.
+At first that held only under partial state, for fear of a member that lies while the witnesses are away. Nothing tells that member from an honest one whose witnesses are dead: both
+name old heads and deny the state. So the choice is between a leave that was not needed, which every server sees and its user is told of, and a user who speaks to nobody for ever. We take the first.
+In a public room it costs a new join. In any other it costs an invite, so there, if we have the state, the witnesses get 360 times `rejoin_after_s`, which is a day.
 
-**The cost.** If every witness is away for the first half hour after a join, one member's denial has its user leave.
+**The tests.** `if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves`, `so_is_a_user_whose_resident_lived_long_enough_to_give_us_the_state`
+and `in_a_closed_room_the_witnesses_are_awaited_for_much_longer`.
+
+**The cost.** If nobody else answers for that long, beginning before the join is confirmed, one member's denial has our users leave. A restart begins the wait again.
 
 ## What failed
 
-If the resident lived long enough to give us the state, the user stays joined only at home. We tried to give the denying member a further join on its own heads, and to use
+To keep the user in, we tried to give the denying member a further join on its own heads, and to use
 nothing of its answer. Both then had the user in, with equal states, and messages were shown both ways. But all that we send still descends from the first join, and nobody may take
 our word for the state there. So a later change of name had not counted at that member after 75 s, nor a leave after two minutes, and the user was then joined only in the room.
 
-Still to try: begin a new participation at that further join, with our own state, so that nothing more descends from the first. The member then chooses the parents of
-all that we send, which is [how one silenced us](another-users-resident-silenced-us.md).
+We did not build a new participation that begins at that further join with our own state. That state has whatever changed in the lost events, and the member's has not, so the two would
+differ for good. And the member would choose the parents of all that we send, which is [how one silenced us](another-users-resident-silenced-us.md).

@@ -14,7 +14,7 @@ use wade_store::{
 };
 
 use crate::{
-    Error, PolicyClient, Result, Room, RoomLocks, blocking,
+    Disclosed, Error, PolicyClient, Result, Room, RoomLocks, blocking,
     cache::{Caches, ReadCache},
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
@@ -127,6 +127,24 @@ impl Rooms {
             .filter(|r| is_established(r))
             .cloned()
             .collect())
+    }
+
+    /// The copy of `event` that a failed join has left here, if that is [for](crate::View::leftover_for) `server`.
+    pub async fn leftover_for(
+        &self,
+        server: &ServerName,
+        event: &EventId,
+    ) -> Result<Option<Disclosed>> {
+        let Some(hash) = EventHash::of(event) else { return Ok(None) };
+        for number in self.0.store.read(move |store| store.rooms_with_event(hash)).await? {
+            let room = self.0.by_number.read().get(&number).cloned();
+            let Some(room) = room.filter(|room| !is_established(room)) else { continue };
+            let (server, id) = (server.to_owned(), event.to_owned());
+            if let Some(copy) = room.read(move |view| view.leftover_for(&server, &id)).await? {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
     }
 
     /// Creates a room, with `drafts` after the create event, or fails and leaves no trace.

@@ -15,7 +15,7 @@ use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_keys::KeyRing;
 use wade_protocol::{Extension, backfill};
-use wade_rooms::{Removal, Rooms, View};
+use wade_rooms::{Disclosed, Removal, Rooms, View};
 
 use super::{
     gate::{Result, check_covered, read_as_member, read_event, read_until_removal},
@@ -32,9 +32,17 @@ pub(crate) async fn event(
     event::Request { event_id, .. }: event::Request,
 ) -> wade_http::Result<event::Response> {
     let unknown = || MatrixError::not_found("No such event is held here");
+    let answer = |pdu: Disclosed| {
+        let now = MilliSecondsSinceUnixEpoch::now();
+        event::Response::new(us.server_name.clone(), now, pdu.json().to_owned())
+    };
     let mut denial = unknown();
     let mut candidates = rooms.with_event(&event_id).await.map_err(MatrixError::internal)?;
     if candidates.is_empty() {
+        let leftover = rooms.leftover_for(&origin, &event_id).await;
+        if let Some(pdu) = leftover.map_err(MatrixError::internal)? {
+            return Ok(answer(pdu));
+        }
         // No index has the events that still wait for their auth events.
         candidates.extend(rooms.shared_with(&origin).filter(|it| it.watch().borrow().pending > 0));
     }
@@ -42,14 +50,7 @@ pub(crate) async fn event(
         let read = |view: &View, server: &_, id: &_| Ok(view.find_copy_for(server, id)?);
         match read_event(&rooms, room.id(), &origin, event_id.clone(), read).await {
             Ok(None) => denial = unknown(),
-            Ok(Some(pdu)) => {
-                let now = MilliSecondsSinceUnixEpoch::now();
-                return Ok(event::Response::new(
-                    us.server_name.clone(),
-                    now,
-                    pdu.json().to_owned(),
-                ));
-            }
+            Ok(Some(pdu)) => return Ok(answer(pdu)),
             Err(reason) => denial = reason.into(),
         }
     }

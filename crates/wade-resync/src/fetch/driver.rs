@@ -14,10 +14,10 @@ use tokio::{
     task::{AbortHandle, JoinSet},
     time,
 };
-use wade_graph::Verified;
+use wade_graph::{Prefix, Verified};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status};
+use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status, View};
 use wade_tasks::Backoff;
 
 use super::{
@@ -46,6 +46,10 @@ const SEARCH_WHILE_OUT: Duration = Duration::from_mins(5);
 /// Each may fetch and authorize 2,000 events, and a member can bring it about.
 const TURNS_TO_HISTORY: Backoff = Backoff::new(Duration::from_mins(1), Duration::from_hours(1));
 
+/// Listing the servers that have gone takes time in proportion to the members, and so does the pause.
+const FORMER_STAY_FRESH: Duration = Duration::from_secs(10);
+const FRESH_PER_MEMBER: Duration = Duration::from_millis(10);
+
 const BETWEEN_REVIEWS: Duration = Duration::from_mins(1);
 
 pub(super) fn lacks_something(status: &Status) -> bool {
@@ -63,6 +67,8 @@ pub(super) struct Driver {
     states: StateSearches,
     sources: Sources,
     sources_listed: Instant,
+    /// When the servers that have gone may next be listed. `None` while they are.
+    next_list_of_former: Option<Instant>,
 
     /// What the machines have been told of the room's status.
     wants: OrdMap<OwnedEventId, MissingEvent>,
@@ -85,6 +91,8 @@ enum Done {
     /// The room has been given something, and took this long.
     Changed(wade_rooms::Result<()>, Duration),
     Derived(wade_rooms::Result<()>),
+    /// The servers that have gone, among so many members.
+    Listed(wade_rooms::Result<(Vec<OwnedServerName>, u32)>),
 }
 
 impl Driver {
@@ -93,6 +101,7 @@ impl Driver {
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
+            next_list_of_former: Some(Instant::now()),
             join_check: JoinCheck::new(peer_clients.clone(), room.clone()),
             room,
             peer_clients,
@@ -232,6 +241,16 @@ impl Driver {
                 }
             }
         }
+        if std::mem::take(&mut self.gaps.wants_former_servers)
+            && self.next_list_of_former.take_if(|due| *due <= Instant::now()).is_some()
+        {
+            let list = |view: &View| {
+                let members = view.status().state.known().tally(view, Prefix::MEMBERS)?.entries;
+                Ok((view.former_servers()?, members))
+            };
+            let room = self.room.clone();
+            self.tasks.spawn(async move { Done::Listed(room.read(list).await) });
+        }
     }
 
     fn step_states(&mut self, input: state::Input) {
@@ -303,7 +322,9 @@ impl Driver {
                 {
                     self.repair.pull_backlog(&self.room, &request.server, before.clone());
                 }
-                self.review_if_due();
+                if !request.is_last_resort {
+                    self.review_if_due();
+                }
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
                 self.step_gaps(missing_events::Input::Ended(
@@ -314,7 +335,9 @@ impl Driver {
             Done::Asked(request, Err(failure)) => {
                 tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
                 let outcome = match failure.status() {
-                    Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN) => {
+                    Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN)
+                        if !request.is_last_resort =>
+                    {
                         self.review_if_due();
                         missing_events::Outcome::Refused
                     }
@@ -335,6 +358,12 @@ impl Driver {
                 tracing::warn!(room = %self.room.id(), "{error}")
             }
             Done::Derived(Ok(())) => {}
+            Done::Listed(list) => {
+                let (former, members) = list.unwrap_or_default();
+                self.sources.former = former;
+                let pause = FORMER_STAY_FRESH + members * FRESH_PER_MEMBER;
+                self.next_list_of_former = Some(Instant::now() + pause);
+            }
             Done::Changed(Ok(()), took) => self.step_gaps(missing_events::Input::Stored(took)),
         }
     }

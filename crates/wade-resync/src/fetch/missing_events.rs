@@ -1,7 +1,8 @@
 //! Whom to ask for the parents and auth events that a room's events wait for, and when.
 //!
 //! The server that sent the waiting event is asked first. While no answer comes, another server is
-//! asked every so often, at intervals that grow with the age of the want.
+//! asked every so often, at intervals that grow with the age of the want. The only copy may be on a
+//! server that is no longer in the room, so after a while those take turns beside the members.
 
 pub(crate) mod search;
 
@@ -15,7 +16,7 @@ use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_limits::{RateLimiter, RateLimits, members};
 use wade_rooms::{Lag, MissingEvent, NeededAs};
 
-use self::search::{FIRST_PAGE, Search};
+use self::search::{FIRST_PAGE, MEMBERS_ONLY, Search};
 use super::{agenda::Agenda, sources::Sources};
 use crate::peer_client::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 
@@ -84,6 +85,8 @@ pub(super) enum Effect {
 pub(super) struct Request {
     pub(super) server: OwnedServerName,
     pub(super) question: Question,
+    /// The server has gone from the room. Its denial means nothing, and its help earns it no trust.
+    pub(super) is_last_resort: bool,
     wanted: OwnedEventId,
     trail: Trail,
     sent: Instant,
@@ -115,6 +118,8 @@ pub(super) struct Gaps {
     join: Option<OwnedEventId>,
     backlog_until: Option<Instant>,
     behind_until: Option<Instant>,
+    /// Whether a search has had a use for [`Sources::former`] since this was last taken.
+    pub(super) wants_former_servers: bool,
 
     /// A server that is overloaded finds everything late, and must not answer by asking for more.
     storing: Smoothed,
@@ -146,6 +151,7 @@ impl Gaps {
             join: None,
             backlog_until: None,
             behind_until: None,
+            wants_former_servers: false,
             storing: Smoothed::default(),
             answering: Smoothed::default(),
         }
@@ -192,7 +198,8 @@ impl Gaps {
                 continue;
             }
             effects.extend(self.strand(now, &event));
-            effects.extend(self.attempt(now, event, sources).map(Effect::Ask));
+            effects.extend(self.attempt(now, event.clone(), sources).map(Effect::Ask));
+            effects.extend(self.last_resort(now, event, sources).map(Effect::Ask));
         }
         effects
     }
@@ -276,13 +283,52 @@ impl Gaps {
         search.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
         self.total_in_flight += 1;
-        Some(Request { server, question, wanted, trail: search.trail, sent: now })
+        Some(Request {
+            server,
+            question,
+            is_last_resort: false,
+            wanted,
+            trail: search.trail,
+            sent: now,
+        })
+    }
+
+    /// Many of those that have gone are dead, so they are asked only while there are places to spare.
+    fn last_resort(
+        &mut self,
+        now: Instant,
+        wanted: OwnedEventId,
+        sources: &Sources,
+    ) -> Option<Request> {
+        let search = self.searches.get_mut(&wanted).filter(|it| now >= it.since + MEMBERS_ONLY)?;
+        self.wants_former_servers = true;
+        let server = sources.former[search.last_resorts.checked_rem(sources.former.len())?].clone();
+        if self.total_in_flight >= CROWD / 2
+            || self.elsewhere.spend_at(now, &search.want.origin, 1).is_err()
+        {
+            return None;
+        }
+        search.last_resorts += 1;
+        *self.in_flight.entry(server.clone()).or_default() += 1;
+        self.total_in_flight += 1;
+        let question = Question::Event(wanted.clone(), Copies::Any);
+        Some(Request {
+            server,
+            question,
+            is_last_resort: true,
+            wanted,
+            trail: search.trail,
+            sent: now,
+        })
     }
 
     fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
-        let Request { server, question, wanted, trail, sent } = request;
+        let Request { server, question, is_last_resort, wanted, trail, sent } = request;
         self.gaps_in_flight -= usize::from(!matches!(question, Question::Event(..)));
         self.release(now, &server);
+        if is_last_resort {
+            return;
+        }
         if let Some(search) = self.searches.get_mut(&wanted) {
             search.outstanding.retain(|asked| *asked != server);
             // Silence denies nothing: when a partition heals, the gap must be filled and not skipped.

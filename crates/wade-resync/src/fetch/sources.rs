@@ -16,6 +16,8 @@ pub struct Sources {
     witnesses: Vec<OwnedServerName>,
     /// Taken to be members, whatever the room's list says.
     presumed: Vec<OwnedServerName>,
+    /// The servers that have gone, as last listed. They are asked for single events and nothing else.
+    pub(super) former: Vec<OwnedServerName>,
 }
 
 impl Sources {
@@ -35,6 +37,7 @@ impl Sources {
             via: via.clone(),
             witnesses: Vec::new(),
             presumed,
+            former: Vec::new(),
         };
         via.iter().for_each(|server| sources.answered(server));
         sources

@@ -174,6 +174,15 @@ impl View {
         Ok(may_see.then(|| Disclosed(record.event.into_pdu())))
     }
 
+    /// In a room that we never got into we cannot tell who is a member. But a server may have back
+    /// what it has provably signed itself.
+    pub fn leftover_for(&self, server: &ServerName, id: &EventId) -> Result<Option<Disclosed>> {
+        match self.find(id)?.filter(|event| event.author() == Some(server)) {
+            Some(event) if !self.is_discredited(event.index)? => self.whole(event).map(Some),
+            _ => Ok(None),
+        }
+    }
+
     /// Prepares `event` for [`Self::news_for`].
     pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
         let before = self.meta(event.index)?.state_before();

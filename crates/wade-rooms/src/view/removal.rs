@@ -1,9 +1,13 @@
 //! What a server that is no longer in the room may still have of it.
 
-use ruma::ServerName;
+use std::{cmp::Reverse, collections::HashMap};
+
+use ruma::{OwnedServerName, ServerName};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 
-use crate::{Removal, Result, View, engine::has_left_by_itself, join_boundary::seems_newer};
+use crate::{
+    Removal, Result, Status, View, engine::has_left_by_itself, join_boundary::seems_newer,
+};
 
 /// For how many users of a server the end of their last stay is sought, and how far back.
 const MAX_EXITS: usize = 64;
@@ -14,6 +18,32 @@ impl View {
     pub fn removal(&self, server: &ServerName) -> Result<Option<Removal>> {
         let is_in = self.status.destinations.contains(server);
         if is_in { Ok(None) } else { Removal::read(&self.cache, server) }
+    }
+
+    /// The servers that were in the room and are not now, those that went last first. It takes time in
+    /// proportion to the members.
+    pub fn former_servers(&self) -> Result<Vec<OwnedServerName>> {
+        // One whose join has lost may have no entry in the state.
+        let mut exits = HashMap::new();
+        exits.extend(self.status.removed.iter().map(|server| (server.clone(), u64::MAX)));
+        for entry in self.status.state.known().entries(self, Prefix::MEMBERS) {
+            let entry = entry?;
+            if entry.membership == Some(Membership::Join) {
+                continue;
+            }
+            let line = self.member_line(self.event(entry.event)?, MAX_STEPS_OUTSIDE)?;
+            if let Some(join) = line.iter().find(|it| it.membership() == Some(Membership::Join)) {
+                let depth = exits.entry(join.sender().server_name().to_owned()).or_default();
+                *depth = line[0].depth().max(*depth);
+            }
+        }
+        let Status { us, destinations, acl, .. } = &self.status;
+        exits.retain(|server, _| {
+            server != us && !destinations.contains(server) && acl.allows(server)
+        });
+        let mut exits = Vec::from_iter(exits.into_iter().map(|(it, depth)| (Reverse(depth), it)));
+        exits.sort();
+        Ok(exits.into_iter().map(|(_, server)| server).collect())
     }
 
     /// Whether `server` is out of the room because each of its users chose to go.

@@ -104,8 +104,6 @@ fixed! { stand_ins:
 }
 
 known_issues! { scripted_peers:
-    a_failed_join_keeps_the_only_copy
-        => "the only copy stays on the server whose join failed",
     a_first_scroll_lacks_a_side_branch
         => "the first scroll lacks the message of the side branch",
     a_join_over_a_slow_link_takes_over_3_s
@@ -124,6 +122,10 @@ known_issues! { scripted_peers:
 
 fixed! { costs:
     a_strangers_receipts_cost_much_cpu,
+}
+
+fixed! { failed_joins:
+    a_failed_join_keeps_the_only_copy,
 }
 
 fixed! { further_joins:

@@ -31,6 +31,8 @@ const ENOUGH: usize = 3;
 const WATCH: u32 = 15;
 /// If only servers that are no witnesses deny it, the witnesses are awaited for so many times our timeout.
 const WAIT_FOR_WITNESSES: u32 = 8;
+/// Or for this many, if the room may be in working order and our users could not return by themselves.
+const WAIT_IN_A_CLOSED_ROOM: u32 = 360;
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
 const FIRST_BYTE: Duration = Duration::from_secs(45);
 /// How many of our users are brought along, and how many changes to each are looked through.
@@ -190,10 +192,12 @@ impl Remote {
         deniers.retain(|denier| witnesses.all().any(|witness| witness == denier));
         if deniers.is_empty() {
             tracing::warn!(room = %room.id(), "no witness is among those that deny our join");
-            // Nobody has even told us the state there. Whom to join through is then for the users to say.
-            if room.status().state.is_partial()
-                && denied_for >= WAIT_FOR_WITNESSES * self.rejoin_after
-            {
+            // Nobody hears our users, and whom to join through is for them to say. But the deniers may
+            // be lying while the witnesses are away, and a place in a closed room is hard to get back.
+            let status = room.status();
+            let is_little_lost = status.state.is_partial() || room.read(View::is_public).await?;
+            let wait = if is_little_lost { WAIT_FOR_WITNESSES } else { WAIT_IN_A_CLOSED_ROOM };
+            if !status.was_confirmed && denied_for >= wait * self.rejoin_after {
                 return leave_all(room, event, &our_members(room).await?).await;
             }
             return Ok(());

@@ -21,6 +21,9 @@ const LONGEST_FOR_A_HOLE: Duration = Duration::from_hours(1);
 /// How long servers must go on denying a parent before its child may do without it.
 pub(crate) const STRANDING: Duration = Duration::from_secs(60);
 
+/// How long the members have to themselves, before servers that have gone are asked too.
+pub(crate) const MEMBERS_ONLY: Duration = Duration::from_secs(10);
+
 /// The attempts that follow a failure at once, and that accept only a copy with its content.
 const EAGER_ATTEMPTS: u32 = 3;
 /// After this many servers it is the origin's turn again.
@@ -42,6 +45,8 @@ pub(super) struct Search {
     pub(super) tried: Vec<OwnedServerName>,
     pub(super) outstanding: Vec<OwnedServerName>,
     pub(super) first_denied: Option<Instant>,
+    /// How often a server that has gone has been asked.
+    pub(super) last_resorts: usize,
 }
 
 impl Search {
@@ -51,7 +56,16 @@ impl Search {
         // A parent may be queued behind its sender's previous transaction, and then have its own.
         let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
         let (tried, outstanding) = (Vec::new(), Vec::new());
-        Self { want, trail, since, attempts: 0, tried, outstanding, first_denied: None }
+        Self {
+            want,
+            trail,
+            since,
+            attempts: 0,
+            tried,
+            outstanding,
+            first_denied: None,
+            last_resorts: 0,
+        }
     }
 
     pub(super) fn is_eager(&self) -> bool {

@@ -13,7 +13,7 @@ use wade_store::Store;
 
 use super::server;
 use crate::{
-    fetch::{PullBacklog, Sources, driver::Driver},
+    fetch::{PullBacklog, driver::Driver},
     peer_client::PeerClients,
     snapshot::Snapshots,
 };
@@ -62,31 +62,4 @@ async fn a_driver_keeps_its_searches_and_their_back_off_while_we_are_out_of_the_
     }
 
     assert!(!driver.is_finished());
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a removed server is not asked for what only it may have")]
-#[expect(clippy::disallowed_methods, reason = "the test makes the events up")]
-async fn a_banned_server_is_asked_for_an_event_once_all_the_members_have_been() {
-    let folder = tempfile::tempdir().unwrap();
-    let us = Arc::new(Identity::from_seed(server("home"), "1".into(), &[1; 32]));
-    let rooms = Rooms::open(Store::open_in(folder.path()).unwrap(), us).await.unwrap();
-    let (ada, bob) = (owned_user_id!("@ada:home"), owned_user_id!("@bob:far"));
-    let to = |sender, target, it| Draft::membership(sender, target, it, Default::default());
-    let first = vec![to(&ada, &ada, Membership::Join), to(&ada, &bob, Membership::Invite)];
-    let version = RoomVersion::V11;
-    let room = rooms.create(version, ada.clone(), Default::default(), first).await.unwrap();
-    let join = room.build(to(&bob, &bob, Membership::Join)).await.unwrap();
-    room.receive(vec![join], server("far"), Arrival::Pushed).await.unwrap();
-    let is_asked = || Sources::new(&room.status()).next(&[server("home")]) == Some(server("far"));
-    assert!(is_asked());
-    let mut child = room.build(to(&ada, &ada, Membership::Join)).await.unwrap().to_object();
-    child.insert("prev_events".into(), json!([format!("${:042}A", 0)]).try_into().unwrap());
-    let child = Unverified::from_object(version, child).unwrap().take_from_operator();
-    room.send(to(&ada, &bob, Membership::Ban), None).await.unwrap();
-
-    room.receive(vec![child], server("relay"), Arrival::Pushed).await.unwrap();
-
-    assert!(!room.status().missing.is_empty());
-    assert!(is_asked(), "known issue: a removed server is not asked for what only it may have");
 }

@@ -347,3 +347,31 @@ fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_
     assert!(asked.len() < 100, "{}", asked.len());
     assert!(["resident", "a", "b", "origin"].iter().all(|name| asked.contains(&server(name))));
 }
+
+/// In a partition the gap must be filled and not skipped, whatever those who have gone say.
+#[test]
+fn servers_that_have_gone_are_asked_in_turn_after_a_while_and_their_denials_count_for_nothing() {
+    let mut story = Story::in_a_big_room();
+    story.sources.former = vec![server("banned"), server("left")];
+    story.want("parent", NeededAs::Parent, "child");
+
+    let (began, mut asked) = (story.now, Vec::new());
+    while story.now < began + 3 * STRANDING {
+        let mut effects = story.wait();
+        while let Some(effect) = effects.pop() {
+            let Effect::Ask(request) = effect else { panic!("the parent is given up") };
+            let outcome = if story.sources.former.contains(&request.server) {
+                assert!(story.now >= began + MEMBERS_ONLY);
+                assert!(matches!(request.question, Question::Event(..)));
+                asked.push(request.server.clone());
+                Outcome::Answered { size: 0, brought: Vec::new() }
+            } else {
+                Outcome::Unreachable
+            };
+            effects.extend(story.step(Input::Ended(request, outcome)));
+        }
+    }
+
+    assert_eq!(asked[..3], ["banned", "left", "banned"].map(server));
+    assert!(story.sources.favourites().is_empty());
+}

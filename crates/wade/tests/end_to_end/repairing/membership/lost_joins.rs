@@ -157,21 +157,46 @@ async fn if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves
     converge(&home.user, &stranger.user, room).await;
 }
 
+/// Before [`with_only_a_member_left_to_deny_our_join`] loses the resident.
+async fn get_the_state(scene: &mut Scene) {
+    scene.home.server.set("federation.rejoin_after_s", 1).crash_and_restart().await;
+    scene.join_on_a_limb().await;
+    converge(&scene.home.user, &scene.other.user, &scene.room).await;
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: a user with full state stays joined only at home")]
 async fn so_is_a_user_whose_resident_lived_long_enough_to_give_us_the_state() {
+    let (Scene { room, home, .. }, stranger) =
+        &with_only_a_member_left_to_deny_our_join(get_the_state).await;
+    home.server.logs("no witness is among those that deny our join").await;
+
+    has_left(&home.user, room).await;
+    assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
+
+    home.user.join(room, stranger.name()).await;
+    converge(&home.user, &stranger.user, room).await;
+    stranger.gets(room, &home.user.say(room, "Here I am").await).await;
+}
+
+/// The member may be lying, and the user could not come back by themselves.
+#[tokio::test]
+async fn in_a_closed_room_the_witnesses_are_awaited_for_much_longer() {
     let prepare = async |scene: &mut Scene| {
-        scene.home.server.set("federation.rejoin_after_s", 1).crash_and_restart().await;
-        scene.join_on_a_limb().await;
-        converge(&scene.home.user, &scene.other.user, &scene.room).await;
+        let Scene { room, hub, other, home, .. } = &*scene;
+        hub.user.act(room, "invite", &home.user).await.ok();
+        let rule = json!({ "join_rule": "invite" });
+        other.gets(room, &hub.user.set_state(room, "m.room.join_rules", rule).await).await;
+        get_the_state(scene).await;
     };
-    let (Scene { room, home, .. }, _stranger) =
+    let (Scene { room, home, .. }, stranger) =
         &with_only_a_member_left_to_deny_our_join(prepare).await;
     home.server.logs("no witness is among those that deny our join").await;
 
-    let is_out =
-        tokio::time::timeout(std::time::Duration::from_secs(11), has_left(&home.user, room));
-    is_out.await.expect("known issue: a user with full state stays joined only at home");
+    // In a public room they would have left by now.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+
+    assert!(stranger.gate.requests().iter().any(|request| request.contains("/state_ids/")));
+    assert_eq!(home.user.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
 }
 
 async fn with_only_a_member_left_to_deny_our_join(

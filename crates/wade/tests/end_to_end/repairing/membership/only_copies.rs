@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{Scene, has_left};
 use crate::{
-    harness::{Puppet, Speaks, eventually},
+    harness::{Puppet, Speaks, World, escape, eventually},
     joining::{Pen, converge, has_membership, pdu, push},
 };
 
@@ -78,4 +78,30 @@ async fn a_rejected_event_that_only_one_server_has_reaches_the_others() {
 
     let ask = || member.ask(other.name(), get_event::v1::Request::new(rejected.id().into()));
     eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
+}
+
+/// The holder has long been shown its ban, and pushes nothing. The event's own server has lost it.
+#[tokio::test]
+async fn a_banned_server_is_asked_for_an_event_that_no_member_has() {
+    let world = World::new();
+    let (mut hub, author, holder) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    holder.join(room, hub.name()).await;
+    let pen = Pen::of(&author, &hub, &ada, room).await;
+    let lost = pen.message("The only copy", &ada.say(room, "Welcome").await);
+    let child = pen.message("What follows it", lost.id().as_str());
+    let transaction =
+        json!({ "origin": author.name(), "origin_server_ts": 1, "pdus": [pdu(&lost)] });
+    author.put(holder.name(), "/_matrix/federation/v1/send/1", transaction.to_string()).await.ok();
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": holder.user() })).await.ok();
+    holder.is_pushed(|pdu| pdu["content"]["membership"] == "ban").await;
+    hub.crash_and_restart().await;
+
+    push(&author, &hub, &[pdu(&child)]).await.ok();
+
+    let id = escape(lost.id().as_str());
+    let is_held = async || (ada.event(room, &id).await.status == 200).then_some(());
+    eventually("the only copy is fetched", is_held).await;
 }

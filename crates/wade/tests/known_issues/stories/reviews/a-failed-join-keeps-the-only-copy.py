@@ -32,6 +32,8 @@ async def story(world):
         return is_served or any(topic in transaction["pdus"] for transaction in pushed_to(hub))
 
     expect(await until(is_recovered, 10, 1), "the only copy stays on the server whose join failed")
+    answer = await world.peer("other.shady.test").request(home, "GET", f"/v1/event/{escape(event_id(topic))}")
+    expect(answer.status == 404, "another server is given it too")
 
 
 run(story)

@@ -1,0 +1,19 @@
+# The only copy of an event was on a server that was out, and was never fetched
+
+**How it showed.** In the simulator (881000303) the founder died, and the parent of its topic survived only on a banned server. In another story a resident went back to an old disk,
+and its topic survived only on a server whose join had failed after the answer.
+
+**The cause.** Only members were asked for a missing event. A server that is out pushes its heads and tips, but that does not help where we have the child already.
+And a room that we never got into answered no request at all.
+
+**The fix.** Once an event has been missing for 10 s, each further attempt also asks one of the servers that have gone, in turn, those that went last first. They are asked for that one event
+and nothing else. Their denials do not count towards giving it up, and an answer does not make them a source of states.
+
+A server whose join failed gives a server back the events that it has signed itself. It cannot tell who is a member, so it gives nobody any others. Those
+[spread](../spreading-events.md) once it has joined.
+
+**The tests.** `a_banned_server_is_asked_for_an_event_that_no_member_has`, `servers_that_have_gone_are_asked_in_turn_after_a_while_and_their_denials_count_for_nothing`
+and the story `a_failed_join_keeps_the_only_copy`.
+
+**The cost.** A server that has gone learns the IDs of such events, and so that the room is in use. It gets no event by that. A long search makes twice as many requests.
+Listing those servers reads every member's entry, at most once in 10 s and 10 ms for each member, which is half an hour in the largest room.
