@@ -79,8 +79,8 @@ start together would wait for each other.
 
 In two runs of the lab with 17 small servers, 20 messages a second, and kills, power cuts and old disks (a debug build
 on a busy machine), 53 rooms caught up after a start. The first request waited 0.09 to 0.79 s, with a median of 0.54 s,
-and a peer confirmed our heads every time. After a long absence from a busy room the wait is as long as the fetching, up
-to 30 s. The full-size room is not measured yet.
+and a peer confirmed our heads every time. After a long absence from a busy room the wait is as long as the fetching from Wade peers, up
+to 30 s. A plain peer's backlog [is not waited for](bugs/a-send-waited-for-a-plain-peers-backlog.md). The full-size room is not measured yet.
 
 Events of our own that come back from peers go into the outbox again (`55d86ef`). When an emptied server joins again,
 its resident passes on that server's events among the last 4,096 (`1b751b2`).
