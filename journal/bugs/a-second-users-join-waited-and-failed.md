@@ -11,6 +11,7 @@ The user got 503 after 30 s, and not a refusal.
 
 ## What failed
 
-Such a join still waits for its ancestors, since that resident's word [does not make it a head](another-users-resident-silenced-us.md). We tried signing a newcomer's join to a
+Such a join still waited for its ancestors, since that resident's word [does not make it a head](another-users-resident-silenced-us.md). We tried signing a newcomer's join to a
 public room again, on our own heads. That ended the wait, but the user then had two joins, and a kick that followed only one of them was undone by the other. Signing the
 user's leave mended that for one of the two orders only. An undone kick is worse than a wait, so we took it out.
+It is now [sent on our own heads in the first place](a-second-users-join-waited-for-its-ancestors.md).

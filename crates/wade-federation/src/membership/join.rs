@@ -6,6 +6,7 @@ mod fast_join;
 mod feed;
 mod flow;
 mod later;
+mod own_parents;
 mod resume;
 mod server_list;
 mod sweep;
@@ -38,6 +39,7 @@ pub(crate) use self::later::is_contested;
 use self::{
     fast_join::Prefetch,
     flow::Flow,
+    own_parents::may_be_for_its_parents,
     resume::{is_given_up, may_have_been_taken},
 };
 use super::{
@@ -196,12 +198,22 @@ impl Remote {
         let asked = Instant::now();
         let conclude = |sent| self.enter(sent, &via, asked, departure);
         let on_sending = &on_sending;
-        let send = |signed| async move {
+        let send_one = |signed| async move {
             if self.has_left_since(&join.room, &join.user, departure).await? {
                 return Err(refusal(HAS_LEFT));
             }
             on_sending();
             self.send_join(signed, flow).await
+        };
+        let send_one = &send_one;
+        let send = |offered| async move {
+            let Some(ours) = self.on_own_parents(&offered).await? else {
+                return send_one(offered).await;
+            };
+            match send_one(ours).await {
+                Err(failure) if may_be_for_its_parents(&failure) => send_one(offered).await,
+                outcome => outcome,
+            }
         };
         let attempt = || self.handshake(wish, &servers, &make, &send, &conclude);
         match attempt().await {

@@ -1,9 +1,9 @@
 //! Beginning a participation, and finding out who counts us in.
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
-use wade_graph::{EventHash, EventIndex, State, Verified};
+use wade_graph::{Event, EventHash, EventIndex, State, Verified};
 
 use super::Room;
 use crate::{Error, Members, Result, StateIds, Status, engine::Engine};
@@ -43,6 +43,11 @@ impl Room {
     /// Fails with [`Error::PartialState`] if the join is older than our first, and must be made again.
     pub async fn count_join(&self, join: OwnedEventId, resident: OwnedServerName) -> Result<bool> {
         self.writer.call(move |engine| engine.count_join(&join, &resident)).await
+    }
+
+    /// What an event of ours would cite now. `None` if a join would begin a new participation.
+    pub async fn parents_for_a_further_join(&self) -> Result<Option<Vec<Arc<Event>>>> {
+        self.writer.call(|engine| engine.parents_for_a_further_join()).await
     }
 
     /// Records that `server` has the same state as we have before our `join`.

@@ -110,8 +110,6 @@ known_issues! { scripted_peers:
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
         => "the room with the keyless event stays partial",
-    a_second_join_waits_for_its_ancestors
-        => "the second join waited for its ancestors",
     a_silent_room_is_not_joined_again_after_an_empty_disk
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
@@ -130,6 +128,7 @@ fixed! { failed_joins:
 
 fixed! { further_joins:
     a_join_beside_a_ban_is_not_answered,
+    a_second_join_waits_for_its_ancestors,
 }
 
 fixed! { reading:
@@ -139,8 +138,10 @@ fixed! { reading:
 known_issues! { backlogs:
     a_scroll_passes_a_gap_that_is_being_filled
         => "the scroll has passed the backlog",
-    a_send_after_a_restart_waits_for_a_plain_peers_backlog
-        => "the first send waited for the backlog",
+}
+
+fixed! { restarts:
+    a_send_after_a_restart_waits_for_a_plain_peers_backlog,
 }
 
 known_issues! { returns:

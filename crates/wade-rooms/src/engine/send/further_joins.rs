@@ -4,8 +4,10 @@
 //! user must not wait for them. But all our users' events will follow it, and are lost if its parents
 //! are invented. So that takes the word of a server that we came in by, or could have.
 
+use std::sync::Arc;
+
 use ruma::{EventId, ServerName};
-use wade_graph::{Graph, Slot};
+use wade_graph::{Event, Graph, Slot};
 use wade_store::rooms::{Provenance, Verdict};
 
 use crate::{
@@ -14,6 +16,15 @@ use crate::{
 };
 
 impl Engine {
+    /// See [`crate::Room::parents_for_a_further_join`].
+    pub(crate) fn parents_for_a_further_join(&mut self) -> Result<Option<Vec<Arc<Event>>>> {
+        if self.confirmation.is_refuted() || self.announced.local_members() == 0 {
+            return Ok(None);
+        }
+        let parents = self.heads.to_cite().into_iter().map(|parent| self.buffer.event(parent));
+        Ok(Some(parents.collect::<Result<Vec<_>>>()?).filter(|parents| !parents.is_empty()))
+    }
+
     /// See [`crate::Room::count_join`].
     pub(crate) fn count_join(&mut self, id: &EventId, resident: &ServerName) -> Result<bool> {
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(false) };

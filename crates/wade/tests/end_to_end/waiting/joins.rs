@@ -132,6 +132,71 @@ async fn a_second_user_joins_and_speaks_before_the_ancestors_of_their_join_have_
     eventually("what was missed has come", async || has(&missed).await.and(has(&said).await)).await;
 }
 
+/// Bob is in with partial state. Cleo can join only through a member that he did not name, and that
+/// has a message which we lack, and which `is_slow` to be fetched. If it `lags`, it lacks one of Bob's too.
+async fn a_second_join_through_another_member(speaks: Speaks, is_slow: bool, lags: bool) {
+    let world = World::new();
+    let ((hub, hubs_gate), (member, gate), (home, homes_gate)) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(speaks),
+        world.gated(Speaks::PlainMatrix)
+    );
+    let ((ada, room), dan, bob, cleo) =
+        tokio::join!(public_room(&hub), member.user("dan"), home.user("bob"), home.user("cleo"));
+    dan.join(&room, hub.name()).await;
+    converge(&dan, &ada, &room).await;
+    ada.say(&room, "Welcome").await;
+    [&hubs_gate, &gate].into_iter().for_each(|gate| gate.hold("/state"));
+    bob.join(&room, hub.name()).await;
+    dan.sees(&room, &bob.say(&room, "Hello").await).await;
+    hubs_gate.forbid(&["/make_join/"]);
+    homes_gate.hold("/v1/send/");
+    if lags {
+        [&hubs_gate, &gate].into_iter().for_each(|gate| gate.hold("/v1/send/"));
+        bob.say(&room, "Not yet heard").await;
+    }
+    if is_slow {
+        for path in ["/event", "/get_missing_events/", "/backfill/"] {
+            [&hubs_gate, &gate].into_iter().for_each(|gate| gate.hold(path));
+        }
+    }
+    dan.say(&room, "Meanwhile").await;
+
+    let join = tokio::time::timeout(Duration::from_secs(15), cleo.join(&room, member.name())).await;
+    join.expect("known issue: a second join waits for its ancestors");
+    let said = without_a_timeout(cleo.say(&room, "Hello too")).await;
+    let sent = gate.requests().iter().filter(|it| it.contains("/send_join/")).count();
+    assert_eq!(sent, 1 + usize::from(lags));
+
+    [&hubs_gate, &gate, &homes_gate].into_iter().for_each(|gate| gate.release());
+    ada.sees(&room, &said).await;
+    for user in [&cleo, &dan] {
+        converge(user, &ada, &room).await;
+    }
+    let page = dan.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await.ok();
+    let joins = page["chunk"].as_array().unwrap().iter().filter(|it| it["state_key"] == cleo.id);
+    assert_eq!(joins.count(), 1, "a kick might follow only one of two joins");
+}
+
+#[tokio::test]
+async fn so_does_one_who_joins_through_a_member_that_the_first_did_not_name() {
+    tokio::join!(
+        a_second_join_through_another_member(Speaks::Wade, true, false),
+        a_second_join_through_another_member(Speaks::PlainMatrix, true, false)
+    );
+}
+
+#[tokio::test]
+async fn a_member_that_lacks_our_heads_is_given_the_join_on_its_own() {
+    a_second_join_through_another_member(Speaks::Wade, false, true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a second join waits for its ancestors")]
+async fn nor_does_that_join_wait_for_its_ancestors() {
+    a_second_join_through_another_member(Speaks::Wade, true, true).await;
+}
+
 #[tokio::test]
 async fn a_join_is_pushed_to_the_room_if_a_plain_resident_stops_before_it_has_done_so() {
     let world = World::new();
