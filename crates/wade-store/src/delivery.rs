@@ -33,6 +33,13 @@ impl Store {
         self.values(sql, params![])
     }
 
+    /// The first of a room's events that any server has refused, and has not taken since.
+    pub fn first_refused_event(&self, room: &RoomId) -> Result<Option<OutboxIndex>> {
+        let sql = "SELECT outbox_index FROM refused_events WHERE room_id = ?1
+                   ORDER BY outbox_index LIMIT 1";
+        self.value(sql, params![room])
+    }
+
     /// The least often refused first.
     pub fn refused_events(
         &self,

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 
 use crate::{
-    harness::{Server, Speaks, User, World, escape, eventually},
+    harness::{Puppet, Server, Speaks, User, World, escape, eventually},
     joining::{converge, public_room, scroll_back},
     media::{bytes_in, download, noise, try_upload, upload},
 };
@@ -106,6 +106,25 @@ async fn our_message_outlasts_its_age_until_a_peer_that_was_away_has_taken_it() 
     hub.crash_and_restart().await;
     away.start().await;
     assert_eq!(bob.sees(&room, &owed).await["content"]["body"], "zq-owed");
+    forgets(&hub, "zq-owed").await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_a_peer_has_failed_on() {
+    let world = World::new();
+    let (mut hub, peer) = (Server::new(&world), Puppet::new(&world).await);
+    hub.set("retention.messages_for", "2s").start().await;
+    let (ada, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    peer.fail_on("zq-owed", 500);
+    ada.say(&room, "zq-owed").await;
+    hub.logs("is put aside").await;
+
+    ada.say(&ada.create_public_room().await, "zq-later").await;
+    forgets(&hub, "zq-later").await;
+    peer.fail_on("zq-nothing", 500);
+
+    peer.is_pushed(|event| event["content"]["body"] == "zq-owed").await;
     forgets(&hub, "zq-owed").await;
 }
 
