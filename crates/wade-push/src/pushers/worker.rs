@@ -21,13 +21,19 @@ use wade_tasks::Backoff;
 
 use super::{
     gateway::{Gateway, Outcome},
-    pending::Pending,
+    pending::{Pending, Push},
 };
 use crate::notifications::{Notifications, Recipient};
 
 /// The pause after each look. In a busy room a pusher thus takes many events at a time.
 const PAUSE: Duration = Duration::from_millis(500);
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
+/// After so many errors in a row, the fault may be the notification's and not the gateway's.
+const REFUSALS_IN_ORDER: usize = 2;
+/// The next notification waits for as long.
+const LONGEST_AFTER_A_REFUSAL: Duration = Duration::from_mins(1);
+/// How many later notifications are then tried in one attempt.
+const TRIED_BESIDE: usize = 8;
 /// How often the position is saved while nothing is pushed, so that a restart has little to redo.
 const SAVE_EVERY: Duration = Duration::from_mins(10);
 
@@ -43,6 +49,8 @@ pub(super) struct Worker {
     unread_rooms: Option<BTreeSet<OwnedRoomId>>,
     /// What the gateway has taken after `since`, before a failure.
     pushed: HashSet<OwnedEventId>,
+    /// How many attempts in a row it has answered with an error.
+    refusals: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,7 +71,18 @@ impl Worker {
     ) -> Self {
         let (since, saved_at) = (Cursor { position, ..Cursor::default() }, Instant::now());
         let (unread_rooms, pushed) = (None, HashSet::new());
-        Self { store, poller, notifications, gateway, key, since, saved_at, unread_rooms, pushed }
+        Self {
+            store,
+            poller,
+            notifications,
+            gateway,
+            key,
+            since,
+            saved_at,
+            unread_rooms,
+            pushed,
+            refusals: 0,
+        }
     }
 
     /// Ends only if the gateway rejects the pusher's key.
@@ -80,6 +99,9 @@ impl Worker {
                     tracing::info!(user = %self.key.user_id, ?backoff, "cannot push: {error}");
                     sleep(backoff).await;
                     backoff = BACKOFF.after(backoff);
+                    if self.refusals > 0 {
+                        backoff = backoff.min(LONGEST_AFTER_A_REFUSAL);
+                    }
                 }
             }
         }
@@ -93,15 +115,13 @@ impl Worker {
             self.unread_rooms.as_ref().is_some_and(|old| unread_rooms.len() < old.len());
         let only_counts = (pushes.is_empty() && has_fewer).then_some(None);
 
-        for push in pushes.iter().map(Some).chain(only_counts) {
-            if push.is_some_and(|push| self.pushed.contains(&push.event_id)) {
-                continue;
-            }
-            if let Outcome::KeyRejected = self.gateway.notify(push, unread_rooms.len()).await? {
-                self.commit(|batch, key| batch.remove_pusher(key)).await?;
-                return Ok(Outcome::KeyRejected);
-            }
-            self.pushed.extend(push.map(|push| push.event_id.clone()));
+        let mut due = Vec::from_iter(
+            pushes.iter().filter(|it| !self.pushed.contains(&it.event_id)).map(Some),
+        );
+        due.extend(only_counts);
+        if let Outcome::KeyRejected = self.notify_all(due, unread_rooms.len()).await? {
+            self.commit(|batch, key| batch.remove_pusher(key)).await?;
+            return Ok(Outcome::KeyRejected);
         }
         if !pushes.is_empty() || self.saved_at.elapsed() > SAVE_EVERY {
             self.commit(|batch, key| batch.advance_pusher(key, now.position)).await?;
@@ -109,6 +129,74 @@ impl Worker {
         }
         (self.since, self.unread_rooms) = (now, Some(unread_rooms));
         Ok(Outcome::Done)
+    }
+
+    /// In order, unless the gateway keeps failing on the first.
+    async fn notify_all(
+        &mut self,
+        due: Vec<Option<&Push>>,
+        unread_rooms: usize,
+    ) -> Result<Outcome, wade_net::Error> {
+        let suspects = match self.refusals < REFUSALS_IN_ORDER || due.len() < 2 {
+            true => Vec::new(),
+            false => self
+                .refused_beside_another(&due, unread_rooms)
+                .await
+                .inspect_err(|error| self.count(error))?,
+        };
+        for (place, push) in due.into_iter().enumerate() {
+            match self.notify(push, unread_rooms).await {
+                Ok(Outcome::Done) => {}
+                Err(error) if error.refusal().is_some() && suspects.contains(&place) => {
+                    tracing::warn!(user = %self.key.user_id, "a gateway fails on one push: {error}");
+                    self.pushed.extend(push.map(|push| push.event_id.clone()));
+                }
+                Err(error) => {
+                    self.count(&error);
+                    return Err(error);
+                }
+                end => return end,
+            }
+        }
+        self.refusals = 0;
+        Ok(Outcome::Done)
+    }
+
+    /// Tries the first of `due` and then some others, until one is taken. Gives the places of those
+    /// that were not. Any of the others may be as bad as the first, so they take turns.
+    async fn refused_beside_another(
+        &mut self,
+        due: &[Option<&Push>],
+        unread_rooms: usize,
+    ) -> Result<Vec<usize>, wade_net::Error> {
+        let (others, mut refused) = (1..due.len(), Vec::new());
+        let start = (self.refusals - REFUSALS_IN_ORDER) * TRIED_BESIDE % others.len();
+        let mut turns = others.clone().cycle().skip(start).take(others.len().min(TRIED_BESIDE));
+        let mut place = 0;
+        while let Err(error) = self.notify(due[place], unread_rooms).await {
+            refused.push(place);
+            place = turns.next().filter(|_| error.refusal().is_some()).ok_or(error)?;
+        }
+        Ok(refused)
+    }
+
+    async fn notify(
+        &mut self,
+        push: Option<&Push>,
+        unread_rooms: usize,
+    ) -> Result<Outcome, wade_net::Error> {
+        if push.is_some_and(|push| self.pushed.contains(&push.event_id)) {
+            return Ok(Outcome::Done);
+        }
+        let outcome = self.gateway.notify(push, unread_rooms).await?;
+        if let Outcome::Done = outcome {
+            self.pushed.extend(push.map(|push| push.event_id.clone()));
+        }
+        Ok(outcome)
+    }
+
+    fn count(&mut self, error: &wade_net::Error) {
+        self.refusals = if error.refusal().is_some() { self.refusals + 1 } else { 0 };
     }
 
     async fn wait(&self) -> Result<(Pending, Cursor), MatrixError> {

@@ -14,7 +14,7 @@ use crate::harness::{Answer, User, World, eventually, in_time, texts};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 
-/// A push gateway that rejects the pushkey `stale`.
+/// A push gateway that rejects the pushkey `stale`, and fails on a message whose body is no string.
 struct Gateway {
     url: String,
     is_down: Arc<AtomicBool>,
@@ -30,7 +30,8 @@ impl Gateway {
         let (is_down, (sender, calls)) = (Arc::<AtomicBool>::default(), mpsc::unbounded_channel());
         let down = is_down.clone();
         let notify = async move |Json(body): Json<Value>| {
-            let is_taken = !down.load(Ordering::SeqCst);
+            let is_taken = !down.load(Ordering::SeqCst)
+                && !body["notification"]["content"]["body"].is_number();
             sender.send((body["notification"].clone(), is_taken)).unwrap();
             let answer = Json(json!({ "rejected": ["stale"] }));
             is_taken.then_some(answer).ok_or(StatusCode::BAD_GATEWAY)
@@ -118,6 +119,22 @@ async fn nothing_is_lost_to_an_outage_and_a_crash_and_nothing_redacted_is_pushed
     assert!(!gateway.call().await.1);
     gateway.is_down.store(false, Ordering::SeqCst);
     assert_eq!(gateway.taken().await["event_id"], first);
+    assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
+async fn a_notification_that_the_gateway_always_fails_on_holds_up_no_other() {
+    let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { room, ada, bob, .. } = &scene;
+    set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
+    for id in ["a", "b"] {
+        let path = format!("/rooms/{room}/send/m.room.message/{id}");
+        ada.put(&path, json!({ "msgtype": "m.text", "body": 7 })).await.ok();
+    }
+
+    let later = ada.say(room, "Are you there?").await;
+    assert_eq!(gateway.taken().await["event_id"], later);
+    let last = ada.say(room, "Hello?").await;
     assert_eq!(gateway.taken().await["event_id"], last);
 }
 
