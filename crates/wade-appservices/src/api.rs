@@ -32,6 +32,13 @@ pub(crate) enum Failure {
     Network(#[from] wade_net::Error),
 }
 
+impl Failure {
+    pub(crate) fn is_about_the_body(&self) -> bool {
+        let statuses = [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE];
+        matches!(self, Self::Refused(answer) if statuses.contains(&answer.status()))
+    }
+}
+
 impl Appservice {
     /// Asks it to confirm that we can reach it, and says how long that took.
     pub async fn ping(&self, id: Option<&TransactionId>) -> Result<Duration, MatrixError> {
@@ -52,8 +59,8 @@ impl Appservice {
         Ok(())
     }
 
-    pub(crate) async fn send_transaction(&self, id: u64, body: &str) -> Result<(), Failure> {
-        let url = self.url(&["transactions", &id.to_string()])?;
+    pub(crate) async fn send_transaction(&self, id: &str, body: &str) -> Result<(), Failure> {
+        let url = self.url(&["transactions", id])?;
         self.request(Method::PUT, url, body).await.map(drop)
     }
 

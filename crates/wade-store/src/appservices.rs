@@ -72,19 +72,22 @@ impl Batch {
         self.push("DELETE FROM appservice_transactions WHERE appservice = ?1", params![id]);
     }
 
-    /// Moves a cursor past what has been put into `transactions`.
-    pub fn advance_appservice(
+    pub fn advance_appservice(&mut self, id: &str, cursor: &AppserviceCursor) {
+        self.push(
+            "UPDATE appservices SET position = ?2, place = ?3 WHERE appservice = ?1",
+            params![id, cursor.position, cursor.place.clone().map(Packed)],
+        );
+    }
+
+    /// `last` is the highest ID that has been used.
+    pub fn add_appservice_transactions(
         &mut self,
         id: &str,
-        cursor: &AppserviceCursor,
-        last_transaction: u64,
+        last: u64,
         transactions: &[SavedTransaction],
     ) {
-        self.push(
-            "UPDATE appservices SET position = ?2, place = ?3, last_transaction = ?4
-             WHERE appservice = ?1",
-            params![id, cursor.position, cursor.place.clone().map(Packed), last_transaction],
-        );
+        let sql = "UPDATE appservices SET last_transaction = ?2 WHERE appservice = ?1";
+        self.push(sql, params![id, last]);
         for transaction in transactions {
             let sql = "INSERT INTO appservice_transactions VALUES (?1, ?2, ?3)";
             self.push(sql, params![id, transaction.id, &*transaction.body]);

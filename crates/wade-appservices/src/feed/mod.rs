@@ -4,6 +4,9 @@
 //! what has happened since, a step at a time. Each step's transactions are saved in one commit with
 //! the cursor that follows them, and then sent until they are acknowledged. So after a crash the
 //! same transaction is sent under the same ID, and the next begins where that one ended.
+//!
+//! A transaction whose body is refused is sent again item by item. What is refused by itself is put
+//! aside: it stays saved, and is tried again rarely, while the rest go on.
 
 mod changes;
 mod encryption;
@@ -22,7 +25,10 @@ use wade_encryption::OneTimeKeys;
 use wade_ephemeral::{Presence, Typing};
 use wade_graph::Event;
 use wade_rooms::{Result, Rooms, View};
-use wade_store::{Batch, Store, appservices::SavedTransaction};
+use wade_store::{
+    Batch, Store,
+    appservices::{AppserviceProgress, SavedTransaction},
+};
 use wade_tasks::Backoff;
 
 use self::{reader::Reader, transaction::Step};
@@ -34,6 +40,9 @@ const PAUSE: Duration = Duration::from_millis(20);
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_mins(1));
 /// How often the cursor is saved while nothing is sent, so that a restart has little to read again.
 const SAVE_EVERY: Duration = Duration::from_mins(10);
+
+/// How often what has been put aside is tried again, beside at each start.
+const RETRY_EVERY: Duration = Duration::from_hours(1);
 
 /// Gives an event the form that clients know.
 pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
@@ -54,12 +63,22 @@ pub(crate) struct Feed {
     sources: Sources,
     /// The pause after the last failure, or zero after a success.
     backoff: Duration,
+    last_id: u64,
 }
+
+/// The service refuses this body, although it takes an empty one.
+struct Indigestible;
 
 impl Feed {
     pub(crate) fn new(appservice: Appservice, store: Store, sources: Sources) -> Self {
         // A bridge with a backlog must not keep others from reading.
-        Self { appservice, store: store.with_own_reads(1), sources, backoff: Duration::ZERO }
+        Self {
+            appservice,
+            store: store.with_own_reads(1),
+            sources,
+            backoff: Duration::ZERO,
+            last_id: 0,
+        }
     }
 
     /// After a failure of our own it starts again from what is on disk, as after a crash.
@@ -73,15 +92,19 @@ impl Feed {
     }
 
     async fn follow(&mut self) -> Result<std::convert::Infallible> {
-        let id = self.appservice.id().to_owned();
-        let saved = self.store.read(move |store| store.appservice_progress(&id)).await?;
-        let (mut last_id, mut saved_at) = (saved.last_transaction, Instant::now());
+        let saved = self.saved().await?;
+        self.last_id = saved.last_transaction;
         self.send_all(saved.unacknowledged).await?;
 
+        let (mut saved_at, mut retried_at) = (Instant::now(), Instant::now());
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
         loop {
             if let Some(head) = reader.caught_up_to() {
                 self.store.changes().head_after(head).await;
+            }
+            if retried_at.elapsed() > RETRY_EVERY {
+                self.send_all(self.saved().await?.unacknowledged).await?;
+                retried_at = Instant::now();
             }
             let read = move |store: &Store| reader.step(store).map(|step| (reader, step));
             let step: Step;
@@ -92,13 +115,11 @@ impl Feed {
             }
             let must_be_saved = step.is_durable() || saved_at.elapsed() > SAVE_EVERY;
             let (is_full, bodies) = (step.is_full(), step.bodies(&self.appservice.registration));
-            let transactions = Vec::from_iter(bodies.into_iter().map(|body| {
-                last_id = next_id(last_id);
-                SavedTransaction { id: last_id, body }
-            }));
+            let transactions = self.numbered(bodies);
             if must_be_saved {
                 let (mut batch, id) = (Batch::default(), self.appservice.id());
-                batch.advance_appservice(id, &reader.cursor(), last_id, &transactions);
+                batch.advance_appservice(id, &reader.cursor());
+                batch.add_appservice_transactions(id, self.last_id, &transactions);
                 for (user, device, until) in &step.handed_over {
                     batch.remove_to_device(user, device, (*until).into());
                 }
@@ -107,7 +128,7 @@ impl Feed {
                 self.send_all(transactions).await?;
             } else {
                 for transaction in &transactions {
-                    self.send(transaction).await;
+                    self.send(&transaction.id.to_string(), &transaction.body).await.ok();
                 }
             }
             if !is_full {
@@ -116,32 +137,77 @@ impl Feed {
         }
     }
 
+    async fn saved(&self) -> Result<AppserviceProgress> {
+        let id = self.appservice.id().to_owned();
+        Ok(self.store.read(move |store| store.appservice_progress(&id)).await?)
+    }
+
+    fn numbered(&mut self, bodies: Vec<String>) -> Vec<SavedTransaction> {
+        Vec::from_iter(bodies.into_iter().map(|body| {
+            self.last_id = next_id(self.last_id);
+            SavedTransaction { id: self.last_id, body }
+        }))
+    }
+
     /// Sends saved transactions in order, and removes each once it is acknowledged.
     async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
-        for transaction in transactions {
-            self.send(&transaction).await;
+        for SavedTransaction { id, body } in transactions {
             let mut batch = Batch::default();
-            batch.remove_appservice_transaction(self.appservice.id(), transaction.id);
+            if let Err(Indigestible) = self.send(&id.to_string(), &body).await {
+                let (items, mut refused) = (transaction::divided(&body), Vec::new());
+                let appservice = self.appservice.id();
+                if items.len() <= 1 {
+                    tracing::warn!(appservice, id, "an item that it refuses is put aside");
+                    continue;
+                }
+                // After a crash the items are sent under the same IDs again.
+                for (number, item) in items.into_iter().enumerate() {
+                    if let Err(Indigestible) = self.send(&format!("{id}{number:03}"), &item).await {
+                        tracing::warn!(
+                            appservice,
+                            id,
+                            number,
+                            "an item that it refuses is put aside"
+                        );
+                        refused.push(item);
+                    }
+                }
+                let refused = self.numbered(refused);
+                batch.add_appservice_transactions(self.appservice.id(), self.last_id, &refused);
+            }
+            batch.remove_appservice_transaction(self.appservice.id(), id);
             self.store.commit(batch).await?;
             self.backoff = Duration::ZERO;
         }
         Ok(())
     }
 
-    /// Returns once the transaction is acknowledged, however long that takes.
-    async fn send(&self, SavedTransaction { id, body }: &SavedTransaction) {
+    /// Repeats the transaction for as long as the fault may be the service's own.
+    async fn send(&self, id: &str, body: &str) -> Result<(), Indigestible> {
         let (appservice, mut pause) = (self.appservice.id(), Duration::ZERO);
         let count = |outcome| {
             let labels = [("appservice", appservice.to_owned()), ("outcome", outcome)];
             metrics::counter!("wade_appservice_transactions_total", &labels).increment(1);
         };
-        while let Err(failure) = self.appservice.send_transaction(*id, body).await {
+        let mut takes_others = false;
+        while let Err(failure) = self.appservice.send_transaction(id, body).await {
             count("failed".to_owned());
+            if failure.is_about_the_body() && takes_others {
+                return Err(Indigestible);
+            }
+            // An ID that it has seen would be acknowledged unread.
+            let probe = format!("{}0000", next_id(0));
+            takes_others = failure.is_about_the_body()
+                && self.appservice.send_transaction(&probe, r#"{"events":[]}"#).await.is_ok();
+            if takes_others {
+                continue;
+            }
             pause = BACKOFF.after(pause);
             tracing::warn!(appservice, ?pause, "a transaction will be sent again: {failure}");
             timeout(pause, self.appservice.is_back.notified()).await.ok();
         }
         count("acknowledged".to_owned());
+        Ok(())
     }
 }
 

@@ -83,6 +83,26 @@ impl Step {
     }
 }
 
+/// A body for each item of `body`, and one for whatever is in no list. Receipts still follow events.
+pub(super) fn divided(body: &str) -> Vec<String> {
+    let fields: BTreeMap<&str, &RawValue> = serde_json::from_str(body).unwrap_or_default();
+    let mut fields = Vec::from_iter(fields);
+    fields.sort_by_key(|(name, _)| name.ends_with("ephemeral"));
+    let nothing = raw(&[(); 0]);
+    let with = |more: Vec<(&str, &RawValue)>| {
+        raw(&BTreeMap::from_iter([("events", &*nothing)].into_iter().chain(more))).to_string()
+    };
+    let (mut bodies, mut rest) = (Vec::new(), Vec::new());
+    for (name, value) in fields {
+        match serde_json::from_str::<List<'_>>(value.get()) {
+            Ok(items) => bodies.extend(items.iter().map(|it| with(vec![(name, &raw(&[it]))]))),
+            Err(_) => rest.push((name, value)),
+        }
+    }
+    bodies.extend((!rest.is_empty()).then(|| with(rest)));
+    bodies
+}
+
 type List<'a> = Vec<&'a RawValue>;
 type ByDevice<'a, T> = BTreeMap<&'a OwnedUserId, BTreeMap<&'a OwnedDeviceId, &'a T>>;
 

@@ -22,7 +22,7 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         let until = unsent.map_or(queued_until, |first| queued_until.min(first - 1));
         let position = StreamPosition(until.try_into().unwrap_or(0));
         batch.add_appservice(&id);
-        batch.advance_appservice(&id, &AppserviceCursor { position, place: None }, 0, &[]);
+        batch.advance_appservice(&id, &AppserviceCursor { position, place: None });
         Ok(())
     })
 }

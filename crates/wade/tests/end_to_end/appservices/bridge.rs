@@ -36,6 +36,8 @@ struct Record {
     /// From the transaction with this place on, it takes each in and fails to acknowledge it.
     fails_from: Option<usize>,
     failures: usize,
+    /// It cannot parse a transaction that has this text.
+    cannot_parse: Option<&'static str>,
     /// By their IDs, in the order in which they first came.
     transactions: Vec<(String, Value)>,
     /// Transactions that came again with the same ID and another body.
@@ -44,6 +46,9 @@ struct Record {
 
 impl Record {
     fn take(&mut self, id: String, body: Value) -> StatusCode {
+        if self.cannot_parse.is_some_and(|text| body.to_string().contains(text)) {
+            return StatusCode::BAD_REQUEST;
+        }
         let place = self.transactions.iter().take_while(|(known, _)| *known != id).count();
         match self.transactions.get(place) {
             Some((_, first)) => self.altered.extend((*first != body).then_some(id)),
@@ -81,6 +86,10 @@ impl Bridge {
 
     pub(crate) fn set_failing(&self, is_failing: bool) {
         self.record.lock().unwrap().fails_from = is_failing.then_some(0);
+    }
+
+    pub(crate) fn set_unparsable(&self, text: Option<&'static str>) {
+        self.record.lock().unwrap().cannot_parse = text;
     }
 
     /// It acknowledges only the first so many transactions.

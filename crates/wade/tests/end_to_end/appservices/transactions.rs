@@ -427,3 +427,42 @@ async fn after_an_outage_it_is_sent_any_number_of_receipts() {
     let has_all = async || (bridge.all("ephemeral").len() == count).then_some(());
     eventually("it has each receipt once", has_all).await;
 }
+
+#[tokio::test]
+async fn an_event_that_it_cannot_parse_is_put_aside_and_holds_up_no_other() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_failing(true);
+    scene.ada.set_topic(&room, "Held up").await;
+    scene.bridge.fails_once_more().await;
+    for text in ["Before", "zq-odd", "After"] {
+        scene.ada.say(&room, text).await;
+    }
+    scene.bridge.set_unparsable(Some("zq-odd"));
+    scene.bridge.set_failing(false);
+    scene.bridge.receives("events", |it| it["content"]["body"] == "After").await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Later").await).await;
+    scene.server.crash_and_restart().await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Last").await).await;
+
+    scene.bridge.set_unparsable(None);
+    scene.server.crash_and_restart().await;
+
+    scene.bridge.receives("events", |it| it["content"]["body"] == "zq-odd").await;
+    assert_eq!(scene.bridge.messages(), ["Before", "After", "Later", "Last", "zq-odd"]);
+}
+
+#[tokio::test]
+async fn nothing_loses_its_place_while_it_refuses_everything() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_unparsable(Some("events"));
+    scene.ada.say(&room, "First").await;
+    scene.server.logs("a transaction will be sent again").await;
+    let second = scene.ada.say(&room, "Second").await;
+
+    scene.bridge.set_unparsable(None);
+
+    scene.bridge.receives_event(&second).await;
+    assert_eq!(scene.bridge.messages(), ["First", "Second"]);
+}
