@@ -302,6 +302,38 @@ fn news_that_cites_power_levels_forged_before_the_join_is_withdrawn() {
 }
 
 #[test]
+fn so_it_is_if_we_leave_and_join_again_before_the_forgery_has_been_judged() {
+    for (restarts, is_denied) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut model = room();
+        let forgery = forged_levels(&mut model).remove(0);
+        cite_newest(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let cited = std::slice::from_ref(&forgery);
+        let news = model.add_after(message(PUPPET, "obey"), &model.heads(), cited);
+        follow(&mut server, &model, model.number(&news));
+        server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+        assert!(server.shown(Display::Live).contains(&news));
+        chatter(&mut model);
+        let join = model.add(member(ADA, ADA, "join"));
+        server.join(&model, &join);
+        if restarts {
+            server.restart();
+        }
+
+        if is_denied {
+            server.resync_without(&model, &forgery);
+            server.resync_without(&model, &forgery);
+        } else {
+            server.resync(&model);
+        }
+
+        assert!(!server.engine.status().state.is_partial());
+        assert_eq!(withdrawn(&server), [news], "restarts: {restarts}, is denied: {is_denied}");
+    }
+}
+
+#[test]
 fn so_it_is_if_every_peer_denies_the_state_before_the_forgery() {
     let mut model = room();
     let forgery = forged_levels(&mut model).remove(0);

@@ -260,7 +260,6 @@ impl Engine {
         self.clear_shelf();
         self.pending.start_over(|event| boundary.is_after(event));
         self.resume_asking_for_assumed_states()?;
-        *self.unconfirmed_auth = Default::default();
         self.unlist_unproven();
         if !first.prev_events().is_empty() {
             self.record_skip(first);
@@ -369,6 +368,7 @@ impl Engine {
         self.lift_seals_that_lead_to(after)?;
         self.add_leftovers_to_tips(after)?;
         self.reconsider_never_admitted()?;
+        self.check_all_unconfirmed_auth()?;
         self.sift_backlog()?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");

@@ -58,7 +58,7 @@ impl Engine {
         Ok(())
     }
 
-    /// What was fetched is pending in memory only, so a restart begins with this.
+    /// What was fetched is pending in memory only, and is forgotten at a restart and at a new join.
     pub(crate) fn check_all_unconfirmed_auth(&mut self) -> Result<()> {
         self.unconfirmed_auth
             .0
