@@ -29,7 +29,8 @@ pushed each tip once. A peer that refuses a comparison because it has not heard 
 
 Anybody can sign an event that is rejected, so tips are bounded:
 
-- A server that is or was in the room can have 32 tips that are pending and 256 others, and there are 512 of each kind in all. The server with the most gives way.
+- A server that is or was in the room can have 32 tips that are pending and 256 others, and there are 512 of each kind in all. The server with the most gives way,
+  and its oldest becomes a [spare tip](bugs/only-so-many-branches-were-passed-on.md), which is passed on more slowly.
 - Other servers have one such share between them, and only for events that their auth events allow, or that cannot be judged yet in a public room. At first they
   had none, but a member whose join is lost or cut off looks like a stranger. That was 5 of 13 failures in 4,600 seeds with deaths.
 - A child takes its parent's entry only if both are from one server. Otherwise a flooder could cite a tip and then push out its own child.

@@ -37,8 +37,12 @@ impl<const SHARE: usize> FairList<SHARE> {
         self.0.iter().find(|(listed, _)| *listed == event).map(|(_, server)| &**server)
     }
 
-    /// Gives the event that had to make room, if any: the oldest of the server that has the most.
-    pub(crate) fn insert(&mut self, event: EventHash, server: &ServerName) -> Option<EventHash> {
+    /// Gives the event that had to make room, if any, and its server: the oldest of the server that has the most.
+    pub(crate) fn insert(
+        &mut self,
+        event: EventHash,
+        server: &ServerName,
+    ) -> Option<(EventHash, Arc<str>)> {
         if self.server_of(event).is_some() {
             return None;
         }
@@ -48,7 +52,7 @@ impl<const SHARE: usize> FairList<SHARE> {
         entries.iter().for_each(|(_, server)| *counts.entry(server).or_default() += 1);
         let most = *counts.values().max()?;
         let oldest = entries.iter().position(|(_, server)| counts[&**server] == most)?;
-        (most > SHARE || entries.len() > IN_ALL).then(|| entries.remove(oldest).0)
+        (most > SHARE || entries.len() > IN_ALL).then(|| entries.remove(oldest))
     }
 
     pub(crate) fn remove(&mut self, event: EventHash) {

@@ -44,6 +44,7 @@ mod rooms;
 mod scratch;
 mod seal;
 mod send_gate;
+mod spare_tips;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -80,6 +81,7 @@ pub use self::{
     room_locks::RoomLocks,
     rooms::Rooms,
     send_gate::SendBlock,
+    spare_tips::TipCursor,
     status::{
         CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked,
     },

@@ -16,6 +16,7 @@ use wade_store::{
 use crate::{
     Destinations, JoinBoundary,
     fair_list::{FairList, LastingTips},
+    spare_tips::SpareTips,
 };
 
 /// Events, each with the server that supplied the state before it.
@@ -167,9 +168,11 @@ pub struct Resync {
 pub struct Tips {
     pub(crate) lasting: LastingTips,
     pub(crate) waiting: FairList,
+    pub(crate) spare: SpareTips,
 }
 
 impl Tips {
+    /// The latest few of each server. [`crate::View::spare_tips`] has the rest.
     pub fn iter(&self) -> impl Iterator<Item = EventHash> {
         self.lasting.iter().chain(self.waiting.iter())
     }

@@ -13,14 +13,14 @@ use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{LogIndex, MAX_MODERATORS, Result, Room, Status, View};
+use wade_rooms::{LogIndex, MAX_MODERATORS, Result, Room, Status, TipCursor, View};
 use wade_tasks::{spawn, spawn_worker};
 
 use super::{
     Claim, Shared,
     machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
     merge,
-    round::Round,
+    round::{PushedTips, Round},
 };
 use crate::transaction::MAX_PDUS;
 
@@ -35,9 +35,10 @@ pub(super) struct Driver {
     shared: Arc<Shared>,
     machine: Machine,
     /// Each ends with the tips that it has pushed.
-    rounds: JoinSet<(OwnedServerName, Outcome, Vec<EventHash>)>,
+    rounds: JoinSet<(OwnedServerName, Outcome, Option<PushedTips>)>,
     /// Those of our present tips that each peer has been pushed.
     pushed_tips: HashMap<OwnedServerName, HashSet<EventHash>>,
+    spare_pushed_until: HashMap<OwnedServerName, TipCursor>,
 }
 
 impl Driver {
@@ -46,8 +47,14 @@ impl Driver {
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
         spawn_worker("overlooked heads", merge::find_overlooked_heads(room.clone()));
-        let driver =
-            Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
+        let driver = Self {
+            room,
+            shared,
+            machine,
+            rounds: JoinSet::new(),
+            pushed_tips: HashMap::new(),
+            spare_pushed_until: HashMap::new(),
+        };
         spawn_worker("repair", driver.run(claims));
         handle
     }
@@ -141,13 +148,14 @@ impl Driver {
     }
 
     fn round(&mut self, peer: OwnedServerName, kind: RoundKind) {
-        let mut tips = Vec::new();
+        let mut due = None;
         let status = self.room.status();
         // Neither a plain peer nor one that counts us out will ask us for them.
         if matches!(kind, RoundKind::PushToPlain(_)) || status.local_members == 0 {
             let (all, pushed) = (&status.tips, self.pushed_tips.get(&peer));
-            let due = all.iter().filter(|tip| pushed.is_none_or(|pushed| !pushed.contains(tip)));
-            tips.extend(due.take(MAX_PDUS as usize));
+            let tips = all.iter().filter(|tip| pushed.is_none_or(|pushed| !pushed.contains(tip)));
+            let spare_until = self.spare_pushed_until.get(&peer).copied().unwrap_or_default();
+            due = Some(PushedTips { tips: tips.take(MAX_PDUS as usize).collect(), spare_until });
         }
         if !matches!(kind, RoundKind::Follow(_)) && status.is_comparable() {
             spawn(collect_endorsements(self.room.clone(), self.shared.clone(), peer.clone()));
@@ -159,13 +167,11 @@ impl Driver {
                 Outcome::Failed
             });
             let may_withhold_some = round.room.status().awaits_witnesses;
-            if outcome == Outcome::Failed
-                || round.push_tips(tips.clone()).await.is_err()
-                || may_withhold_some
-            {
-                tips.clear();
-            }
-            (round.peer, outcome, tips)
+            let pushed = match due.filter(|_| outcome != Outcome::Failed) {
+                Some(due) => round.push_tips(due).await.ok(),
+                None => None,
+            };
+            (round.peer, outcome, pushed.filter(|_| !may_withhold_some))
         });
     }
 
@@ -173,12 +179,19 @@ impl Driver {
         &mut self,
         peer: &OwnedServerName,
         outcome: Outcome,
-        new: Vec<EventHash>,
+        new: Option<PushedTips>,
     ) {
         // A peer that was away or behind may have lost its disk, and the tips with it.
         let mut pushed =
             self.pushed_tips.remove(peer).filter(|_| outcome == Outcome::Level).unwrap_or_default();
-        pushed.extend(new);
+        if let Some(PushedTips { tips, spare_until }) = new {
+            pushed.extend(tips);
+            if spare_until != TipCursor::default() {
+                self.spare_pushed_until.insert(peer.clone(), spare_until);
+            }
+        } else if outcome == Outcome::Failed {
+            self.spare_pushed_until.remove(peer);
+        }
         pushed = self.room.status().tips.iter().filter(|tip| pushed.contains(tip)).collect();
         if !pushed.is_empty() {
             self.pushed_tips.insert(peer.clone(), pushed);

@@ -16,7 +16,8 @@ use wade_resync::{
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
 use wade_rooms::{
-    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View,
+    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, TipCursor,
+    View,
 };
 
 use super::{
@@ -39,6 +40,12 @@ pub(super) struct Round {
     pub(super) room: Room,
     pub(super) peer: OwnedServerName,
     pub(super) shared: Arc<Shared>,
+}
+
+/// Some of the tips in the short lists, and a place among the spare ones.
+pub(super) struct PushedTips {
+    pub(super) tips: Vec<EventHash>,
+    pub(super) spare_until: TipCursor,
 }
 
 /// A peer's heads, sorted by what they are to us.
@@ -275,10 +282,24 @@ impl Round {
         Ok(Outcome::Level)
     }
 
-    /// A plain peer cannot be told our tips, and nothing shows which it has, so it is pushed them.
-    pub(super) async fn push_tips(&self, tips: Vec<EventHash>) -> Result<()> {
+    /// A plain peer cannot be told our tips, and nothing shows which it has, so it is pushed them: those
+    /// that are `due`, and the next spare ones. Says what it has had.
+    pub(super) async fn push_tips(&self, due: PushedTips) -> Result<PushedTips> {
         let peer = self.peer.clone();
-        self.send(&self.room.read(move |view| view.tips_for(&peer, &tips)).await?).await
+        let choose = move |view: &View| -> Result<_> {
+            let PushedTips { mut tips, mut spare_until } = due;
+            let spare = view.spare_tips(spare_until)?;
+            let all = Vec::from_iter(tips.iter().copied().chain(spare.iter().map(|&(tip, _)| tip)));
+            let (copies, put_off) = view.tips_for(&peer, &all)?;
+            tips.retain(|tip| !put_off.contains(tip));
+            if let Some(&(_, past)) = spare.iter().take_while(|it| !put_off.contains(&it.0)).last()
+            {
+                spare_until = past;
+            }
+            Ok((copies, PushedTips { tips, spare_until }))
+        };
+        let (copies, pushed) = self.room.read(choose).await?;
+        self.send(&copies).await.map(|()| pushed)
     }
 
     /// Pushes what the peer lacks of `stretch`, parents first.

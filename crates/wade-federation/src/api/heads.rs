@@ -39,10 +39,11 @@ pub(crate) async fn heads(
         let status = view.status();
         let (heads, tips) = match removal {
             Some(removal) => (view.hashes(removal.heads.into_iter().take(MAX_HEADS))?, Vec::new()),
-            None => (
-                view.hashes(status.heads.iter().copied().take(MAX_HEADS))?,
-                status.tips.iter().sample(&mut rand::rng(), MAX_HEADS),
-            ),
+            None => {
+                let mut tips = view.some_spare_tips(rand::random())?;
+                tips.extend(status.tips.iter().sample(&mut rand::rng(), MAX_HEADS - tips.len()));
+                (view.hashes(status.heads.iter().copied().take(MAX_HEADS))?, tips)
+            }
         };
         let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
         let answer =

@@ -42,6 +42,7 @@ mod round_trips;
 mod server;
 mod shelf_quota;
 mod soft_failure;
+mod spare_tips;
 mod stalled_timeline;
 mod stand_ins;
 mod state_unavailable;

@@ -359,8 +359,17 @@ impl Server {
 
     /// The tips that would be pushed to a plain `server`, oldest first.
     pub(super) fn tips_for(&self, server: &str) -> Vec<OwnedEventId> {
-        let tips = Vec::from_iter(self.engine.status().tips.iter());
-        let mut owed = self.view().tips_for(server.try_into().unwrap(), &tips).unwrap();
+        let (view, mut cursor) = (self.view(), crate::TipCursor::default());
+        let (mut tips, mut owed) = (Vec::from_iter(self.engine.status().tips.iter()), Vec::new());
+        while let spare @ [.., (_, past)] = &view.spare_tips(cursor).unwrap()[..] {
+            tips.extend(spare.iter().map(|&(tip, _)| tip));
+            cursor = *past;
+        }
+        while !tips.is_empty() {
+            let (copies, put_off) = view.tips_for(server.try_into().unwrap(), &tips).unwrap();
+            owed.extend(copies);
+            tips = put_off;
+        }
         owed.sort_by_key(|tip| tip.origin_server_ts());
         owed.iter().map(|tip| tip.id().to_owned()).collect()
     }

@@ -1,6 +1,6 @@
 //! Which servers may have an event for which we know no state.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
 use wade_graph::{
@@ -8,7 +8,9 @@ use wade_graph::{
     Slot, State,
 };
 
-use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View, engine::entry_time_field};
+use crate::{
+    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, engine::entry_time_field,
+};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;
@@ -20,6 +22,8 @@ const MAX_ANCESTORS: usize = 32;
 const SMALL_STATE: u32 = 1000;
 /// How many heads, and how many changes of state, go with a join.
 const LATEST: usize = 20;
+/// Of each of the two kinds.
+const SPARE_AT_ONCE: usize = 25;
 
 /// What the nearest ancestors of an event without a state tell of that state.
 #[derive(Default)]
@@ -33,29 +37,53 @@ struct Lineage {
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
     /// A later comer would have to ask for the state at each, so it gets only those that no history
-    /// may ever lead to: the ones still pending here, and while a state is cheap those that are
-    /// rejected or set aside.
-    pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
+    /// may ever lead to: the ones still pending here, and those that are rejected or set aside.
+    /// Where a state is costly it gets one of the latter, and the others are returned for another time.
+    pub fn tips_for(
+        &self,
+        server: &ServerName,
+        tips: &[EventHash],
+    ) -> Result<(Vec<Disclosed>, Vec<EventHash>)> {
         if tips.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
-        let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
+        let (joins, mut owed, mut put_off) = (self.joins_of(server)?, Vec::new(), Vec::new());
         let is_small =
             self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
+        let mut may_cost_a_state = true;
         for tip in tips {
-            let copy = self.find_copy_for(server, &tip.event_id())?;
+            let Some(copy) = self.find_copy_for(server, &tip.event_id())? else { continue };
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
-            let is_left_out = match self.find(&tip.event_id())? {
-                Some(event) => {
-                    self.meta(event.index)?.is_rejected() || self.is_set_aside(&event)?
+            if is_pending || joins.iter().any(|it| !JoinBoundary::at(it).is_after(&copy)) {
+                owed.push(copy);
+            } else if let Some(event) = self.find(&tip.event_id())?
+                && (self.meta(event.index)?.is_rejected() || self.is_set_aside(&event)?)
+            {
+                match mem::replace(&mut may_cost_a_state, is_small) {
+                    true => owed.push(copy),
+                    false => put_off.push(*tip),
                 }
-                None => false,
-            };
-            let was_there =
-                |tip: &Disclosed| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
-            owed.extend(copy.filter(|tip| is_pending || is_left_out && is_small || was_there(tip)));
+            }
         }
-        Ok(owed)
+        Ok((owed, put_off))
+    }
+
+    /// The next tips that are not among [`crate::Tips::iter`], each with the cursor that is past it.
+    pub fn spare_tips(&self, from: TipCursor) -> Result<Vec<(EventHash, TipCursor)>> {
+        self.status.tips.spare.after(&self.cache, from, SPARE_AT_ONCE)
+    }
+
+    /// A few of those that we still have, from `fraction` of the way through them.
+    pub fn some_spare_tips(&self, fraction: f64) -> Result<Vec<EventHash>> {
+        let mut held = Vec::new();
+        for (tip, _) in
+            self.spare_tips(self.status.tips.spare.cursor_at(fraction, SPARE_AT_ONCE))?
+        {
+            if self.has(tip)? || self.cache.store.pending_event(self.cache.number, tip)?.is_some() {
+                held.push(tip);
+            }
+        }
+        Ok(held)
     }
 
     /// Our `join`, our heads, and the last changes of state before the join, in one transaction's
@@ -86,7 +114,10 @@ impl View {
     pub fn lacking(&self, tips: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
         let mut lacking = Vec::new();
         for id in tips {
-            let is_ours = self.status.tips.iter().any(|tip| Some(tip) == EventHash::of(&id));
+            let Tips { lasting, waiting, spare } = &self.status.tips;
+            let is_ours = EventHash::of(&id).is_some_and(|tip| {
+                lasting.server_of(tip).or(waiting.server_of(tip)).is_some() || spare.is_waiting(tip)
+            });
             if !is_ours && matches!(self.head_status(&id)?, HeadStatus::Lacking) {
                 lacking.push(id);
             }

@@ -38,7 +38,7 @@ impl Holes {
         let displaced = self.places.insert(EventHash::of(id)?, &request.author);
         self.unsought.remove(id);
         self.sought.insert(id.to_owned(), request);
-        let (displaced, request) = self.sought.remove_entry(&displaced?.event_id())?;
+        let (displaced, request) = self.sought.remove_entry(&displaced?.0.event_id())?;
         self.unsought.insert(displaced.clone(), request);
         Some(displaced)
     }

@@ -15,21 +15,35 @@ use crate::{
         saved::{Part, Saved},
     },
     fair_list::{FairList, LastingTips},
+    spare_tips::SpareTips,
 };
+
+/// Who pays for the tips of all servers that the room does not know. Only those are ever given up.
+fn strangers() -> &'static ServerName {
+    server_name!("strangers.invalid")
+}
 
 pub(crate) struct TipTracker {
     lasting: Saved<LastingTips>,
     /// Those that are still pending. They come and go all the time, and a restart finds them again.
     waiting: FairList,
+    spare: SpareTips,
+    filed: Saved<u32>,
+    /// How many spare tips were left waiting when they were last looked through.
+    after_pruning: usize,
 }
 
 impl TipTracker {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self { lasting: Saved::load(cache, "tips")?, waiting: FairList::default() })
+        let (lasting, filed) = (Saved::load(cache, "tips")?, Saved::load(cache, "spare tips")?);
+        let (waiting, spare) = Default::default();
+        Ok(Self { lasting, waiting, spare, filed, after_pruning: 0 })
     }
 
     pub(crate) fn list(&self) -> Tips {
-        Tips { lasting: self.lasting.clone(), waiting: self.waiting.clone() }
+        let mut spare = self.spare.clone();
+        spare.filed = *self.filed;
+        Tips { lasting: self.lasting.clone(), waiting: self.waiting.clone(), spare }
     }
 
     pub(crate) fn lasting(&self) -> &LastingTips {
@@ -38,10 +52,11 @@ impl TipTracker {
 
     pub(crate) fn remove_waiting(&mut self, event: EventHash) {
         self.waiting.remove(event);
+        self.spare.remove_waiting(event);
     }
 
     pub(crate) fn remove(&mut self, event: EventHash) {
-        self.waiting.remove(event);
+        self.remove_waiting(event);
         // Asking first spares us saving a list that has not changed.
         if self.lasting.server_of(event).is_some() {
             self.lasting.remove(event);
@@ -56,6 +71,7 @@ impl TipTracker {
 impl Part for TipTracker {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.lasting.save(cache, batch);
+        self.filed.save(cache, batch);
     }
 }
 
@@ -64,7 +80,13 @@ impl Engine {
         let payer = self.payer_of_tip(event)?;
         self.replace_parent_tips(event, payer)?;
         self.tips.remove(event.hash());
-        self.tips.lasting.insert(event.hash(), payer);
+        if let Some((spare, payer)) = self.tips.lasting.insert(event.hash(), payer)
+            && *payer != *strangers().as_str()
+        {
+            let (room, field) = (self.cache().number, SpareTips::field(*self.tips.filed));
+            self.buffer.batch.set_room_field(room, &field, &spare);
+            *self.tips.filed += 1;
+        }
         Ok(())
     }
 
@@ -75,7 +97,27 @@ impl Engine {
         if is_out_of_reach && self.may_be_a_members(event)? {
             let payer = self.payer_of_tip(event)?;
             self.replace_parent_tips(event, payer)?;
-            self.tips.waiting.insert(event.hash(), payer);
+            self.tips.spare.remove_waiting(event.hash());
+            if let Some((spare, payer)) = self.tips.waiting.insert(event.hash(), payer)
+                && *payer != *strangers().as_str()
+            {
+                self.tips.spare.add_waiting(spare);
+                self.prune_spare_tips_if_doubled()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An event that was never acknowledged can be dropped without being stored.
+    fn prune_spare_tips_if_doubled(&mut self) -> Result<()> {
+        if self.tips.spare.waiting().len() > 2 * self.tips.after_pruning {
+            for tip in Vec::from_iter(self.tips.spare.waiting()) {
+                let id = tip.event_id();
+                if self.pending.get(&id).is_none() && self.buffer.find(&id)?.is_none() {
+                    self.tips.spare.remove_waiting(tip);
+                }
+            }
+            self.tips.after_pruning = self.tips.spare.waiting().len();
         }
         Ok(())
     }
@@ -109,7 +151,7 @@ impl Engine {
             self.buffer.find_meta(event.id())?.is_some_and(|(_, it)| it.log_index.is_some());
         Ok(match event.author() {
             Some(server) if is_in_log || self.is_known(server)? => server,
-            _ => server_name!("strangers.invalid"),
+            _ => strangers(),
         })
     }
 

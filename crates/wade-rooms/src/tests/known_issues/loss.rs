@@ -4,56 +4,11 @@ use ruma::MilliSecondsSinceUnixEpoch;
 
 use super::visibility;
 use crate::tests::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room},
-    model::{member, message, topic},
-    returns::under_full_state,
+    latecomers::{MALLORY, ada_joins, room},
+    model::{member, message},
 };
 
 const BOB: &str = "@bob:far";
-
-#[test]
-#[should_panic(expected = "known issue: only so many of a server's branches are passed on")]
-fn every_branch_that_a_lost_event_has_cut_off_is_passed_on() {
-    let (mut server, mut model, fork) = under_full_state();
-    let mut survivors = Vec::new();
-    for _ in 0..300 {
-        let lost = model.add_after(message(MALLORY, "Lost"), &fork, &[]);
-        survivors.push(model.add_after(message(MALLORY, "Saved"), &[lost], &[]));
-    }
-
-    survivors.iter().for_each(|id| server.push(&model, id));
-
-    let tips = server.tips_for("hub");
-    assert!(!tips.is_empty());
-    assert!(
-        survivors.iter().all(|id| tips.contains(id)),
-        "known issue: only so many of a server's branches are passed on"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: in a large room a rejected event misses a later joiner")]
-fn a_rejected_tip_reaches_a_server_that_joins_a_large_room_later() {
-    let mut model = room();
-    let mut last = model.add(member(BOB, BOB, "join"));
-    for user in (0..1000).map(|n| format!("@user{n}:hub")) {
-        last = model.add_after(member(&user, &user, "join"), &[last], &[]);
-    }
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    let start = model.order.len();
-    let rejected = [model.add(topic(BOB, "Not his to set"))];
-    chatter(&mut model);
-    model.add(member("@cleo:late", "@cleo:late", "join"));
-
-    follow(&mut server, &model, start);
-
-    assert_eq!(server.tips_for("hub"), rejected);
-    assert!(
-        server.tips_for("late") == rejected,
-        "known issue: in a large room a rejected event misses a later joiner"
-    );
-}
 
 /// The message follows Bob's join, by way of an event that is lost. Its sender's clock is slow.
 #[test]

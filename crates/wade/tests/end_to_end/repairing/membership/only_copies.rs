@@ -105,3 +105,25 @@ async fn a_banned_server_is_asked_for_an_event_that_no_member_has() {
     let is_held = async || (ada.event(room, &id).await.status == 200).then_some(());
     eventually("the only copy is fetched", is_held).await;
 }
+
+/// Wade servers are named a few of them at random in each comparison.
+#[tokio::test]
+async fn so_do_more_branches_with_lost_parents_than_the_list_of_tips_has_room_for() {
+    let Scene { world, room, hub, other, .. } = &Scene::new(Speaks::Wade).await;
+    let member = Puppet::new(world).await;
+    let pen = Pen::of(&member, &hub.server, &hub.user, room).await;
+    let welcome = hub.user.say(room, "Welcome").await;
+    other.gets(room, &welcome).await;
+    let pen = pen.at_depth(100);
+    let survivors =
+        Vec::from_iter((0..36).map(|n| {
+            pen.message("Saved", pen.message(&format!("Lost {n}"), &welcome).id().as_str())
+        }));
+
+    push(&member, &hub.server, &Vec::from_iter(survivors.iter().map(pdu))).await.ok();
+
+    for event in survivors {
+        let ask = || member.ask(other.name(), get_event::v1::Request::new(event.id().into()));
+        eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
+    }
+}
