@@ -15,5 +15,5 @@ and from the state events at which backfill resumes after a lost one. At first t
 **The cost.** New fields of the room, which are empty in older databases. Such a message is shown until the state is full. An honest message of a user who was then banned, or whose join crossed the closing, is hidden
 if our join does not descend from it, for as long as the current state keeps its sender out.
 
-**What is left.** The rule goes by the state at our join. A later ban would also hide what its user had honestly said beside the join, and a user who has merely left is owed their messages.
-A message that does not claim to be older than our join is news, and stays as on Synapse. Backdated changes of state are still shown in history, though they do not count.
+**Since then.** That rule went by the state at our join, and only for messages. [A wider one](../which-old-events-are-history.md) has taken its place.
+A message that does not claim to be older than our join is news, and stays as on Synapse.

@@ -8,4 +8,4 @@
 
 **The test.** `what_a_banned_user_has_deleted_beside_their_ban_stays_deleted`.
 
-**The cost.** A banned user can backdate redactions, as they could before that rule.
+**The cost.** A banned user can backdate redactions, as they could before that rule. With a moderator's power that was [a hole](a-banned-moderator-redacted-on-old-parents.md).

@@ -8,4 +8,4 @@
 
 **Test.** `a_banned_users_message_does_not_cut_off_the_branch_behind_it`.
 
-**The cost.** A member who cites a kicked user's backdated chain has it shown as history. A banned user's [stays hidden](a-banned-user-wrote-history-under-partial-state.md) if the ban is older than our join.
+**The cost.** A member who cites a kicked or banned user's backdated chain has it shown as history, [unless its event knows of the removal](../which-old-events-are-history.md).

@@ -14,5 +14,4 @@ and is tested when the state is full. Neither a backlog that has not passed, nor
 **The cost.** Under full state, each old event of a user who has since left costs a state again. A backlog that nothing cites is shown only once the state is full,
 and not at all if its sender is out by then.
 
-**What is left.** Nothing soft-fails under partial state. So an old event that is pushed then and is not taken for a backlog, such as one of the first 16, can still be shown.
-It [is withdrawn](a-banned-user-wrote-history-under-partial-state.md) if its sender was banned before our join.
+**Since then.** The test at the end of partial state [dropped true messages](the-backlog-of-a-user-who-had-left-was-dropped.md), and [another rule](../which-old-events-are-history.md) has taken its place.

@@ -1,12 +1,12 @@
 //! Which redactions are in force. Readers apply them, and the writer erases what they name.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::events::{StateEventType, TimelineEventType};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
 use wade_store::rooms::Display;
 
-use crate::{Result, cache::ReadCache};
+use crate::{Result, cache::ReadCache, engine::held_back_field};
 
 /// The name of the saved field that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {
@@ -64,7 +64,10 @@ impl ReadCache {
             return Ok(false);
         }
         let too_late = self.store.room_field(self.number, &too_late_field(event.index))?;
-        Ok(allows(&cited) && too_late != Some(true))
+        let held_back: Option<BTreeSet<EventIndex>> =
+            self.store.room_field(self.number, &held_back_field(event.index))?;
+        let is_backdated = held_back.is_some_and(|it| it.contains(&event.index));
+        Ok(allows(&cited) && too_late != Some(true) && !is_backdated)
     }
 }
 

@@ -60,7 +60,7 @@ impl Engine {
             }
         };
         if matches!(finding, Finding::Exact { is_allowed: false }) {
-            self.forget_held_back(event);
+            self.forget_held_back(event)?;
         }
         Ok(is_allowed && !self.holds_back(event)?)
     }

@@ -1,6 +1,9 @@
 //! Sets of events that are saved in pieces, for what is true of few events and is asked of all.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::Range,
+};
 
 use wade_graph::EventIndex;
 use wade_store::Batch;
@@ -23,6 +26,13 @@ pub(crate) fn outside_field(event: EventIndex) -> String {
     field(OUTSIDE, event)
 }
 
+/// Which old events are [held back](super::backfill::backdated).
+pub(super) const HELD_BACK: &str = "held back";
+
+pub(crate) fn held_back_field(event: EventIndex) -> String {
+    field(HELD_BACK, event)
+}
+
 fn field(name: &str, event: EventIndex) -> String {
     format!("{name} {}", event.0 / EVENTS_PER_RECORD)
 }
@@ -39,6 +49,21 @@ impl Flags {
 
     pub(super) fn has(&mut self, cache: &ReadCache, event: EventIndex) -> Result<bool> {
         Ok(self.record(cache, event)?.contains(&event))
+    }
+
+    /// Reads a record for every thousand `events`.
+    pub(super) fn within(
+        &mut self,
+        cache: &ReadCache,
+        events: Range<EventIndex>,
+    ) -> Result<Vec<EventIndex>> {
+        let mut marked = Vec::new();
+        for record in events.start.0 / EVENTS_PER_RECORD..=events.end.0 / EVENTS_PER_RECORD {
+            marked.extend(
+                self.record(cache, EventIndex(record * EVENTS_PER_RECORD))?.range(events.clone()),
+            );
+        }
+        Ok(marked)
     }
 
     pub(super) fn add(&mut self, cache: &ReadCache, event: EventIndex) -> Result<()> {

@@ -30,7 +30,6 @@ use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
 use self::{
     backfill::history::Gaps,
     buffer::WriteBuffer,
-    flags::Flags,
     gap_notices::GapNotices,
     history_order::HistoryOrder,
     log::Log,
@@ -81,7 +80,7 @@ pub(crate) use self::{
     },
     buffer::{Demand, stored_counts},
     copying::Copier,
-    flags::outside_field,
+    flags::{held_back_field, outside_field},
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::{
@@ -149,9 +148,8 @@ pub(crate) struct Engine {
 
     // Backfill.
     gaps: Gaps,
-    /// See [`backfill::backdated`].
-    unanchored: Flags,
-    backdated: Saved<backfill::backdated::Backdated>,
+    anchors: backfill::anchors::Anchors,
+    backdated: backfill::backdated::Backdated,
 
     // Sending.
     announced: Announced,
@@ -211,8 +209,8 @@ impl Engine {
             forgeries: Saved::load(&cache, "forgeries")?,
             seals: Saved::load(&cache, "seals")?,
             gaps: Gaps::load(&cache, log.participation())?,
-            unanchored: Flags::named("no known ancestor"),
-            backdated: Saved::load(&cache, "backdated")?,
+            anchors: backfill::anchors::Anchors::load(&cache)?,
+            backdated: backfill::backdated::Backdated::load(&cache)?,
             announced: Announced::load(&cache, state, &identity.server_name)?,
             outbox,
             transactions: Transactions::default(),
@@ -248,7 +246,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, unanchored, backdated,
+            exits, anchors, backdated,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
@@ -256,7 +254,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, unanchored, backdated,
+            exits, anchors, backdated,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         ];

@@ -35,7 +35,7 @@ fn story() -> Story {
     Story { model, server, said, backdated }
 }
 
-fn joined(model: &mut Model, parents: &[OwnedEventId]) -> Server {
+pub(super) fn joined(model: &mut Model, parents: &[OwnedEventId]) -> Server {
     let join = model.add_after(member(ADA, ADA, "join"), parents, &[]);
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
     let mut server = Server::new(&store, "newcomer", model);
@@ -43,12 +43,12 @@ fn joined(model: &mut Model, parents: &[OwnedEventId]) -> Server {
     server
 }
 
-fn scroll_back(server: &mut Server, model: &Model, seed: u64) {
+pub(super) fn scroll_back(server: &mut Server, model: &Model, seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
     while backfill(server, model, 1, rng) {}
 }
 
-fn count_shown(server: &Server, ids: &[OwnedEventId]) -> usize {
+pub(super) fn count_shown(server: &Server, ids: &[OwnedEventId]) -> usize {
     server.shown(Display::Quiet).iter().filter(|id| ids.contains(id)).count()
 }
 
@@ -196,15 +196,15 @@ fn a_lost_event_does_not_hide_the_older_history_of_a_banned_user() {
 fn nor_does_a_long_way_from_our_join_to_where_a_side_branch_left() {
     let mut model = room();
     let said = Vec::from_iter((0..5).map(|_| model.add(message(MALLORY, "Hello"))));
-    model.add(member(FOUNDER, FOUNDER, "join"));
-    let fork = [model.add(message(FOUNDER, "Fork"))];
+    model.add(member(MALLORY, MALLORY, "join"));
+    let fork = [model.add(message(MALLORY, "Fork"))];
     let mut side = model.history();
     let mut trunk = vec![model.add(member(FOUNDER, MALLORY, "ban"))];
     for _ in 0..2010 {
         trunk = vec![model.add_after(message(FOUNDER, "Trunk"), &trunk, &[])];
     }
     let history = model.history();
-    let late = model.add_after(message(FOUNDER, "Late"), &fork, &[]);
+    let late = model.add_after(message(MALLORY, "Late"), &fork, &[]);
     side.events.push(late.clone());
     let mut server = joined(&mut model, &trunk);
     server.push(&model, &late);
@@ -358,7 +358,6 @@ fn an_early_scroll_does_not_hide_a_user_who_joined_on_a_side_branch() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message that crossed its sender's ban is hidden")]
 fn a_true_message_beside_the_ban_and_our_join_is_shown() {
     let mut model = room();
     let fork = model.heads();
@@ -374,8 +373,7 @@ fn a_true_message_beside_the_ban_and_our_join_is_shown() {
     scroll_back(&mut server, &model, 0);
 
     assert_eq!(count_shown(&server, &[reply]), 1);
-    let shown = count_shown(&server, &said);
-    assert_eq!(shown, 1, "known issue: a message that crossed its sender's ban is hidden");
+    assert_eq!(count_shown(&server, &said), 1);
 }
 
 #[test]

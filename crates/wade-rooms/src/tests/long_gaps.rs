@@ -551,13 +551,12 @@ fn a_banned_users_backdated_messages_are_not_taken_for_a_backlog() {
 
 /// Nothing that we hold cites them, as when the event after them is lost.
 #[test]
-#[should_panic(expected = "known issue: the backlog of a user who has left is dropped")]
 fn the_backlog_of_a_user_who_has_left_is_shown() {
     let shown =
         shown_of_backdated(member(ROGUES[0], ROGUES[0], "leave"), true, |model, fork, n| {
             vec![model.add_after(message(ROGUES[0], &format!("True {n}")), &[fork], &[])]
         });
-    assert_eq!(shown, 5, "known issue: the backlog of a user who has left is dropped");
+    assert_eq!(shown, 5);
 }
 
 #[test]

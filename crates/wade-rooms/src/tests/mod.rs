@@ -52,4 +52,5 @@ mod tips;
 mod unconfirmed_auth;
 mod unused_states;
 mod visibility;
+mod vouching;
 mod witnesses;

@@ -160,11 +160,8 @@ fixed! { lost_history:
     a_lost_event_hides_what_a_banned_user_truly_said,
 }
 
-known_issues! { backdating:
-    a_backdated_event_delays_full_state
-        => "full state waited for the backdated event",
-    a_banned_user_adds_a_name_to_history
-        => "the banned user's backdated name is in the history",
-    a_user_who_is_banned_after_our_join_adds_to_history
-        => "the banned user's backdated message is in the history",
+fixed! { backdating:
+    a_backdated_event_delays_full_state,
+    a_banned_user_adds_a_name_to_history,
+    a_user_who_is_banned_after_our_join_adds_to_history,
 }

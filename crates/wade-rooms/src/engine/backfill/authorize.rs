@@ -91,7 +91,7 @@ impl Engine {
         Ok(BackfillAuth { at_join, states, lineage, floor, has_all_members, disowned, is_allowed })
     }
 
-    pub(super) fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
+    pub(crate) fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
         let first = self.buffer.log_row(LogIndex::start_of(participation))?;
         let first = first.map(|row| self.buffer.meta(row.event)).transpose()?;
         Ok(first.and_then(|first| first.state_before()))
@@ -259,11 +259,6 @@ impl Engine {
         let is_backfilled = |row: LogIndex| row < LogIndex::start_of(row.participation());
         let (mut doubtful, mut events) = (Vec::new(), Vec::new());
         for row in rows {
-            if row.display != Display::Hidden && self.is_backdated(row.event)? {
-                let event = self.buffer.event(row.event)?;
-                // Nothing else has been found against it.
-                self.reconcile(&event, Finding::CurrentState { is_allowed: true })?;
-            }
             let verdict = self.buffer.meta(row.event)?.under_full_state.map(|it| it.verdict);
             // A full verdict settles it, unless the event is accepted and only backfill has hidden it.
             let is_doubtful = match (verdict, row.display) {

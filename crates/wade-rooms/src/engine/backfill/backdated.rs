@@ -1,199 +1,180 @@
-//! Old messages of a user who was shut out before our join, by a ban or by the closing of the room.
+//! An old event is held back if it is [unanchored](super::anchors) and its sender is shut out.
 //!
-//! The state before such a message allows it, and its sender can make one at any time. Soft failure
-//! hides those that are pushed under full state, but not those that come earlier or as history. Only
-//! an ancestor of our join is surely as old as it claims. So every other old event is noted as
-//! *unanchored*, and such a message is held back once we know that its sender was shut out.
-//!
-//! To lose a true message is worse than to show a false one. So it is shown after all if it proves
-//! to be an ancestor, if we can no longer tell, or if the current state does not shut its sender out.
+//! That is what soft failure does to an event that is pushed under full state. This rule covers those
+//! that come earlier, or as history. To lose a true message is worse than to show a false one. So it
+//! is shown after all once it is anchored, once its sender is let in, or if we can no longer tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruma::events::{StateEventType, TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{
-    AuthEvents, Entry, Event, EventIndex, Graph, Membership, RoomState, Slot, State, cites,
-};
+use wade_graph::{Event, EventIndex, Graph, Slot, State};
+use wade_store::{Batch, rooms::Display};
 
-use super::lineage::NOT_FAR;
+use super::standing::Standing;
 use crate::{
     Result,
-    engine::{Engine, display::Finding},
+    cache::ReadCache,
+    engine::{
+        Engine,
+        display::Finding,
+        flags::{Flags, HELD_BACK},
+        saved::{Part, Saved},
+    },
 };
 
-/// Each is looked up when the state changes. What further senders say is shown.
+/// Each is looked up when the state changes. What is not listed comes back only by being anchored.
 const MOST_SENDERS: usize = 256;
-/// A sender's further messages are shown.
 const MOST_PER_SENDER: usize = 1000;
 
-#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Backdated {
-    /// The participations in which backfill has followed the join's ancestry without a break.
-    traced: BTreeSet<u32>,
-    /// The messages that nothing else hides, by sender.
-    held_back: BTreeMap<Slot, BTreeSet<EventIndex>>,
+    /// The events that nothing else hides.
+    held_back: Flags,
+    lists: Saved<Lists>,
     /// The current state that they were last checked against.
-    #[serde(skip)]
     checked: Option<State>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Lists {
+    /// The participations in which backfill has followed the anchored events without a break.
+    traced: BTreeSet<u32>,
+    held_back: BTreeMap<Slot, BTreeSet<EventIndex>>,
+}
+
+impl Backdated {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let lists = Saved::load(cache, "backdated")?;
+        Ok(Self { held_back: Flags::named(HELD_BACK), lists, checked: None })
+    }
+}
+
+impl Part for Backdated {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.held_back.save(cache, batch);
+        self.lists.save(cache, batch);
+    }
 }
 
 impl Engine {
     pub(super) fn begin_tracing_ancestry(&mut self, participation: u32) {
-        self.backdated.traced.insert(participation);
+        self.backdated.lists.traced.insert(participation);
     }
 
-    /// An ancestor of our join is lost, and any old message may be one of its own.
+    /// An anchored event is lost, and any old event may be one of its ancestors.
     pub(super) fn stop_tracing_ancestry(&mut self, participation: u32) -> Result<()> {
-        if self.backdated.traced.contains(&participation) {
-            self.backdated.traced.remove(&participation);
-            let all = Vec::from_iter(self.backdated.held_back.values().flatten().copied());
-            self.release_unless_backdated(all)?;
+        if self.backdated.lists.traced.contains(&participation) {
+            self.backdated.lists.traced.remove(&participation);
+            for index in Vec::from_iter(self.backdated.lists.held_back.values().flatten().copied())
+            {
+                self.release_unless_backdated(&*self.buffer.event(index)?)?;
+            }
         }
         Ok(())
     }
 
-    /// For an event that seems older than our join, is no known ancestor of it, and is about to get a row.
-    pub(crate) fn note_unanchored(&mut self, event: &Event) -> Result<()> {
-        // One that has a row may have been found to be an ancestor.
-        if self.row_of(event.index)?.is_none() {
-            self.unanchored.add(&self.buffer.cache, event.index)?;
-        }
-        Ok(())
-    }
-
-    /// For an ancestor of a join of ours. Says whether that is news about an event with a row.
-    pub(super) fn anchor(&mut self, event: EventIndex) -> Result<bool> {
-        let was_unanchored = self.unanchored.remove(&self.buffer.cache, event)?;
-        if was_unanchored {
-            self.release_unless_backdated([event])?;
-        }
-        Ok(was_unanchored)
-    }
-
-    /// Whether this rule hides `event`, which would be shown otherwise.
+    /// Whether this rule hides `event`, which would be shown otherwise. A hidden redaction would not
+    /// apply at all, so one is only denied a moderator's power.
     pub(crate) fn holds_back(&mut self, event: &Event) -> Result<bool> {
-        if !self.is_backdated(event.index)? {
+        if !self.is_backdated(event)? {
             return Ok(false);
         }
-        let (held, sender) = (&mut self.backdated.held_back, Slot::member(event.sender()));
-        if held.len() >= MOST_SENDERS && !held.contains_key(&sender) {
-            return Ok(false);
+        if !self.backdated.held_back.has(&self.buffer.cache, event.index)? {
+            self.backdated.held_back.add(&self.buffer.cache, event.index)?;
+            self.owe_notice_of_redaction(event)?;
         }
-        let messages = held.entry(sender).or_default();
-        if messages.len() < MOST_PER_SENDER {
-            messages.insert(event.index);
+        let (listed, sender) = (&self.backdated.lists.held_back, Slot::member(event.sender()));
+        let has_room = match listed.get(&sender) {
+            Some(events) => events.len() < MOST_PER_SENDER,
+            None => listed.len() < MOST_SENDERS,
+        };
+        if has_room {
+            self.backdated.lists.held_back.entry(sender).or_default().insert(event.index);
         }
-        Ok(messages.contains(&event.index))
+        Ok(!event.is_redaction())
+    }
+
+    /// For an event that may have been shown before we knew.
+    pub(super) fn hold_back_if_backdated(&mut self, event: &Event) -> Result<()> {
+        if self.is_backdated(event)?
+            && self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden)
+        {
+            self.reconcile(event, Finding::CurrentState { is_allowed: true })?;
+        }
+        Ok(())
     }
 
     /// Says whether `event` was held back.
-    pub(crate) fn forget_held_back(&mut self, event: &Event) -> bool {
-        let sender = Slot::member(event.sender());
-        let held = self.backdated.held_back.get(&sender);
-        let was_held = held.is_some_and(|it| it.contains(&event.index));
-        if was_held {
-            let held = &mut self.backdated.held_back;
-            if held.get_mut(&sender).is_some_and(|it| it.remove(&event.index) && it.is_empty()) {
-                held.remove(&sender);
+    pub(crate) fn forget_held_back(&mut self, event: &Event) -> Result<bool> {
+        let (is_listed, sender) =
+            (self.is_listed_as_held_back(event), Slot::member(event.sender()));
+        if is_listed {
+            let listed = &mut self.backdated.lists.held_back;
+            if listed.get_mut(&sender).is_some_and(|it| it.remove(&event.index) && it.is_empty()) {
+                listed.remove(&sender);
             }
         }
-        was_held
+        Ok(self.backdated.held_back.remove(&self.buffer.cache, event.index)? || is_listed)
     }
 
-    /// Shows the messages of those whom the current state no longer shuts out.
+    /// Shows the events of those whom the current state no longer shuts out.
     pub(crate) fn review_held_back(&mut self) -> Result<()> {
         let state = self.current.state();
-        if self.backdated.held_back.is_empty()
-            || self.join.is_partial()
-            || self.backdated.checked == Some(state)
-        {
+        if self.join.is_partial() || self.backdated.checked.replace(state) == Some(state) {
             return Ok(());
         }
-        self.backdated.checked = Some(state);
-        let mut cleared = Vec::new();
-        for messages in self.backdated.held_back.values() {
-            if let Some(&first) = messages.first()
-                && !self.shuts_out(state, &*self.buffer.event(first)?)?
-            {
-                cleared.extend(messages);
+        let listed = self.backdated.lists.held_back.iter();
+        for (sender, first) in
+            Vec::from_iter(listed.filter_map(|(&by, it)| Some((by, *it.first()?))))
+        {
+            if self.is_backdated(&*self.buffer.event(first)?)? {
+                continue;
             }
-        }
-        self.release_unless_backdated(cleared)
-    }
-
-    fn release_unless_backdated(
-        &mut self,
-        events: impl IntoIterator<Item = EventIndex>,
-    ) -> Result<()> {
-        for index in events {
-            let event = self.buffer.event(index)?;
-            if !self.is_backdated(index)? && self.forget_held_back(&event) {
-                self.reconcile(&event, Finding::CurrentState { is_allowed: true })?;
+            for index in self.backdated.lists.held_back.get(&sender).cloned().unwrap_or_default() {
+                let event = self.buffer.event(index)?;
+                self.anchor_if_a_members(&event)?;
+                self.release_unless_backdated(&event)?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn is_backdated(&mut self, event: EventIndex) -> Result<bool> {
-        if !self.unanchored.has(&self.buffer.cache, event)? {
-            return Ok(false);
+    pub(super) fn release_unless_backdated(&mut self, event: &Event) -> Result<()> {
+        if !self.is_backdated(event)? && self.forget_held_back(event)? {
+            self.owe_notice_of_redaction(event)?;
+            self.reconcile(event, Finding::CurrentState { is_allowed: true })?;
         }
-        let row = self.row_of(event)?.map_or(self.log.end(), |row| row.log_index);
-        let at_join = self.state_at_start_of(row.participation())?;
-        let Some(at_join) = at_join.filter(|it| !it.is_partial()).map(RoomState::known) else {
-            return Ok(false);
-        };
-        let event = self.buffer.event(event)?;
-        // A hidden redaction would not apply, and a backdated use of power has a rule of its own.
-        Ok(event.state_key().is_none()
-            && *event.kind() != TimelineEventType::RoomRedaction
-            && self.backdated.traced.contains(&row.participation())
-            && self.shuts_out(at_join, &event)?
-            && (self.join.is_partial() || self.shuts_out(self.current.state(), &event)?))
+        Ok(())
     }
 
-    /// Whether the full `state` has ended the membership that `message` cites by a ban, or never had it.
-    fn shuts_out(&self, state: State, message: &Event) -> Result<bool> {
-        let slot = Slot::member(message.sender());
-        let cited = AuthEvents::load(&self.buffer, &message.auth)?;
-        let Some(join) = cited.in_slot(slot).and_then(|join| join.entry()) else {
-            return Ok(false);
-        };
-        match state.get(&self.buffer, slot)? {
-            // The ban may have been lifted on a branch that our join did not cite.
-            Some(ban) if ban.membership == Some(Membership::Ban) => {
-                Ok(!cites(&self.buffer, join, ban)?)
-            }
-            Some(_) => Ok(false),
-            None => self.has_slipped_in(join, state),
-        }
-    }
-
-    /// Whether `join` rests on nothing but a join rule that was public before `state` closed the room.
-    fn has_slipped_in(&self, join: Entry, state: State) -> Result<bool> {
-        let rules = Slot::of(StateEventType::RoomJoinRules);
-        let Some(closing) = state.event(&self.buffer, rules)? else { return Ok(false) };
-        if is_public(&closing) {
+    fn is_backdated(&mut self, event: &Event) -> Result<bool> {
+        if !self.is_unanchored(event.index)? {
             return Ok(false);
         }
-        let mut member = self.buffer.event(join.event)?;
-        for _ in 0..NOT_FAR {
-            let cited = AuthEvents::load(&self.buffer, &member.auth)?;
-            if member.target() != Some(member.sender()) {
-                return Ok(false);
-            }
-            let Some(replaced) = cited.in_slot(join.slot) else {
-                let rule = cited.in_slot(rules);
-                return Ok(rule.is_some_and(|it| is_public(it) && it.depth() < closing.depth()));
-            };
-            member = replaced.clone();
-        }
-        // No honest newcomer has made so many changes on a side branch.
-        Ok(true)
+        let row = self.row_of(event.index)?.map_or(self.log.end(), |row| row.log_index);
+        Ok(self.backdated.lists.traced.contains(&row.participation())
+            && match self.join.is_partial() {
+                // An earlier participation knew better.
+                true => {
+                    self.backdated.held_back.has(&self.buffer.cache, event.index)?
+                        || self.is_listed_as_held_back(event)
+                }
+                false => matches!(self.standing(event)?, Standing::ShutOut(_)),
+            })
     }
-}
 
-fn is_public(rules: &Event) -> bool {
-    rules.content_as::<serde_json::Value>().is_some_and(|it| it["join_rule"] == "public")
+    /// An older build has only listed them.
+    fn is_listed_as_held_back(&self, event: &Event) -> bool {
+        let listed = self.backdated.lists.held_back.get(&Slot::member(event.sender()));
+        listed.is_some_and(|it| it.contains(&event.index))
+    }
+
+    /// A client can neither undo a redaction nor apply one that it was not given.
+    fn owe_notice_of_redaction(&mut self, event: &Event) -> Result<()> {
+        if self.claims_power_to_redact(event)?
+            && let Some(row) = self.row_of(event.index)?
+        {
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use wade_graph::{Event, EventHash, Graph};
+use wade_graph::{Event, EventHash};
 
 use super::history::FRONTIER_LIMIT;
 use crate::{Result, engine::Engine};
@@ -23,21 +23,9 @@ impl Engine {
 
     /// Backfill judges an event by the state at the depth that it claims. So it must pass the current
     /// state first, or whoever once could send could add to history for ever. A partial state may
-    /// omit a ban or hold a forged one, so the test then waits for [`Self::sift_backlog`].
+    /// omit a ban or hold a forged one, so [another rule](super::backdated) then applies.
     pub(crate) fn may_join_backlog(&mut self, event: &Event) -> Result<bool> {
         Ok(self.join.is_partial() || !self.soft_fails_against(event, self.current.state())?)
-    }
-
-    /// The state has become full. What it does not allow is left until something cites it.
-    pub(crate) fn sift_backlog(&mut self) -> Result<()> {
-        for entry @ (_, _, hash) in Vec::from_iter(self.backlog.iter().copied()) {
-            if let Some((index, _)) = self.buffer.find_meta_of(hash)?
-                && !self.may_join_backlog(&*self.buffer.event(index)?)?
-            {
-                self.backlog.remove(&entry);
-            }
-        }
-        self.hand_backlog_to_backfill(self.log.participation())
     }
 
     pub(crate) fn add_to_backlog(&mut self, event: &Event) -> Result<()> {
@@ -46,7 +34,7 @@ impl Engine {
         self.hand_backlog_to_backfill(participation)
     }
 
-    pub(super) fn hand_backlog_to_backfill(&mut self, participation: u32) -> Result<()> {
+    pub(crate) fn hand_backlog_to_backfill(&mut self, participation: u32) -> Result<()> {
         if self.backlog.is_empty() || self.join.is_partial() {
             return Ok(());
         }

@@ -1,14 +1,14 @@
 //! Backfill: showing what came before a participation, newest first, when a user scrolls back to it.
 
 use std::{
-    collections::{BTreeMap, HashMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry},
     ops::Range,
     sync::Arc,
 };
 
 use ruma::{EventId, OwnedEventId, api::Direction::Backward, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, FullState, Graph, PartialState, RoomState, State};
+use wade_graph::{Event, EventHash, FullState, Graph, PartialState, RoomState, State};
 use wade_store::{
     Batch,
     rooms::{Display, LogIndex, LogRow},
@@ -106,6 +106,11 @@ impl Gaps {
         let mut gaps = Self(BTreeMap::new());
         (1..=participation).try_for_each(|it| gaps.get(cache, it).map(drop))?;
         Ok(gaps)
+    }
+
+    pub(super) fn frontiers(&self) -> BTreeSet<EventHash> {
+        let ids = self.0.values().flat_map(|(gap, _)| &gap.frontier);
+        ids.filter_map(|id| EventHash::of(id)).collect()
     }
 
     fn get(
@@ -268,7 +273,11 @@ impl Engine {
             let is_done = self.is_shown_as_history(event.id(), participation)?;
             if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
                 let in_force = levels.at(&self.buffer, &event)?;
-                self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
+                let id = [event.id().to_owned()];
+                self.add_to_frontier(participation - 1, &id, in_force)?;
+                if gap.ancestry.includes(&event) {
+                    self.anchors.await_all(&id);
+                }
             } else if !is_done
                 && (gap.ancestry.includes(&event) || !self.came_as_news(&event, participation)?)
             {
@@ -310,8 +319,8 @@ impl Engine {
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
-                if !gap.ancestry.includes(&event) && participation == self.log.participation() {
-                    self.note_unanchored(&event)?;
+                if !gap.ancestry.includes(&event) {
+                    self.note_old(&event)?;
                 }
                 let finding = backfill_auth.finding(&event, is_allowed);
                 if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
@@ -328,6 +337,11 @@ impl Engine {
                     if is_shown && self.is_owed_unasked(&gap, &event) {
                         self.gap_notices.owe(self.log.end());
                     }
+                }
+                if gap.ancestry.includes(&event) {
+                    self.anchors.stop_awaiting(&event);
+                } else {
+                    self.settle_anchors(&event)?;
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
                 for parent in event.prev_events() {
@@ -380,6 +394,9 @@ impl Engine {
         while let Some(id) = unvisited.pop() {
             if let Some(parents) = unusable.remove(&id) {
                 gap.ancestry.pass_to(&id, &parents);
+                if self.anchors.awaits(&id) {
+                    self.anchors.await_all(&parents);
+                }
                 unvisited.extend(parents);
             } else if !gap.frontier.contains(&id)
                 && gap.frontier.len() < FRONTIER_LIMIT

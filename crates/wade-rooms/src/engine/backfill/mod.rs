@@ -1,6 +1,7 @@
 //! History from before our join, which never counts in the current state.
 
 pub(super) mod ancestry;
+pub(super) mod anchors;
 pub(super) mod authorize;
 pub(super) mod backdated;
 pub(super) mod backlog;
@@ -8,5 +9,6 @@ mod crossed_redactions;
 pub(super) mod history;
 pub(super) mod lineage;
 pub(super) mod redaction;
+pub(super) mod standing;
 pub(super) mod states;
 mod unserved;

@@ -369,7 +369,8 @@ impl Engine {
         self.add_leftovers_to_tips(after)?;
         self.reconsider_never_admitted()?;
         self.check_all_unconfirmed_auth()?;
-        self.sift_backlog()?;
+        self.settle_all_anchors(join.index)?;
+        (1..=self.log.participation()).try_for_each(|it| self.hand_backlog_to_backfill(it))?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())

@@ -8,6 +8,7 @@ pub(super) mod gather;
 pub(super) mod join;
 mod known_parents;
 mod leftovers;
+mod passed_over;
 pub(super) mod reauthorize;
 pub(super) mod recent_ends;
 mod sealing;

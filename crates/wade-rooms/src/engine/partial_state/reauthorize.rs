@@ -15,6 +15,7 @@ use wade_store::{
     rooms::{AuthResult, Display, LogIndex, LogRow, Verdict},
 };
 
+use super::passed_over::PassedOver;
 use crate::{
     Result,
     cache::ReadCache,
@@ -38,6 +39,7 @@ pub(crate) struct Reauthorizer {
     rewind: Option<LogIndex>,
     /// How far it has come.
     until: Option<LogIndex>,
+    pub(super) passed_over: PassedOver,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -51,7 +53,13 @@ struct Outstanding {
 impl Reauthorizer {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let saved: Saved<Outstanding> = Saved::load(cache, "re-authorization")?;
-        Ok(Self { rewind: saved.start, saved, running: None, until: None })
+        Ok(Self {
+            rewind: saved.start,
+            saved,
+            running: None,
+            until: None,
+            passed_over: PassedOver::default(),
+        })
     }
 
     pub(crate) fn is_under_way(&self) -> bool {
@@ -82,6 +90,7 @@ impl Reauthorizer {
     /// that has ended.
     pub(crate) fn start_over(&mut self) {
         (self.running, self.rewind, self.until) = (None, self.saved.start, None);
+        self.passed_over = PassedOver::default();
     }
 
     pub(crate) fn has_restored(&self) -> bool {
@@ -270,12 +279,18 @@ impl Engine {
             // That participation ended under partial state.
             Err(Before::Unknown) if row.log_index < self.log.floor() => return Ok(()),
             Err(Before::Unknown) if !is_first && !self.has_assumed_state(row.event) => {
-                if self.author(&event) == Author::Theirs {
+                if self.needs_one_passed_over(&event, row.log_index)? {
+                    reauth.is_blocked = true;
+                } else if self.author(&event) == Author::Theirs {
                     reauth.without_state.push(row.event);
                 } else if let Some(state) = self.state_so_far(reauth)? {
                     self.assume_state_for_own_event(&event, state)?;
                     return self.reauthorize_row(reauth, row);
                 }
+                return Ok(());
+            }
+            Err(Before::Unknown) if !is_first && self.passes_over(&event, row.log_index)? => {
+                reauth.without_state.push(row.event);
                 return Ok(());
             }
             Err(before) => {
@@ -394,6 +409,7 @@ impl Engine {
         self.outsiders.start_over();
         (self.reauth.saved.start, self.reauth.until) = (None, None);
         self.reauth.saved.has_restored = false;
+        self.reauth.passed_over = PassedOver::default();
         self.heads.replace(reauth.heads, reauth.behind);
         if self.heads.indexes().next().is_none() {
             self.fall_back_on_first_event()?;

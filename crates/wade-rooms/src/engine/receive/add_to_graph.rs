@@ -42,7 +42,7 @@ impl Engine {
             self.checkpoint_if_due(log_index, None);
         }
         if self.is_boundary_event(event) && !self.is_join_parent(event) {
-            self.note_unanchored(event)?;
+            self.note_old(event)?;
         }
         let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
         let auth_result = self.authorize(mode, event, basis, log_index)?;
@@ -95,6 +95,11 @@ impl Engine {
             )?;
         }
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
+        if display == Display::Live && event.state_key().is_some() {
+            // Clients have taken it for news, and to withdraw it would mean to correct their state.
+            self.anchor(event.index)?;
+        }
+        self.settle_anchors(event)?;
         self.buffer.unmark_from_outside(event.index)?;
         self.tips.remove(event.hash());
         if mode == AuthMode::Full && self.fill_children_of(event)? && self.reauth.is_under_way() {

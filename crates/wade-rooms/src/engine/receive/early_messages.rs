@@ -114,7 +114,7 @@ impl Engine {
             self.checkpoint_if_due(log_index, None);
         }
         if self.is_boundary_event(message) {
-            self.note_unanchored(message)?;
+            self.note_old(message)?;
         }
         self.record_skip(message);
         self.limit_readers(message)?;

@@ -200,7 +200,7 @@ impl Engine {
     }
 }
 
-fn is_removal(member: &Event) -> bool {
+pub(crate) fn is_removal(member: &Event) -> bool {
     matches!(member.membership(), Some(Membership::Leave | Membership::Ban))
         && member.target() != Some(member.sender())
 }

@@ -1,0 +1,65 @@
+//! Full state does not wait for the state before an old event whose sender was shut out at our join.
+//!
+//! They can make one up at any time, and no peer will know it. It counts only if somebody else has
+//! built on it. So it is passed over as if it had been [set aside](Engine::set_aside), until the
+//! re-authorization comes to such a descendant.
+
+use std::collections::BTreeMap;
+
+use wade_graph::{Event, EventIndex, RoomState};
+use wade_store::rooms::LogIndex;
+
+use crate::{
+    Result,
+    engine::{Engine, backfill::standing::Standing},
+};
+
+/// It is not saved, since a re-authorization begins again after a restart.
+#[derive(Default)]
+pub(super) struct PassedOver {
+    /// Those events and their descendants, each with its row.
+    rows: BTreeMap<EventIndex, LogIndex>,
+    /// One has proved to be needed. To go back for each would let a member keep us at it for ever.
+    is_given_up: bool,
+}
+
+impl Engine {
+    /// For an event in `row` that has only an assumed state.
+    pub(super) fn passes_over(&mut self, event: &Event, row: LogIndex) -> Result<bool> {
+        let is_passed = !self.reauth.passed_over.is_given_up
+            && self.buffer.meta(event.index)?.below_join
+            && !self.is_join_parent(event)
+            && self.was_shut_out_at_join(event)?;
+        self.reauth.passed_over.rows.extend(is_passed.then_some((event.index, row)));
+        Ok(is_passed)
+    }
+
+    /// For an event in `row` that lacks the state after a parent. Says whether the re-authorization
+    /// must go back and wait after all.
+    pub(super) fn needs_one_passed_over(&mut self, event: &Event, row: LogIndex) -> Result<bool> {
+        let mut follows_one = false;
+        for id in event.prev_events() {
+            let parent = self.buffer.find(id)?;
+            follows_one |= parent.is_some_and(|it| self.reauth.passed_over.rows.contains_key(&it));
+        }
+        if !follows_one {
+            return Ok(false);
+        } else if self.was_shut_out_at_join(event)? {
+            self.reauth.passed_over.rows.insert(event.index, row);
+            return Ok(false);
+        }
+        let given_up = PassedOver { rows: BTreeMap::new(), is_given_up: true };
+        let rows = std::mem::replace(&mut self.reauth.passed_over, given_up).rows;
+        self.reauthorize_from(rows.into_values().min().unwrap_or(row));
+        Ok(true)
+    }
+
+    fn was_shut_out_at_join(&mut self, event: &Event) -> Result<bool> {
+        Ok(match self.state_at_start_of(self.log.participation())? {
+            Some(state @ RoomState::Full(_)) => {
+                matches!(self.standing_in(state.known(), event)?, Standing::ShutOut(_))
+            }
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,12 @@
+# One backdated event delayed full state by over a minute
+
+**How it showed.** A banned user pushed a message on old parents while our state was partial. No peer knew the state before it, and the resync waited until it was set aside.
+
+**The cause.** Re-authorization waited for every state that had been assumed, whether or not anything could rest on it.
+
+**The fix.** It passes over an old event whose sender the state at our join [shuts out](../which-old-events-are-history.md), and over such senders' events that follow it (`partial_state/passed_over.rs`).
+They are pending when the state is full. If anybody else's event follows one, it goes back once and waits as before.
+
+**Tests.** `full_state_waits_for_what_a_banned_user_has_backdated_only_if_a_member_follows_it`, and the story `a_backdated_event_delays_full_state`.
+
+**The cost.** One re-authorization more, at most. A member can still cause the wait, since its event may be a true one that counts.

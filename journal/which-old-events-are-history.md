@@ -1,0 +1,43 @@
+# An old event is history if somebody vouches for it
+
+## The problem
+
+Anybody who once could send can sign an event on old parents at any time, and the state before it allows it. Soft failure stops that only for an event
+that is pushed under full state. [Three](bugs/backdated-events-were-shown-as-a-backlog.md) [earlier](bugs/a-banned-user-wrote-history-under-partial-state.md)
+[rules](bugs/true-messages-were-taken-for-backdated.md) covered a part of the rest each, and each hid true messages.
+
+## The rule
+
+An event from before our join is *anchored* if our join descends from it, a member sent it, or a member's event descends from it (`backfill/anchors.rs`).
+One that is not anchored is held back while the current state shuts its sender out (`backfill/backdated.rs`).
+
+- A member is a user who is joined, or has left of their own accord. A user is shut out by a ban or a kick. So is one whom the state has never had,
+  if they came by a join rule that has since closed, or by the invite of somebody who is shut out (`backfill/standing.rs`).
+- A removal that reached us as news after the event says nothing against it, as with soft failure.
+- An event does not vouch for a parent whose sender its own state shuts out, because honest servers cite what they hide in order to merge it away.
+- A hidden redaction would not apply, and a user's own deletion must. So a redaction that is held back loses only a moderator's power.
+- A partial state does not say who is a member, so all this is settled in the commit that makes it full.
+
+A member who builds on a banned user's branch has it shown. That is ruling 3 again, and a member could have written the same words itself.
+
+## What no rule can tell
+
+Each of these is a pair of stories in which we hold the very same events.
+
+| true | made up | we |
+|---|---|---|
+| A user speaks, the next event is lost or never cites it, and they leave. | A user leaves, and then signs a message on old parents. | show it, since a message from a user whom nobody removed must be shown |
+| A message crosses its sender's ban or kick, and nobody answers it before they hear of that. | The sender signs it afterwards. | hide it, as does any server that hears of the removal first |
+| A user speaks, the next event is lost, and they are banned. | The user knows of a lost event, and signs a message from before it. | show it, and so every old event of that participation |
+
+For the third we thought of trusting only depths below the lost event. But the sender chooses the depth, and can cause the loss before the ban by citing an invented parent.
+A join by a build from before these rules is treated like one with a lost ancestor, since it did not record which events are ancestors.
+
+## What failed
+
+We withdrew a change of name that had been in a sync timeline under partial state. In one of 1,500 random graphs the ban then lost in resolution, and the event came back.
+A client takes a state event in its timeline for state, so that was two corrections for nothing. Such an event now stays, as does all else that a banned user sends as news while our state is partial.
+
+## Whether it still stands
+
+Yes.
