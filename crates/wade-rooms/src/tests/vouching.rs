@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::Draft;
+use wade_graph::{Draft, EventIndex};
 
 use super::{
     backdated::{count_shown, joined, scroll_back},
     latecomers::{ADA, MALLORY, chatter, is_redacted, room},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
 
@@ -306,7 +306,8 @@ fn full_state_waits_for_what_a_banned_user_has_backdated_only_if_a_member_follow
 fn full_state_does_not_wait_for_what_a_member_has_backdated() {
     let mut model = room();
     let fork = model.heads();
-    let Story { mut server, side, .. } = joined_later(&mut model, &Vec::from_iter(spam(0..2)), &fork);
+    let Story { mut server, side, .. } =
+        joined_later(&mut model, &Vec::from_iter(spam(0..2)), &fork);
     server.push(&model, &side[1]);
     server.fetch_all(&model);
 
@@ -316,6 +317,47 @@ fn full_state_does_not_wait_for_what_a_member_has_backdated() {
 
     let is_partial = server.engine.status().state.is_partial();
     assert!(!is_partial, "known issue: full state waits for a member's backdated event");
+}
+
+#[test]
+fn the_room_goes_on_once_what_was_held_back_has_expired() {
+    let mut model = room();
+    let fork = model.heads();
+    ban(&mut model);
+    let Story { mut server, side, mut join } =
+        joined_later(&mut model, &Vec::from_iter(spam(0..3)), &fork);
+    server.push(&model, &side[2]);
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+    for id in chain(&mut model, &join, (0..60).map(|_| message(FOUNDER, "Hello"))) {
+        server.push(&model, &id);
+        join = vec![id];
+    }
+    server.expire(5, EventIndex(u32::MAX));
+    assert!(!server.has(&side[0]));
+    server.restart();
+
+    let change = model.add_after(topic(FOUNDER, "Soldering"), &join, &[]);
+    server.push(&model, &change);
+
+    assert_eq!(count_shown(&server, &[change]), 1);
+}
+
+#[test]
+fn a_members_tip_vouches_though_it_is_only_stored() {
+    let mut model = room();
+    let fork = model.heads();
+    kick(&mut model);
+    let side = Vec::from_iter(spam(0..3).chain([message(FOUNDER, "Enough")]));
+    let Story { mut server, side, .. } = joined_later(&mut model, &side, &fork);
+    let tip = vec![model[&side[3]].event.clone()];
+    server.engine.receive_tips(tip, ruma::server_name!("hub")).unwrap();
+    server.run();
+
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+
+    assert_eq!(count_shown(&server, &side[..3]), 3);
 }
 
 /// A ban does not lower its user's level.

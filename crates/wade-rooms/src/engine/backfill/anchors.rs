@@ -41,7 +41,7 @@ impl Anchors {
         })
     }
 
-    pub(super) fn awaits(&self, id: &ruma::EventId) -> bool {
+    pub(crate) fn awaits(&self, id: &ruma::EventId) -> bool {
         EventHash::of(id).is_some_and(|hash| self.awaited.contains(&hash))
     }
 
@@ -87,7 +87,7 @@ impl Engine {
         Ok(was_unanchored)
     }
 
-    /// For any event that has just got a row.
+    /// For any event that has just got a row, or that leads backfill to its parents without one.
     pub(crate) fn settle_anchors(&mut self, event: &Event) -> Result<()> {
         if self.anchors.stop_awaiting(event) {
             self.anchor(event.index)?;
@@ -115,12 +115,29 @@ impl Engine {
         let (cache, all) = (&self.buffer.cache, first..self.buffer.events_end());
         let citing = self.anchors.citing.within(cache, all.clone())?;
         let unanchored = self.anchors.unanchored.within(cache, all)?;
+        let unanchored = self.unexpired(unanchored)?;
         for &index in citing.iter().chain(&unanchored) {
             self.anchor_if_a_members(&*self.buffer.event(index)?)?;
         }
         unanchored
             .into_iter()
             .try_for_each(|it| self.hold_back_if_backdated(&*self.buffer.event(it)?))
+    }
+
+    /// Those of some events with rows that still have them. The others may be gone from the disk.
+    pub(super) fn unexpired(
+        &mut self,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<Vec<EventIndex>> {
+        let rows = events.into_iter().map(|it| Ok(self.row_of(it)?.map(|_| it)));
+        rows.filter_map(Result::transpose).collect()
+    }
+
+    /// `message` is about to be removed from the disk.
+    pub(crate) fn forget_anchors(&mut self, message: &Event) -> Result<()> {
+        self.anchors.citing.remove(&self.buffer.cache, message.index)?;
+        self.anchors.unanchored.remove(&self.buffer.cache, message.index)?;
+        self.forget_held_back(message).map(drop)
     }
 
     pub(super) fn anchor_if_a_members(&mut self, event: &Event) -> Result<()> {
@@ -173,7 +190,8 @@ impl Engine {
                         || self.anchors.citing.remove(&self.buffer.cache, parent)?)
                 {
                     unvisited.push(parent);
-                } else if stored.is_none_or(|(_, meta)| meta.log_index.is_none()) {
+                }
+                if stored.is_none_or(|(_, meta)| meta.log_index.is_none()) {
                     self.anchors.awaited.extend(EventHash::of(id));
                 }
             }

@@ -36,7 +36,7 @@ pub(crate) struct Backdated {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Lists {
-    /// The participations in which backfill has followed the anchored events without a break.
+    /// The participations in which backfill has followed the join's ancestry without a break.
     traced: BTreeSet<u32>,
     held_back: BTreeMap<Slot, BTreeSet<EventIndex>>,
 }
@@ -60,12 +60,12 @@ impl Engine {
         self.backdated.lists.traced.insert(participation);
     }
 
-    /// An anchored event is lost, and any old event may be one of its ancestors.
+    /// An ancestor of our join is lost, and any old event may be one of its own.
     pub(super) fn stop_tracing_ancestry(&mut self, participation: u32) -> Result<()> {
         if self.backdated.lists.traced.contains(&participation) {
             self.backdated.lists.traced.remove(&participation);
-            for index in Vec::from_iter(self.backdated.lists.held_back.values().flatten().copied())
-            {
+            let listed = Vec::from_iter(self.backdated.lists.held_back.values().flatten().copied());
+            for index in self.unexpired(listed)? {
                 self.release_unless_backdated(&*self.buffer.event(index)?)?;
             }
         }
@@ -123,13 +123,20 @@ impl Engine {
             return Ok(());
         }
         let listed = self.backdated.lists.held_back.iter();
-        for (sender, first) in
-            Vec::from_iter(listed.filter_map(|(&by, it)| Some((by, *it.first()?))))
-        {
-            if self.is_backdated(&*self.buffer.event(first)?)? {
+        let listed = listed.filter_map(|(&sender, its)| Some((sender, *its.first()?)));
+        for (sender, first) in Vec::from_iter(listed) {
+            if self.row_of(first)?.is_some() && self.is_backdated(&*self.buffer.event(first)?)? {
                 continue;
             }
-            for index in self.backdated.lists.held_back.get(&sender).cloned().unwrap_or_default() {
+            // An older build has left events in the list that have expired.
+            let events = self.backdated.lists.held_back.get(&sender).cloned().unwrap_or_default();
+            let (listed, events) = (events.len(), self.unexpired(events)?);
+            if events.is_empty() {
+                self.backdated.lists.held_back.remove(&sender);
+            } else if events.len() < listed {
+                self.backdated.lists.held_back.insert(sender, events.iter().copied().collect());
+            }
+            for index in events {
                 let event = self.buffer.event(index)?;
                 self.anchor_if_a_members(&event)?;
                 self.release_unless_backdated(&event)?;

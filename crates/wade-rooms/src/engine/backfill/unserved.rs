@@ -35,7 +35,7 @@ impl Engine {
     /// See [`crate::Room::pass_lost_history`].
     pub(crate) fn pass_lost_history(&mut self, participation: u32) -> Result<bool> {
         let gap = self.gap(participation)?;
-        if gap.lacks_an_ancestor() || gap.frontier.iter().any(|id| self.anchors.awaits(id)) {
+        if gap.lacks_an_ancestor() {
             self.stop_tracing_ancestry(participation)?;
         }
         let Some(oldest) = self.buffer.log_row(gap.oldest)? else { return Ok(false) };

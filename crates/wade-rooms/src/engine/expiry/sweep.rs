@@ -152,6 +152,7 @@ impl Engine {
             batch.remove_room_field(room, &inherited_field(message.index));
         }
         self.shelf_quota.refund(message.index);
+        self.forget_anchors(&message)?;
         edits.remove(&message);
         self.forget_refusal(message.id())
     }

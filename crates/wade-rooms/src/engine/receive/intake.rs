@@ -293,6 +293,9 @@ impl Engine {
         self.add_lasting_tip(event)?;
         if event.depth() + MOST_UNASKED >= self.log.join_boundary().depth {
             self.widen_gap(event)?;
+            if !self.anchors.awaits(event.id()) {
+                self.settle_anchors(event)?;
+            }
         }
         Ok(())
     }
