@@ -1,16 +1,21 @@
 //! Which redactions are in force. Readers apply them, and the writer erases what they name.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use ruma::events::{StateEventType, TimelineEventType};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
 use wade_store::rooms::Display;
 
-use crate::{Result, cache::ReadCache, engine::held_back_field};
+use crate::{Result, cache::ReadCache};
 
 /// The name of the saved field that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {
     format!("too late {}", redaction.0)
+}
+
+/// The name of the saved field that says that nobody vouches for an old redaction whose sender is shut out.
+pub(crate) fn backdated_field(redaction: EventIndex) -> String {
+    format!("backdated redaction {}", redaction.0)
 }
 
 /// The name of the saved field that says that a redaction was in force on the server from which the room
@@ -64,10 +69,8 @@ impl ReadCache {
             return Ok(false);
         }
         let too_late = self.store.room_field(self.number, &too_late_field(event.index))?;
-        let held_back: Option<BTreeSet<EventIndex>> =
-            self.store.room_field(self.number, &held_back_field(event.index))?;
-        let is_backdated = held_back.is_some_and(|it| it.contains(&event.index));
-        Ok(allows(&cited) && too_late != Some(true) && !is_backdated)
+        let backdated = self.store.room_field(self.number, &backdated_field(event.index))?;
+        Ok(allows(&cited) && too_late != Some(true) && backdated != Some(true))
     }
 }
 

@@ -26,13 +26,6 @@ pub(crate) fn outside_field(event: EventIndex) -> String {
     field(OUTSIDE, event)
 }
 
-/// Which old events are [held back](super::backfill::backdated).
-pub(super) const HELD_BACK: &str = "held back";
-
-pub(crate) fn held_back_field(event: EventIndex) -> String {
-    field(HELD_BACK, event)
-}
-
 fn field(name: &str, event: EventIndex) -> String {
     format!("{name} {}", event.0 / EVENTS_PER_RECORD)
 }

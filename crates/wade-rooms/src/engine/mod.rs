@@ -80,7 +80,7 @@ pub(crate) use self::{
     },
     buffer::{Demand, stored_counts},
     copying::Copier,
-    flags::{held_back_field, outside_field},
+    flags::outside_field,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::{

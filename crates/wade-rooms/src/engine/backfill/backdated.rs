@@ -17,9 +17,10 @@ use crate::{
     engine::{
         Engine,
         display::Finding,
-        flags::{Flags, HELD_BACK},
+        flags::Flags,
         saved::{Part, Saved},
     },
+    redactions::backdated_field,
 };
 
 /// Each is looked up when the state changes. What is not listed comes back only by being anchored.
@@ -44,7 +45,7 @@ struct Lists {
 impl Backdated {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let lists = Saved::load(cache, "backdated")?;
-        Ok(Self { held_back: Flags::named(HELD_BACK), lists, checked: None })
+        Ok(Self { held_back: Flags::named("held back"), lists, checked: None })
     }
 }
 
@@ -80,7 +81,11 @@ impl Engine {
         }
         if !self.backdated.held_back.has(&self.buffer.cache, event.index)? {
             self.backdated.held_back.add(&self.buffer.cache, event.index)?;
-            self.owe_notice_of_redaction(event)?;
+            if self.claims_power_to_redact(event)? {
+                let room = self.cache().number;
+                self.buffer.batch.set_room_field(room, &backdated_field(event.index), &true);
+                self.owe_notice_of_redaction(event)?;
+            }
         }
         let (listed, sender) = (&self.backdated.lists.held_back, Slot::member(event.sender()));
         let has_room = match listed.get(&sender) {
@@ -113,7 +118,12 @@ impl Engine {
                 listed.remove(&sender);
             }
         }
-        Ok(self.backdated.held_back.remove(&self.buffer.cache, event.index)? || is_listed)
+        let was_marked = self.backdated.held_back.remove(&self.buffer.cache, event.index)?;
+        if was_marked && event.is_redaction() {
+            let room = self.cache().number;
+            self.buffer.batch.remove_room_field(room, &backdated_field(event.index));
+        }
+        Ok(was_marked || is_listed)
     }
 
     /// Shows the events of those whom the current state no longer shuts out.
