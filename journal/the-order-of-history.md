@@ -22,10 +22,10 @@ Only the last was built.
 
 A row that has a descendant before it is *moved* to just before that descendant, and so in turn are the ancestors that then come too late. The rule
 knows nothing of why an event was late. It needs only the parents that each row lacked when it was written, and 1,024 of those are remembered.
-Rows that are moved before the same one are sorted by depth, so a false depth misplaces an event only among those.
+Rows that are moved before the same one are sorted by depth where the graph leaves a choice, and [the same rule holds among them](bugs/a-false-depth-put-a-late-message-before-its-ancestors.md).
 
 **A row that moves past a user who is scrolling would come twice.** So each move has its stream position, and the token has the position whose order its page had. The next
-page has the latest order unless a row has moved past the token since, and otherwise keeps the token's. After each backfill a page is read again from its start.
+page has the latest order. If a row has moved past the token since, the token notes where and when, and [that row is left out](bugs/a-scroll-passed-a-backlog-that-was-coming.md). After four such notes, or going forwards, it keeps its order instead. After each backfill a page is read again from its start.
 History that is owed to us, and would be fetched unasked within 30 s, is fetched before a scroll begins.
 
 **A token from a sync still divides events by when they came.** Otherwise a client that fills a gap between two syncs would miss a message that
@@ -41,7 +41,15 @@ user's first scroll with the graph, 14 of 500 seeds had an event before its ance
 
 The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
 
+## What a first scroll cannot know
+
+A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page
+is wrong, and nothing in it shows that. So a page [waits where there is a sign](bugs/a-first-scroll-showed-an-old-event-before-it-was-placed.md), but for no more than 2,000 events, since anybody can cite an
+ancient one. A branch that nothing cites is likewise known only once a peer names it, which may be after the scroll.
+
+Nor can a long backlog be told from ancestors that a member makes up, until it ends. Either a member can stop all scrolling for good, or some backlog is passed. We wait for eight minutes.
+
 ## Whether it still stands
 
-Yes. In one of 157 of that test's rooms, which fork all the time and are joined several times, only scrolling showed that a row which the user had
+Yes. In one of 1,000 of that test's rooms, which fork all the time and are joined several times, only scrolling showed that a row which the user had
 passed belonged further back. That user sees each event once, and the next scroll has the right order.

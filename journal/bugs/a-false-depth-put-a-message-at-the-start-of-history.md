@@ -8,4 +8,4 @@
 
 **The tests.** `messages_with_false_depths_keep_their_places_in_history`.
 
-**The cost.** Serving a page reads the parents of each event that it reaches. Rows that must be moved all the same are still sorted by the depths that they claim: a row's sort key may not change between two moves, and a depth that is worked out does as parents arrive.
+**The cost.** Serving a page reads the parents of each event that it reaches. Rows that must be moved all the same [were still sorted](a-false-depth-put-a-late-message-before-its-ancestors.md) by the depths that they claim.

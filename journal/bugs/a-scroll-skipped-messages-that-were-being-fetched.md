@@ -6,7 +6,7 @@
 went on from its token missed them too, since a row that moved in behind the token counted as one that the user had seen.
 
 **The fix.** The room records where its timeline has passed missing events. A page waits there for 5 s, and then ends there with an `end`. The gap
-closes when the message after it is in the graph, or after 20 s, since any member can cite an event that does not exist. What comes later makes the sync `limited`.
+closes when the message after it is in the graph, or after 20 s ([now without progress](a-scroll-passed-a-backlog-that-was-coming.md)), since any member can cite an event that does not exist. What comes later makes the sync `limited`.
 Rows that were added after a backward scroll's last page no longer hold it to the old order.
 
 **The test.** `a_scroll_stops_at_messages_that_the_timeline_has_passed_but_not_for_ever`.

@@ -89,7 +89,7 @@ pub use self::{
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
-        LogEntry, MAX_MODERATORS, MadeUp, Missed, Outgoing, Scroll, Shown, StateAccess, StateIds,
-        View,
+        LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll, Shown, StateAccess,
+        StateIds, View,
     },
 };

@@ -5,7 +5,7 @@ use std::fmt;
 use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
-use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Mark, Result, View};
+use wade_rooms::{Display, HistoryIndex, LogEntry, LogIndex, Mark, Order, Result, View};
 use wade_store::{
     Moment, Store, StreamPosition,
     change_index::{Cursor, MemoryPosition},
@@ -15,6 +15,7 @@ use super::Unsent;
 
 /// Any kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a request has only a few")]
 pub(crate) enum Token {
     /// Just after a commit, in every room, and after some of the changes that are only in memory.
     Stream(Moment, MemoryPosition),
@@ -33,14 +34,16 @@ pub(crate) struct Bookmark {
     pub first_row: LogIndex,
     pub synced_until: LogIndex,
     pub synced_from: LogIndex,
-    pub as_of: StreamPosition,
+    pub order: Order,
+    /// How many empty pages in a row have ended here. Clients give up at a token that stays the same.
+    pub waits: u64,
 }
 
 impl Bookmark {
     /// In a scroll that began at no token, and so leaves nothing out.
-    pub(crate) fn new(at: HistoryIndex, as_of: StreamPosition) -> Self {
+    pub(crate) fn new(at: HistoryIndex, order: Order) -> Self {
         let (first_row, synced_until) = (LogIndex::MIN, LogIndex::MIN);
-        Self { at, first_row, synced_until, synced_from: LogIndex::MAX, as_of }
+        Self { at, first_row, synced_until, synced_from: LogIndex::MAX, order, waits: 0 }
     }
 }
 
@@ -74,6 +77,7 @@ impl Token {
             numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;
         let moment = |position, run| Moment { position: StreamPosition(position), run };
         let row = |number| LogIndex(number).min(LogIndex::MAX);
+        let place = |anchor, rank, at| HistoryIndex { anchor: row(anchor), rank, row: row(at) };
         match (kind, &numbers[..]) {
             ("s", &[position, run]) => {
                 Some(Self::Stream(moment(position, run), MemoryPosition::default()))
@@ -85,14 +89,23 @@ impl Token {
             ("t", &[place, position, run]) => Some(Self::Place(row(place), moment(position, run))),
             (
                 "p",
-                &[anchor, depth, at, first_row, synced_from, as_of, position, run, ref more @ ..],
-            ) if more.len() <= 1 => {
+                &[anchor, rank, at, first_row, synced_from, as_of, position, run, ref more @ ..],
+            ) => {
+                let (mut order, field) =
+                    (Order::new(StreamPosition(as_of)), |n| more.get(n).copied());
+                order.newest = field(2).map_or(order.newest, row);
+                let overtaken = more.get(3..).unwrap_or_default().as_chunks().0;
+                for (entry, &[anchor, rank, at, as_of]) in order.overtaken.iter_mut().zip(overtaken)
+                {
+                    *entry = Some((place(anchor, rank, at), StreamPosition(as_of)));
+                }
                 let bookmark = Bookmark {
-                    at: HistoryIndex { anchor: row(anchor), depth, row: row(at) },
+                    at: place(anchor, rank, at),
                     first_row: row(first_row),
-                    synced_until: row(more.first().copied().unwrap_or(0)),
+                    synced_until: row(field(0).unwrap_or(0)),
                     synced_from: row(synced_from),
-                    as_of: StreamPosition(as_of),
+                    order,
+                    waits: field(1).unwrap_or(0),
                 };
                 Some(Self::Page(bookmark, moment(position, run)))
             }
@@ -177,12 +190,15 @@ impl fmt::Display for Token {
             }
             Self::Depth(depth) => write!(f, "t{depth}--1"),
             Self::Page(
-                Bookmark { at, first_row, synced_until, synced_from, as_of },
+                Bookmark { at, first_row, synced_until, synced_from, order, waits },
                 Moment { position, run },
             ) => {
-                write!(f, "p{}_{}_{}_", at.anchor.0, at.depth, at.row.0)?;
-                write!(f, "{}_{}_{}_{}_{run}", first_row.0, synced_from.0, as_of.0, position.0)?;
-                if synced_until > first_row { write!(f, "_{}", synced_until.0) } else { Ok(()) }
+                let place = |at: HistoryIndex| format!("{}_{}_{}", at.anchor.0, at.rank, at.row.0);
+                write!(f, "p{}_{}_{}_", place(*at), first_row.0, synced_from.0)?;
+                write!(f, "{}_{}_{run}_", order.as_of.0, position.0)?;
+                write!(f, "{}_{waits}_{}", synced_until.0, order.newest.0)?;
+                let mut overtaken = order.overtaken.into_iter().flatten();
+                overtaken.try_for_each(|(at, as_of)| write!(f, "_{}_{}", place(at), as_of.0))
             }
         }
     }

@@ -13,7 +13,9 @@ use wade_graph::{EventHash, EventIndex, Prefix, RoomState};
 use wade_http::{JsonStream, Result};
 use wade_index::{Indexer, Reader};
 use wade_limits::reading::{BACKFILLS, PAGE_EVENTS};
-use wade_rooms::{Display, Error, HistoryIndex, LogEntry, LogIndex, Room, Rooms, Scroll, View};
+use wade_rooms::{
+    Display, Error, HistoryIndex, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+};
 
 use super::{StateWait, no_such_event, not_in_room, require_access};
 use crate::{
@@ -45,20 +47,20 @@ impl Surroundings {
         [before, after]: [usize; 2],
         filter: &RoomEventFilter,
     ) -> Result<Self> {
-        let as_of = viewer.view.store().latest_moment()?.position;
+        let order = Order::new(viewer.view.store().latest_moment()?.position);
         let rows = LogIndex::MIN..viewer.log_end()?;
         let scroll =
-            Scroll { rows, synced_until: LogIndex::MIN, synced_from: LogIndex::MAX, as_of };
+            Scroll { rows, synced_until: LogIndex::MIN, synced_from: LogIndex::MAX, order };
         let side = |range, direction, limit| {
             viewer.scroll(&scroll, range, direction, filter, limit).map(|page| page.entries)
         };
-        let at = viewer.view.history_index(place, as_of)?;
+        let at = viewer.view.history_index(place, order.as_of)?;
         let floor =
             |offset| HistoryIndex::before(LogIndex::floor_of(at.anchor.participation() + offset));
         let before = side(floor(0)..at, Direction::Backward, before)?;
         let after = side(at.next()..floor(1), Direction::Forward, after)?;
         let [start, last] = [&before, &after].map(|side| side.last().map_or(at, |&(it, _)| it));
-        let [start, end] = [start, last.next()].map(|at| Bookmark::new(at, as_of));
+        let [start, end] = [start, last.next()].map(|at| Bookmark::new(at, order));
         let [before, after] = [before, after].map(|side| side.into_iter().map(|it| it.1).collect());
         Ok(Self { before, after, start, end })
     }

@@ -12,8 +12,10 @@ use wade_federation::{Backfill, Remote};
 use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
-use wade_rooms::{Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Room, Rooms, Scroll, View};
-use wade_store::{Moment, Store, StreamPosition};
+use wade_rooms::{
+    Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+};
+use wade_store::{Moment, Store};
 
 use super::{StateWait, no_such_event, not_in_room};
 use crate::{
@@ -92,14 +94,14 @@ pub(crate) async fn messages(
     };
     let (pager, first) = (Arc::new(pager), near_end(&range, direction));
 
-    let (page, as_of) = match direction {
+    let (page, order) = match direction {
         Direction::Forward => pager.page_forward(&remote, range).await?,
         Direction::Backward => pager.page_back_to_open_gap(&remote, range).await?,
     };
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, as_of, now)
+        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, order, now)
     };
     Ok(stream(store.read(render).await?))
 }
@@ -120,6 +122,8 @@ struct Pager {
     rows: Range<LogIndex>,
     synced_until: LogIndex,
     synced_from: LogIndex,
+    /// As in [`Order`].
+    newest: LogIndex,
     /// Where the page before ended.
     resumes: Option<Bookmark>,
 }
@@ -164,16 +168,19 @@ impl Pager {
         let resumes = if let Some(Token::Page(bookmark, _)) = from { Some(bookmark) } else { None };
         // A row that comes while this page waits may be moved into it.
         let rows = first_row..if viewer.is_joined() { LogIndex::MAX } else { reach };
-        let pager = Self { room, viewer, request, rows, synced_until, synced_from, resumes };
-        Ok((pager, start..end.min(HistoryIndex::before(reach))))
+        let end = end.min(HistoryIndex::before(reach));
+        let newest = row_before(end);
+        let pager =
+            Self { room, viewer, request, rows, synced_until, synced_from, newest, resumes };
+        Ok((pager, start..end))
     }
 
-    /// The latest moment whose order this page can have.
-    async fn order(&self) -> Result<StreamPosition> {
-        let (resumes, direction) = (self.resumes, self.request.dir);
+    /// The latest order that this page can have.
+    async fn order(&self) -> Result<Order> {
+        let (resumes, direction, newest) = (self.resumes, self.request.dir, self.newest);
         let read = self.room.read(move |view| match resumes {
-            Some(Bookmark { at, as_of, .. }) => view.order_from(at, direction, as_of),
-            None => Ok(view.store().latest_moment()?.position),
+            Some(Bookmark { at, order, .. }) => view.order_from(at, direction, order),
+            None => Ok(Order { newest, ..Order::new(view.store().latest_moment()?.position) }),
         });
         Ok(read.await?)
     }
@@ -186,13 +193,13 @@ impl Pager {
     async fn page(
         self: &Arc<Self>,
         range: Range<HistoryIndex>,
-        as_of: StreamPosition,
+        order: Order,
         limit: usize,
     ) -> Result<HistoryPage> {
         let pager = self.clone();
         let read = self.room.read(move |_| {
             let Self { ref viewer, ref request, ref rows, synced_until, synced_from, .. } = *pager;
-            let scroll = Scroll { rows: rows.clone(), synced_until, synced_from, as_of };
+            let scroll = Scroll { rows: rows.clone(), synced_until, synced_from, order };
             viewer.scroll(&scroll, range, request.dir, &request.filter, limit)
         });
         Ok(read.await?)
@@ -204,18 +211,18 @@ impl Pager {
         self: &Arc<Self>,
         remote: &Remote,
         range: Range<HistoryIndex>,
-    ) -> Result<(HistoryPage, StreamPosition)> {
+    ) -> Result<(HistoryPage, Order)> {
         // The range of a token from a sync has all history, of which only the later rows are wanted.
         let mut passed = self.rows.start.participation().max(FIRST_PARTICIPATION);
         let began = Instant::now();
         loop {
             let ahead = range.clone();
             let absence = self.room.read(move |view| next_absence(view, passed, &ahead)).await?;
-            let (as_of, end) = (self.order().await?, absence.map_or(range.end, edge_of));
+            let (order, end) = (self.order().await?, absence.map_or(range.end, edge_of));
             let HistoryPage { entries, rest } =
-                self.page(range.start..end, as_of, self.limit()).await?;
+                self.page(range.start..end, order, self.limit()).await?;
             let Some(participation) = absence else {
-                return Ok((HistoryPage { entries, rest }, as_of));
+                return Ok((HistoryPage { entries, rest }, order));
             };
             if entries.is_empty() && rest.is_none() {
                 match remote.backfill(&self.room, participation).await? {
@@ -228,7 +235,7 @@ impl Pager {
                 }
             }
             let rest = Some(rest.map_or(end, |rest| rest.start)..range.end);
-            return Ok((HistoryPage { entries, rest }, as_of));
+            return Ok((HistoryPage { entries, rest }, order));
         }
     }
 
@@ -237,23 +244,23 @@ impl Pager {
         self: &Arc<Self>,
         remote: &Remote,
         range: Range<HistoryIndex>,
-    ) -> Result<(HistoryPage, StreamPosition)> {
+    ) -> Result<(HistoryPage, Order)> {
         let open_gap = async || {
             let range = range.clone();
             self.room.read(move |view| view.open_gap(&range)).await
         };
         let (deadline, mut gap) = (Instant::now() + WAIT_AT_OPEN_GAP, open_gap().await?);
         loop {
-            let (mut as_of, start) = (self.order().await?, gap.unwrap_or(range.start));
-            let page = self.page_back(remote, start..range.end, &mut as_of).await?;
-            let Some(at) = gap else { return Ok((page, as_of)) };
+            let (mut order, start) = (self.order().await?, gap.unwrap_or(range.start));
+            let page = self.page_back(remote, start..range.end, &mut order).await?;
+            let Some(at) = gap else { return Ok((page, order)) };
             while page.rest.is_none() && gap == Some(at) && Instant::now() < deadline {
                 time::sleep(LOOK_AGAIN).await;
                 gap = open_gap().await?;
             }
             if gap == Some(at) {
                 let rest = range.start..page.rest.map_or(at, |rest| rest.end);
-                return Ok((HistoryPage { entries: page.entries, rest: Some(rest) }, as_of));
+                return Ok((HistoryPage { entries: page.entries, rest: Some(rest) }, order));
             }
         }
     }
@@ -263,35 +270,38 @@ impl Pager {
         self: &Arc<Self>,
         remote: &Remote,
         range: Range<HistoryIndex>,
-        as_of: &mut StreamPosition,
+        order: &mut Order,
     ) -> Result<HistoryPage> {
         let (mut rest, mut entries) = (range.clone(), Vec::new());
         let (mut backfills, mut passed_gaps_from) = (0, u32::MAX);
         while !rest.is_empty() {
-            let participation = participation_before(rest.end);
+            let participation = row_before(rest.end).participation();
             let gap = self.room.read(move |view| view.gap(participation)).await?;
             let gap =
                 gap.filter(|gap| participation < passed_gaps_from && gap.oldest > self.rows.start);
             let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let floor = HistoryIndex::before(floor).clamp(rest.start, rest.end);
-            let page = self.page(floor..rest.end, *as_of, self.limit() - entries.len()).await?;
+            let page = self.page(floor..rest.end, *order, self.limit() - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
             let is_full = page.rest.is_some() || entries.len() == self.limit();
-            let is_owed = self.room.status().to_backfill.contains(&participation);
-            let passed = gap.as_ref().and_then(|gap| {
-                let unplaced = first_unplaced(&entries, gap, participation).filter(|_| is_owed);
-                unplaced.into_iter().chain(passes_frontier(&entries, gap, participation)).min()
-            });
+            let cut_off =
+                gap.as_ref().and_then(|gap| passes_frontier(&entries, gap, participation));
+            let (page, first_row) = (entries.clone(), self.rows.start);
+            let unplaced =
+                self.room.read(move |view| view.first_unplaced(&page, first_row)).await?;
             let needs_more =
-                gap.is_some() && if is_full { passed.is_some() } else { !rest.is_empty() };
-            if !needs_more && !is_full {
+                gap.is_some() && if is_full { cut_off.is_some() } else { !rest.is_empty() };
+            let Some(to_fill) = needs_more.then_some(participation).or(unplaced.map(|it| it.1))
+            else {
+                if is_full {
+                    break;
+                }
                 continue;
-            } else if !needs_more {
-                break;
-            } else if backfills == MAX_BACKFILLS {
+            };
+            if backfills == MAX_BACKFILLS {
                 // What is still coming may descend from the rest of the page.
-                if let Some(first) = passed {
+                if let Some(first) = cut_off.into_iter().chain(unplaced.map(|it| it.0)).min() {
                     rest.end = entries[first].0.next();
                     entries.truncate(first);
                 }
@@ -299,10 +309,10 @@ impl Pager {
             }
             backfills += 1;
             let asked = Instant::now();
-            match remote.backfill(&self.room, participation).await? {
+            match remote.backfill(&self.room, to_fill).await? {
                 // What has come may show that some of the entries belong further back.
                 Backfill::Grown => {
-                    (rest, entries, *as_of) = (range.clone(), Vec::new(), self.order().await?);
+                    (rest, entries, *order) = (range.clone(), Vec::new(), self.order().await?);
                 }
                 // The next request tries again, and only then passes over the gap.
                 _ if is_full || !entries.is_empty() => break,
@@ -321,7 +331,7 @@ impl Pager {
         &self,
         start: Token,
         page: HistoryPage,
-        as_of: StreamPosition,
+        order: Order,
         now: Moment,
     ) -> Result<Messages> {
         let (viewer, direction) = (&self.viewer, self.request.dir);
@@ -331,41 +341,30 @@ impl Pager {
         };
         let end =
             page.rest.map(|rest| near_end(&rest, direction)).or(page.entries.last().map(past));
+        let waited = self.resumes.filter(|it| Some(it.at) == end);
+        let waits = waited.map_or(0, |it| it.waits.wrapping_add(1));
         let entries = Vec::from_iter(page.entries.into_iter().map(|(_, entry)| entry));
         let is_lazy = !self.request.filter.lazy_load_options.is_disabled();
         let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
         let events = entries.into_iter().map(|entry| entry.event);
         Ok(Messages {
             start,
-            end: end.map(|at| Token::Page(self.bookmark(at, as_of), now)),
+            end: end.map(|at| Token::Page(Bookmark { waits, ..self.bookmark(at, order) }, now)),
             chunk: viewer.present_bundled(events, Context::Alone)?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
         })
     }
 
     /// It keeps what `from` has left out, and not what `to` has: the next request may have another.
-    fn bookmark(&self, at: HistoryIndex, as_of: StreamPosition) -> Bookmark {
+    fn bookmark(&self, at: HistoryIndex, order: Order) -> Bookmark {
         let Self { ref rows, synced_until, synced_from, .. } = *self;
         match self.request.dir {
             Direction::Forward => {
-                Bookmark { first_row: rows.start, synced_until, ..Bookmark::new(at, as_of) }
+                Bookmark { first_row: rows.start, synced_until, ..Bookmark::new(at, order) }
             }
-            Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, as_of) },
+            Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, order) },
         }
     }
-}
-
-/// The first of the `entries` that is history which came by itself, and that backfill has yet to reach.
-/// It may belong much further back. That is waited for only as far as we fetch unasked.
-fn first_unplaced(
-    entries: &[(HistoryIndex, LogEntry)],
-    gap: &Gap,
-    participation: u32,
-) -> Option<usize> {
-    entries.iter().position(|(at, entry)| {
-        *at < HistoryIndex::of(LogIndex::start_of(participation))
-            && gap.frontier.iter().any(|id| id == entry.event.id())
-    })
 }
 
 /// The first of the `entries`, newest first, beyond one whose parent is in the frontier, if they go on
@@ -402,8 +401,8 @@ fn next_absence(
     Ok(None)
 }
 
-/// The participation of what comes just before `end`.
-fn participation_before(end: HistoryIndex) -> u32 {
+/// The anchor of what comes just before `end`.
+fn row_before(end: HistoryIndex) -> LogIndex {
     let is_within_anchor = end > HistoryIndex::before(end.anchor);
-    if is_within_anchor { end.anchor } else { end.anchor.previous() }.participation()
+    if is_within_anchor { end.anchor } else { end.anchor.previous() }
 }

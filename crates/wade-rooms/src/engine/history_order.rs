@@ -5,13 +5,16 @@
 //! branch after its ancestors. Such a row is *moved* to just before that descendant, and so in turn are
 //! the ancestors that then come too late (journal/the-order-of-history.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+};
 
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Pdu};
 use wade_store::{
     Batch, StreamPosition,
-    rooms::{HistoryIndex, LogIndex},
+    rooms::{HistoryIndex, LogIndex, LogRow},
 };
 
 use super::{
@@ -24,21 +27,31 @@ use crate::{Result, cache::ReadCache};
 const MOST_AWAITED: usize = 1024;
 
 pub(crate) struct HistoryOrder {
-    /// Events that have no row yet, each with the row that it must come before.
-    awaited: Saved<Awaited>,
-    /// Events that must come before a row, and have not been looked at. The earliest row goes first, so
+    /// Events that have no row yet, each with the place that it must come before.
+    awaited: Saved<AwaitedPlaces>,
+    /// Events that must come before a place, and have not been looked at. The earliest goes first, so
     /// that an event with several such descendants moves only once.
+    unchecked: Saved<BTreeSet<(HistoryIndex, EventHash)>>,
+    /// The places of the rows that were moved since the last commit.
+    uncommitted: BTreeMap<LogIndex, HistoryIndex>,
+    earlier: Earlier,
+}
+
+/// The records of an earlier build, which has rows for places. They are taken over and left empty.
+struct Earlier {
+    awaited: Saved<Awaited>,
     unchecked: Saved<BTreeSet<(LogIndex, EventHash)>>,
-    /// The anchors of the rows that were moved since the last commit.
-    uncommitted: BTreeMap<LogIndex, LogIndex>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Awaited(BTreeMap<EventHash, LogIndex>);
 
-impl Awaited {
-    fn add(&mut self, event: EventHash, anchor: LogIndex) {
-        self.0.entry(event).and_modify(|known| *known = anchor.min(*known)).or_insert(anchor);
+#[derive(Default, Serialize, Deserialize)]
+struct AwaitedPlaces(BTreeMap<EventHash, HistoryIndex>);
+
+impl AwaitedPlaces {
+    fn add(&mut self, event: EventHash, before: HistoryIndex) {
+        self.0.entry(event).and_modify(|known| *known = before.min(*known)).or_insert(before);
         if self.0.len() > MOST_AWAITED {
             let mut by_age = Vec::from_iter(self.0.iter().map(|(&event, &row)| (row, event)));
             by_age.sort_unstable();
@@ -49,11 +62,18 @@ impl Awaited {
 
 impl HistoryOrder {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self {
+        let mut earlier = Earlier {
             awaited: Saved::load(cache, "awaited ancestors")?,
             unchecked: Saved::load(cache, "unchecked ancestors")?,
-            uncommitted: BTreeMap::new(),
-        })
+        };
+        let mut unchecked: Saved<BTreeSet<_>> = Saved::load(cache, "unchecked places")?;
+        if !earlier.awaited.0.is_empty() || !earlier.unchecked.is_empty() {
+            let awaited = take(&mut earlier.awaited.0).into_iter().map(|(event, row)| (row, event));
+            let rows = awaited.chain(take(&mut *earlier.unchecked));
+            unchecked.extend(rows.map(|(row, event)| (HistoryIndex::of(row), event)));
+        }
+        let awaited = Saved::load(cache, "awaited places")?;
+        Ok(Self { awaited, unchecked, uncommitted: BTreeMap::new(), earlier })
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -65,10 +85,10 @@ impl HistoryOrder {
         self.unchecked.clear();
     }
 
-    /// The parents of `child` may lack rows, or have later ones than `anchor`.
-    pub(crate) fn put_parents_before(&mut self, child: &Pdu, anchor: LogIndex) {
+    /// The parents of `child` may lack rows, or come after its `place`.
+    pub(crate) fn put_parents_before(&mut self, child: &Pdu, place: HistoryIndex) {
         let parents = child.prev_events().iter().filter_map(|id| EventHash::of(id));
-        self.unchecked.extend(parents.map(|parent| (anchor, parent)));
+        self.unchecked.extend(parents.map(|parent| (place, parent)));
     }
 }
 
@@ -76,6 +96,8 @@ impl Part for HistoryOrder {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.awaited.save(cache, batch);
         self.unchecked.save(cache, batch);
+        self.earlier.awaited.save(cache, batch);
+        self.earlier.unchecked.save(cache, batch);
         self.uncommitted.clear();
     }
 }
@@ -84,13 +106,13 @@ impl Engine {
     /// `event` is now shown by a new row. That goes before its descendants, which came no earlier than
     /// the row that it `replaces`.
     pub(crate) fn order_new_row(&mut self, event: &Pdu, replaces: Option<LogIndex>) -> Result<()> {
-        let mut anchor = replaces.map(|row| self.anchor_of(row)).transpose()?;
+        let mut before = replaces.map(|row| self.place_of(row)).transpose()?;
         if self.history_order.awaited.0.contains_key(&event.hash()) {
-            anchor =
-                self.history_order.awaited.0.remove(&event.hash()).into_iter().chain(anchor).min();
+            before =
+                self.history_order.awaited.0.remove(&event.hash()).into_iter().chain(before).min();
         }
-        if let Some(anchor) = anchor {
-            self.history_order.unchecked.insert((anchor, event.hash()));
+        if let Some(before) = before {
+            self.history_order.unchecked.insert((before, event.hash()));
         }
         Ok(())
     }
@@ -99,36 +121,87 @@ impl Engine {
     pub(crate) fn move_rows(&mut self, mut most: usize) -> Result<()> {
         while most > 0
             && self.history_order.has_work()
-            && let Some((anchor, hash)) = self.history_order.unchecked.pop_first()
+            && let Some((before, hash)) = self.history_order.unchecked.pop_first()
         {
-            let index = self.buffer.find_hash(hash)?;
-            let Some(row) = index.map(|index| self.row_of(index)).transpose()?.flatten() else {
-                self.history_order.awaited.add(hash, anchor);
+            let Some(row) = self.row_by_hash(hash)? else {
+                self.history_order.awaited.add(hash, before);
                 continue;
             };
-            let is_late = row.log_index > anchor && row.log_index >= self.horizon.shown_from;
-            if is_late && self.anchor_of(row.log_index)? > anchor {
-                self.move_row(&*self.buffer.event(row.event)?, row.log_index, anchor);
+            if row.log_index >= before.anchor.max(self.horizon.shown_from)
+                && self.place_of(row.log_index)? > before.preceded_by(row.log_index)
+            {
+                let event = self.buffer.event(row.event)?;
+                let parents = self.places_of_parents(&event)?;
+                self.move_row(&event, row.log_index, &parents, before);
                 most -= 1;
             }
         }
         Ok(())
     }
 
-    fn move_row(&mut self, event: &Event, row: LogIndex, anchor: LogIndex) {
-        let (room, to) = (self.cache().number, HistoryIndex { anchor, depth: event.depth(), row });
-        self.buffer.batch.move_row(room, to);
-        self.history_order.uncommitted.insert(row, anchor);
-        self.history_order.put_parents_before(event, anchor);
+    /// Moves the `row` of `event` to before the first of `later` that all its parents precede. It cannot
+    /// descend from that one, and takes no other row along.
+    pub(crate) fn move_ahead_of(
+        &mut self,
+        event: &Event,
+        row: LogIndex,
+        later: &[LogIndex],
+    ) -> Result<()> {
+        let parents = self.places_of_parents(event)?;
+        let mut first = self.place_of(row)?;
+        for &other in later {
+            let place = self.place_of(other)?;
+            let before = place.preceded_by(row);
+            if parents.iter().all(|parent| parent.is_some_and(|parent| parent < before)) {
+                first = first.min(place);
+            }
+        }
+        if first.row != row {
+            self.move_row(event, row, &parents, first);
+        }
+        Ok(())
     }
 
-    /// The row that `row` was moved to, or else itself.
-    fn anchor_of(&self, row: LogIndex) -> Result<LogIndex> {
-        if let Some(&anchor) = self.history_order.uncommitted.get(&row) {
-            return Ok(anchor);
+    /// Its depth only says where the row goes among those that neither precede nor follow it in the graph.
+    fn move_row(
+        &mut self,
+        event: &Event,
+        row: LogIndex,
+        parents: &[Option<HistoryIndex>],
+        before: HistoryIndex,
+    ) {
+        let beside = parents.iter().flatten().filter(|parent| parent.anchor == before.anchor);
+        let after_parents = beside.filter(|&&it| it < before).map(|it| it.followed_by(row));
+        let by_depth = HistoryIndex::by_depth(before.anchor, event.depth(), row);
+        let to = after_parents.fold(by_depth, Ord::max).min(before.preceded_by(row));
+        self.buffer.batch.move_row(self.buffer.cache.number, to);
+        self.history_order.uncommitted.insert(row, to);
+        // Or a backlog that is moved as it comes would always leave work behind.
+        if parents.iter().any(|parent| parent.is_none_or(|parent| parent > to)) {
+            self.history_order.put_parents_before(event, to);
+        }
+    }
+
+    fn row_by_hash(&mut self, hash: EventHash) -> Result<Option<LogRow>> {
+        let index = self.buffer.find_hash(hash)?;
+        Ok(index.map(|index| self.row_of(index)).transpose()?.flatten())
+    }
+
+    /// `None` for each that has no row.
+    fn places_of_parents(&mut self, event: &Pdu) -> Result<Vec<Option<HistoryIndex>>> {
+        let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
+        let place =
+            |hash| self.row_by_hash(hash)?.map(|it| self.place_of(it.log_index)).transpose();
+        parents.map(place).collect()
+    }
+
+    /// Where `row` is in the order of `/messages`.
+    fn place_of(&self, row: LogIndex) -> Result<HistoryIndex> {
+        if let Some(&place) = self.history_order.uncommitted.get(&row) {
+            return Ok(place);
         }
         let ReadCache { store, number, .. } = self.cache();
         let moved = store.moved_from(*number, row..row.next(), StreamPosition(u64::MAX))?.pop();
-        Ok(moved.map_or(row, |moved| moved.anchor))
+        Ok(moved.unwrap_or(HistoryIndex::of(row)))
     }
 }

@@ -1,8 +1,15 @@
 //! `/messages` has no event before its ancestors, however we came and went and whatever came late.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
-use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 use wade_graph::{Body, RoomVersion, Verified};
@@ -11,9 +18,10 @@ use super::{
     cases::{Case, for_seeds},
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
+    returns::under_full_state,
     server::Server,
 };
-use crate::{Arrival, Display, History, HistoryIndex, LogIndex, Scroll};
+use crate::{Arrival, Display, History, HistoryIndex, LogIndex, Order, Scroll};
 
 const SENDERS: [&str; 3] = [FOUNDER, "@bea:north", "@dov:south"];
 
@@ -45,26 +53,32 @@ fn so_it_is_whatever_the_forks_and_the_clocks() {
     });
 }
 
+fn first_scroll_is_in_order(seed: u64) -> bool {
+    let case = &Case::chosen(seed, &[]);
+    let (mut server, model) = comes_and_goes(case, Talk::WithWrongClocks);
+    let shown = scroll_back(&mut server, &model, &mut case.rng());
+    shown.iter().enumerate().all(|(place, id)| {
+        model[id].event.prev_events().iter().all(|parent| !shown[place..].contains(parent))
+    })
+}
+
+#[test]
+fn so_it_is_on_the_first_scroll() {
+    (0..200).for_each(|seed| assert!(first_scroll_is_in_order(seed), "seed {seed}"));
+}
+
+/// In one room of a thousand, backfill comes upon a branch when it is past the fork already.
 #[test]
 #[should_panic(expected = "known issue: a first scroll has an event before its ancestor")]
-fn so_it_is_on_the_first_scroll() {
-    let is_in_order = |seed| {
-        let case = &Case::chosen(seed, &[]);
-        let (mut server, model) = comes_and_goes(case, Talk::WithWrongClocks);
-        let shown = scroll_back(&mut server, &model, &mut case.rng());
-        shown.iter().enumerate().all(|(place, id)| {
-            model[id].event.prev_events().iter().all(|parent| !shown[place..].contains(parent))
-        })
-    };
-
+fn even_if_a_branch_is_found_after_its_ancestors() {
     assert!(
-        (0..200).all(is_in_order),
+        (500..5000).all(first_scroll_is_in_order),
         "known issue: a first scroll has an event before its ancestor"
     );
 }
 
 #[test]
-fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others() {
+fn a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -83,11 +97,15 @@ fn a_user_who_is_scrolling_keeps_their_order_while_a_late_message_moves_others()
 
     server.offer(model[&second].event.clone(), Arrival::Fetched).unwrap();
 
-    begun.as_of = server.view().order_from(after_one, Direction::Backward, begun.as_of).unwrap();
-    let (before, after) = ([&third, &fourth, &first], [&first, &second, &third, &fourth]);
+    begun.order = server.view().order_from(after_one, Direction::Backward, begun.order).unwrap();
+    begun.rows.end = LogIndex::MAX;
+    let rest = HistoryIndex::before(LogIndex::MIN)..after_one;
+    let rest = read_within(&server, &begun, rest, Direction::Backward);
+    assert!(rest.starts_with(&[&fourth, &third, &second].map(Clone::clone)));
+    assert!(!rest.contains(&first), "it was on the first page");
+    let after = [&first, &second, &third, &fourth];
     let last =
         |scroll, count| read(&server, scroll, Direction::Backward).into_iter().take(count).rev();
-    assert_eq!(Vec::from_iter(last(begun, 3)), before.map(Clone::clone));
     assert_eq!(Vec::from_iter(last(everything(&server), 4)), after.map(Clone::clone));
 }
 
@@ -101,14 +119,16 @@ fn a_row_that_moves_on_beyond_a_users_token_does_not_hold_them_to_an_old_order()
     let (view, row) = (server.view(), |nth| LogIndex(LogIndex::start_of(1).0 + nth));
     let move_to = |anchor| {
         let mut batch = wade_store::Batch::default();
-        batch.move_row(view.number(), HistoryIndex { anchor, depth: 1, row: row(5) });
+        batch.move_row(view.number(), HistoryIndex { anchor, rank: 1, row: row(5) });
         view.store().commit_blocking(batch).unwrap()
     };
 
     let (first, second) = (move_to(row(2)), move_to(row(1)));
 
-    let order_at = |at| view.order_from(HistoryIndex::before(at), Direction::Backward, first);
-    assert_eq!([order_at(row(4)).unwrap(), order_at(row(2)).unwrap()], [second, first]);
+    let order_at =
+        |at| view.order_from(HistoryIndex::before(at), Direction::Backward, Order::new(first));
+    assert_eq!(order_at(row(4)).unwrap(), Order::new(second));
+    assert_eq!(order_at(row(2)).unwrap().overtaken[0], Some((HistoryIndex::before(row(2)), first)));
 }
 
 #[test]
@@ -128,6 +148,49 @@ fn a_branch_that_turns_up_after_its_ancestors_were_fetched_comes_after_them() {
     server.resync(&model);
 
     assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
+}
+
+#[test]
+fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
+    let (mut server, mut model, _) = under_full_state();
+    let parent = model.add(message(FOUNDER, "First"));
+    let lie = model.add_at_depth(message(MALLORY, "Second"), 1);
+    let bridge = model.add_at_depth(message(FOUNDER, "Third"), 100);
+    server.push(&model, &bridge);
+    server.supply_state(&model, &bridge);
+
+    [&parent, &lie].into_iter().for_each(|id| server.push(&model, id));
+
+    let history = read(&server, everything(&server), Direction::Forward);
+    assert!(history.ends_with(&[parent, lie, bridge]));
+}
+
+#[test]
+fn late_events_find_their_places_whatever_their_depths() {
+    for_seeds(100, |case| {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let (start, rng) = (model.order.len(), &mut case.rng());
+        for _ in 0..25 {
+            let depth = *[0, 0, 1, 20, 21, 22, 1000].choose(rng).unwrap();
+            model.add_at_depth(message([FOUNDER, MALLORY].choose(rng).unwrap(), "Hello"), depth);
+        }
+        let mut late = model.order[start..].to_vec();
+        late.shuffle(rng);
+        for id in &late {
+            server.push(&model, id);
+            match rng.random_range(0..8) {
+                0..3 => server.supply_state(&model, id),
+                3 => server.wait_for(Duration::from_secs(5)),
+                4 => server.restart(),
+                _ => {}
+            }
+        }
+        server.resync(&model);
+
+        assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
+    });
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -156,7 +219,7 @@ fn comes_and_goes(case: &Case, manner: Talk) -> (Server, Model) {
         match rng.random_range(0..20) {
             0..7 => talk(&mut model, rng, start, manner),
             7..11 => server.push(&model, recent.choose(rng).unwrap()),
-            11 => server.wait_for(std::time::Duration::from_secs(5)),
+            11 => server.wait_for(Duration::from_secs(5)),
             12 => {
                 if let Some(&id) = Vec::from_iter(status.missing.keys()).choose(rng) {
                     server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
@@ -200,7 +263,7 @@ fn comes_and_goes(case: &Case, manner: Talk) -> (Server, Model) {
 /// The server signs a leave by itself when one is undone.
 fn adopt_own_events(server: &Server, model: &mut Model) {
     let rows = LogIndex::MIN..LogIndex::MAX;
-    let latest = server.view().log(rows, Direction::Backward, Display::Hidden, 5).unwrap();
+    let latest = server.view().log(rows, Direction::Backward, Display::Hidden, 500).unwrap();
     for entry in latest.into_iter().rev() {
         model.adopt(Verified::from_storage(entry.event.pdu.clone(), Body::Intact));
     }
@@ -263,8 +326,15 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
             let gap = server.view().gap(participation).unwrap();
             let floor = gap.map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let start = HistoryIndex::before(floor);
-            scroll.as_of =
-                server.view().order_from(end, Direction::Backward, scroll.as_of).unwrap();
+            scroll.order =
+                server.view().order_from(end, Direction::Backward, scroll.order).unwrap();
+            let page =
+                server.view().history(&scroll, start..end, Direction::Backward, 1000).unwrap();
+            let unplaced = server.view().first_unplaced(&page.entries, LogIndex::MIN).unwrap();
+            if let Some((_, participation)) = unplaced {
+                backfill(server, model, participation, rng);
+                continue;
+            }
             seen.extend(read_within(server, &scroll, start..end, Direction::Backward));
             end = start;
             if !backfill(server, model, participation, rng) {
@@ -278,7 +348,12 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
 
 pub(super) fn everything(server: &Server) -> Scroll {
     let (as_of, end) = (server.view().store().position(), server.engine.status().log_end);
-    Scroll { rows: LogIndex::MIN..end, synced_until: LogIndex::MIN, synced_from: end, as_of }
+    Scroll {
+        rows: LogIndex::MIN..end,
+        synced_until: LogIndex::MIN,
+        synced_from: end,
+        order: Order::new(as_of),
+    }
 }
 
 pub(super) fn read(server: &Server, scroll: Scroll, direction: Direction) -> Vec<OwnedEventId> {

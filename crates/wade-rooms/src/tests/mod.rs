@@ -29,6 +29,7 @@ mod later_servers;
 mod long_gaps;
 mod merging;
 mod model;
+mod open_gaps;
 mod oracle;
 mod other_rooms;
 mod outlived_heads;

@@ -24,8 +24,24 @@ pub struct Scroll {
     pub synced_until: LogIndex,
     /// From this row on, the live ones are left out: the user has them from a sync.
     pub synced_from: LogIndex,
-    /// Later moves are ignored. See [`View::order_from`].
+    pub order: Order,
+}
+
+/// The order of history as one user has it. See [`View::order_from`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Later moves are ignored.
     pub as_of: StreamPosition,
+    /// The last row that a scroll backwards has passed.
+    pub newest: LogIndex,
+    /// Where it stood, and in what order, each time that rows moved past it. It has had those rows.
+    pub overtaken: [Option<(HistoryIndex, StreamPosition)>; 4],
+}
+
+impl Order {
+    pub fn new(as_of: StreamPosition) -> Self {
+        Self { as_of, newest: LogIndex::MAX, overtaken: [None; _] }
+    }
 }
 
 pub struct HistoryPage {
@@ -47,7 +63,7 @@ impl View {
         direction: Direction,
         limit: usize,
     ) -> Result<HistoryPage> {
-        let (store, room, as_of) = (self.store(), self.number(), scroll.as_of);
+        let (store, room, as_of) = (self.store(), self.number(), scroll.order.as_of);
         let rows = scroll.rows.start.max(self.status.horizon.shown_from)..scroll.rows.end;
         let in_log = rows.start.max(range.start.anchor)..rows.end.min(range.end.anchor);
         let in_log = store.log(room, in_log, direction, Display::Quiet, limit)?;
@@ -74,6 +90,7 @@ impl View {
                 Some(row) => {
                     Some(row).filter(|row| moved_out.binary_search(&row.log_index).is_err())
                 }
+                None if self.has_passed(scroll.order, index.row)? => None,
                 None => store.log_row(room, index.row)?.filter(|row| scroll.shows(row)),
             };
             let Some(row) = row else { continue };
@@ -87,19 +104,71 @@ impl View {
         Ok(HistoryPage { entries: entries.collect::<Result<_>>()?, rest })
     }
 
-    /// The order in which a user goes on who has come to `at` in the order `as_of`. It is the latest,
-    /// unless a row has moved past them since, which they would then see twice or not at all.
+    /// The order in which a user goes on who has come to `at`. It is the latest, even if rows have moved
+    /// past them since. Whoever goes backwards has had those, and they are left out from now on. Whoever
+    /// goes forwards would miss them, and so keeps their order, as does one whom that befalls too often.
     pub fn order_from(
         &self,
         at: HistoryIndex,
         direction: Direction,
-        as_of: StreamPosition,
-    ) -> Result<StreamPosition> {
-        let now = self.store().latest_moment()?.position;
+        mut order: Order,
+    ) -> Result<Order> {
+        let (now, as_of) = (self.store().latest_moment()?.position, order.as_of);
         // Whoever goes backwards has not seen the rows that were added behind them.
         let end = self.mark(as_of)?.filter(|_| direction == Direction::Backward);
         let end = end.map_or(LogIndex::MAX, |mark| mark.log_end);
-        Ok(if self.store().has_moved_past(self.number(), at, end, as_of)? { as_of } else { now })
+        if now > as_of && self.store().has_moved_past(self.number(), at, end, as_of)? {
+            let entry = order.overtaken.iter_mut().find(|it| it.is_none_or(|(then, _)| then == at));
+            let Some(entry) = entry.filter(|_| direction == Direction::Backward) else {
+                return Ok(order);
+            };
+            entry.get_or_insert((at, as_of));
+        }
+        Ok(Order { as_of: now, ..order })
+    }
+
+    /// Whether a scroll has passed `row` at a place from which it has since been moved.
+    fn has_passed(&self, order: Order, row: LogIndex) -> Result<bool> {
+        for (at, as_of) in order.overtaken.into_iter().flatten() {
+            if self.mark(as_of)?.is_some_and(|mark| row < mark.log_end)
+                && (at..=HistoryIndex::of(order.newest)).contains(&self.history_index(row, as_of)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The first of the `entries` that backfill has yet to reach, and in the gap before which participation.
+    /// However it came, it may belong much further back. History before `first_row` is not wanted.
+    pub fn first_unplaced(
+        &self,
+        entries: &[(HistoryIndex, LogEntry)],
+        first_row: LogIndex,
+    ) -> Result<Option<(usize, u32)>> {
+        let mut found = Vec::new();
+        for participation in 1..=self.status.log_end.participation() {
+            // Anybody can cite an ancient event, so a page waits only for as much as we fetch unasked.
+            let gap =
+                self.gap(participation)?.filter(|gap| gap.is_shallow() && gap.oldest > first_row);
+            let Some(gap) = gap else { continue };
+            let oldest = self.store().log_row(self.number(), gap.oldest)?;
+            let reached = oldest.map(|row| self.event(row.event)).transpose()?.map(|it| it.depth());
+            for (nth, (at, entry)) in entries.iter().enumerate() {
+                let LogEntry { log_index: row, event, .. } = entry;
+                // Depth is only a claim, so it is no reason to wait for one that follows our join.
+                let is_history = *row < LogIndex::start_of(row.participation());
+                let may_be_deeper_down = *row > LogIndex::start_of(participation)
+                    && Some(event.depth()) < reached
+                    && (is_history || self.meta(event.index)?.below_join);
+                let is_next = gap.frontier.iter().any(|id| id == event.id());
+                if at.anchor >= gap.oldest && (may_be_deeper_down || is_next) {
+                    found.push((nth, participation));
+                    break;
+                }
+            }
+        }
+        Ok(found.into_iter().min())
     }
 
     /// The last place in `range` before which events are missing that are still being fetched.

@@ -40,7 +40,7 @@ pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
-    history::{HistoryPage, Scroll},
+    history::{HistoryPage, Order, Scroll},
     made_up::MadeUp,
     peer_state::{Lacking, StateIds},
     redaction::Shown,

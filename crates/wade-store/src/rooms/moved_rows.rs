@@ -3,35 +3,53 @@
 use std::ops::Range;
 
 use ruma::api::Direction;
+use serde::{Deserialize, Serialize};
 
 use super::{LogIndex, RoomNumber};
 use crate::{Batch, Result, Store, StreamPosition, value::params};
 
 /// A position in the order of `/messages`. That is the log's order, except that a row can be *moved*
-/// to just before an earlier one, its anchor. Rows with the same anchor are sorted by depth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// to just before an earlier one, its anchor. Rows with the same anchor are sorted by rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryIndex {
     pub anchor: LogIndex,
-    pub depth: u64,
+    pub rank: u64,
     pub row: LogIndex,
 }
 
 impl HistoryIndex {
-    /// No event is this deep, so a row comes after all that were moved before it.
+    /// No other rank is this high, so a row comes after all that were moved before it.
     const UNMOVED: u64 = i64::MAX as u64;
+    /// The rank of depth 0, which leaves room for the ancestors of an event that claims it.
+    const GROUND: u64 = 1 << 32;
 
     /// Before `row`, and before all that were moved to it.
     pub fn before(row: LogIndex) -> Self {
-        Self { anchor: row, depth: 0, row: LogIndex::MIN }
+        Self { anchor: row, rank: 0, row: LogIndex::MIN }
     }
 
     /// Where `row` is if it has not been moved.
     pub fn of(row: LogIndex) -> Self {
-        Self { anchor: row, depth: Self::UNMOVED, row }
+        Self { anchor: row, rank: Self::UNMOVED, row }
+    }
+
+    /// Where its event's depth would put `row` among those that are moved to `anchor`.
+    pub fn by_depth(anchor: LogIndex, depth: u64, row: LogIndex) -> Self {
+        Self { anchor, rank: Self::GROUND + depth.min(Self::UNMOVED / 2), row }
+    }
+
+    /// The first place for `row` after this one, with the same anchor.
+    pub fn followed_by(self, row: LogIndex) -> Self {
+        Self { rank: self.rank + u64::from(row < self.row), row, ..self }
+    }
+
+    /// The last place for `row` before this one.
+    pub fn preceded_by(self, row: LogIndex) -> Self {
+        Self { rank: self.rank.saturating_sub(u64::from(row > self.row)), row, ..self }
     }
 
     pub fn next(self) -> Self {
-        match self.depth {
+        match self.rank {
             Self::UNMOVED => Self::before(self.anchor.next()),
             _ => Self { row: self.row.next(), ..self },
         }
@@ -41,11 +59,11 @@ impl HistoryIndex {
 macro_rules! moved_within {
     ($order:literal) => {
         concat!(
-            "SELECT anchor, depth, log_index FROM moved_rows AS moved WHERE room = ?1
-             AND (anchor, depth, log_index) >= (?2, ?3, ?4) AND (anchor, depth, log_index) < (?5, ?6, ?7)
+            "SELECT anchor, rank, log_index FROM moved_rows AS moved WHERE room = ?1
+             AND (anchor, rank, log_index) >= (?2, ?3, ?4) AND (anchor, rank, log_index) < (?5, ?6, ?7)
              AND log_index >= ?8 AND log_index < ?9 AND position <= ?10
              AND NOT EXISTS (SELECT 1 FROM moved_rows WHERE room = ?1 AND log_index = moved.log_index
-                 AND anchor < moved.anchor AND position <= ?10)
+                 AND (anchor, rank) < (moved.anchor, moved.rank) AND position <= ?10)
              ORDER BY ",
             $order,
             " LIMIT ?11"
@@ -61,10 +79,12 @@ impl Store {
         rows: Range<LogIndex>,
         as_of: StreamPosition,
     ) -> Result<Vec<HistoryIndex>> {
-        let sql = "SELECT MIN(anchor), MIN(depth), log_index FROM moved_rows
+        let sql = "SELECT anchor, rank, log_index FROM moved_rows
                    WHERE room = ?1 AND log_index >= ?2 AND log_index < ?3 AND position <= ?4
-                   GROUP BY log_index ORDER BY log_index";
-        Ok(indexes(self.rows(sql, params![room, rows.start, rows.end, as_of])?))
+                   ORDER BY log_index, anchor, rank";
+        let mut moves = indexes(self.rows(sql, params![room, rows.start, rows.end, as_of])?);
+        moves.dedup_by_key(|to| to.row);
+        Ok(moves)
     }
 
     /// Up to `limit` of `rows` that had been moved into `range` by `as_of`, from one end of it.
@@ -78,11 +98,11 @@ impl Store {
         limit: usize,
     ) -> Result<Vec<HistoryIndex>> {
         let sql = match direction {
-            Direction::Forward => moved_within!("anchor, depth, log_index"),
-            Direction::Backward => moved_within!("anchor DESC, depth DESC, log_index DESC"),
+            Direction::Forward => moved_within!("anchor, rank, log_index"),
+            Direction::Backward => moved_within!("anchor DESC, rank DESC, log_index DESC"),
         };
         let params = [
-            params![room, start.anchor, start.depth, start.row, end.anchor, end.depth, end.row],
+            params![room, start.anchor, start.rank, start.row, end.anchor, end.rank, end.row],
             params![rows.start, rows.end, as_of, limit as u64],
         ];
         Ok(indexes(self.rows(sql, params.concat())?))
@@ -99,24 +119,24 @@ impl Store {
         // One that had been moved to before `at` already has not passed it by moving on.
         let sql = "SELECT log_index FROM moved_rows AS moved
                    WHERE room = ?1 AND log_index >= ?2 AND log_index < ?6
-                   AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position > ?5
+                   AND (anchor, rank, log_index) < (?2, ?3, ?4) AND position > ?5
                    AND NOT EXISTS (SELECT 1 FROM moved_rows WHERE room = ?1 AND log_index = moved.log_index
-                       AND (anchor, depth, log_index) < (?2, ?3, ?4) AND position <= ?5)
+                       AND (anchor, rank, log_index) < (?2, ?3, ?4) AND position <= ?5)
                    LIMIT 1";
-        let params = params![room, at.anchor, at.depth, at.row, since, end];
+        let params = params![room, at.anchor, at.rank, at.row, since, end];
         Ok(self.value::<LogIndex>(sql, params)?.is_some())
     }
 }
 
 fn indexes(rows: Vec<(LogIndex, u64, LogIndex)>) -> Vec<HistoryIndex> {
-    rows.into_iter().map(|(anchor, depth, row)| HistoryIndex { anchor, depth, row }).collect()
+    rows.into_iter().map(|(anchor, rank, row)| HistoryIndex { anchor, rank, row }).collect()
 }
 
 impl Batch {
     pub fn move_row(&mut self, room: RoomNumber, to: HistoryIndex) {
         self.push_at_position(
             "INSERT INTO moved_rows VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING",
-            params![room, to.row, to.anchor, to.depth],
+            params![room, to.row, to.anchor, to.rank],
         );
     }
 

@@ -114,8 +114,6 @@ known_issues! { scripted_peers:
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
         => "the state with over 16,000 keyless events is not used",
-    an_invented_parent_stops_a_scroll
-        => "the scroll stands still at the invented parent",
 }
 
 fixed! { costs:
@@ -133,11 +131,8 @@ fixed! { further_joins:
 
 fixed! { reading:
     a_page_that_waits_reads_past_a_kick,
-}
-
-known_issues! { backlogs:
-    a_scroll_passes_a_gap_that_is_being_filled
-        => "the scroll has passed the backlog",
+    a_scroll_passes_a_gap_that_is_being_filled,
+    an_invented_parent_stops_a_scroll,
 }
 
 fixed! { restarts:

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, FullState, Graph, PartialState, RoomState, State};
 use wade_store::{
     Batch,
-    rooms::{Display, LogIndex, LogRow},
+    rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
 use super::{
@@ -88,6 +88,12 @@ pub enum Stop {
 }
 
 impl Gap {
+    /// Whether less of it has been fetched than we would fetch unasked.
+    pub(crate) fn is_shallow(&self) -> bool {
+        LogIndex::start_of(self.oldest.participation()).0.saturating_sub(self.oldest.0)
+            < MOST_UNASKED
+    }
+
     /// Whether it still lacks a known ancestor of our join.
     pub(super) fn lacks_an_ancestor(&self) -> bool {
         self.ancestry.includes_any(&self.frontier)
@@ -213,9 +219,8 @@ impl Engine {
     /// See [`crate::Status::to_backfill`].
     pub(crate) fn to_backfill(&self) -> Vec<u32> {
         let needs_more = |(&participation, (gap, _)): (&u32, &(Saved<Gap>, _))| {
-            let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
             let is_owed = !self.horizon.closes_gap(participation)
-                && fetched < MOST_UNASKED
+                && gap.is_shallow()
                 && gap.ancestry.needs_more(&gap.frontier);
             is_owed.then_some(participation)
         };
@@ -487,7 +492,7 @@ impl Engine {
         let replaced = self.row_of(event.index)?.map(|row| row.log_index);
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         self.order_new_row(event, replaced)?;
-        self.history_order.put_parents_before(event, log_index);
+        self.history_order.put_parents_before(event, HistoryIndex::of(log_index));
         let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
         tracing::debug!(%id, shown, has_state, "added an event to history");
         self.shelf_quota.refund(event.index);

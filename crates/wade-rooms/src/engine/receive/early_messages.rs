@@ -87,7 +87,7 @@ impl Engine {
         while let Some(id) = self.early.pop_overdue(now) {
             self.show_early_in_order(&id)?;
         }
-        self.open_gaps.set_time(now);
+        self.close_stalled_gaps(now);
         Ok(())
     }
 

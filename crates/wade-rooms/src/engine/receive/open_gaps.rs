@@ -1,7 +1,7 @@
 //! Where the timeline has passed events that are still being fetched.
 //!
 //! A user who scrolls back stops there until they have come. Any member can cite an event that does not
-//! exist, so that lasts only for a while. What comes afterwards has a
+//! exist, so that lasts only while events keep coming that may belong there. What comes afterwards has a
 //! [notice](crate::engine::gap_notices).
 
 use std::{
@@ -10,9 +10,10 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId};
-use wade_graph::Pdu;
+use wade_graph::{Event, Pdu};
 use wade_store::{Batch, rooms::LogIndex};
 
+use super::intake::Arrival;
 use crate::{
     Result,
     cache::ReadCache,
@@ -20,12 +21,15 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
+    join_boundary::seems_newer,
 };
 
 pub(crate) const OPEN_GAPS_FIELD: &str = "open gaps";
 
-/// Time to fetch a few thousand events from a plain peer.
-const OPEN_FOR: Duration = Duration::from_secs(20);
+/// How long a gap stays open while nothing comes: time to ask several servers, and for their keys.
+const AT_A_STANDSTILL: Duration = Duration::from_secs(20);
+/// A member can serve ancestors without end. By this time the room [goes on without them](super::stuck) too.
+const LONGEST: Duration = Duration::from_mins(8);
 /// After an outage thousands of messages lack parents, and their gaps are nearly all the same one.
 const MOST_OPEN: usize = 64;
 
@@ -35,30 +39,43 @@ pub(crate) type AfterGaps = BTreeMap<LogIndex, OwnedEventId>;
 pub(crate) struct OpenGaps {
     rows: Saved<AfterGaps>,
     /// After a restart each has its whole time again.
-    open_until: BTreeMap<LogIndex, Instant>,
+    times: BTreeMap<LogIndex, Times>,
+    /// Whether the last commit left rows that are not in their places.
+    is_sorting: bool,
+}
+
+struct Times {
+    opened: Instant,
+    last_progress: Instant,
+}
+
+impl Times {
+    fn closes(&self) -> Instant {
+        (self.last_progress + AT_A_STANDSTILL).min(self.opened + LONGEST)
+    }
+}
+
+/// Whether `event` may be from the gap before `message`. Either its depth or its time may be wrong,
+/// but for a pushed event that is no sign: it is more likely to be news.
+fn may_precede(event: &Pdu, arrival: Arrival, message: &Pdu) -> bool {
+    let is_shallower = event.depth() < message.depth();
+    let is_older = event.origin_server_ts() <= message.origin_server_ts();
+    is_shallower && is_older || arrival == Arrival::Fetched && (is_shallower || is_older)
 }
 
 impl OpenGaps {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self { rows: Saved::load(cache, OPEN_GAPS_FIELD)?, open_until: BTreeMap::new() })
+        let rows = Saved::load(cache, OPEN_GAPS_FIELD)?;
+        Ok(Self { rows, times: BTreeMap::new(), is_sorting: false })
     }
 
     pub(crate) fn next_due(&self) -> Option<Instant> {
-        self.open_until.values().min().copied()
-    }
-
-    /// Closes those that have had their time.
-    pub(super) fn set_time(&mut self, now: Instant) {
-        for row in Vec::from_iter(self.rows.keys().copied()) {
-            if *self.open_until.entry(row).or_insert(now + OPEN_FOR) <= now {
-                self.close(row);
-            }
-        }
+        self.times.values().map(Times::closes).min()
     }
 
     fn close(&mut self, row: LogIndex) {
         self.rows.remove(&row);
-        self.open_until.remove(&row);
+        self.times.remove(&row);
     }
 }
 
@@ -91,10 +108,44 @@ impl Engine {
         Ok(true)
     }
 
+    /// Closes the gaps that have had their time.
+    pub(super) fn close_stalled_gaps(&mut self, now: Instant) {
+        let (gaps, arrivals) = (&mut self.open_gaps, self.pending.take_moved_on());
+        for (row, message) in gaps.rows.clone() {
+            let times = gaps.times.entry(row).or_insert(Times { opened: now, last_progress: now });
+            let is_filling = self.pending.get(&message).is_some_and(|message| {
+                arrivals.iter().any(|(event, arrival)| may_precede(event, *arrival, &message.event))
+            });
+            if is_filling || gaps.is_sorting {
+                times.last_progress = now;
+            }
+            if times.closes() <= now {
+                gaps.close(row);
+            }
+        }
+    }
+
+    /// `event` has been added to the graph at `row`. If it comes from the older end of a gap, the graph
+    /// will show that only when the gap is filled, and until then it would pass for the latest news.
+    pub(super) fn place_in_open_gap(&mut self, event: &Event, row: LogIndex) -> Result<()> {
+        let precedes = |message: &EventId| {
+            self.pending.get(message).is_some_and(|message| seems_newer(&message.event, event))
+        };
+        let gaps = self.open_gaps.rows.iter().filter(|(_, message)| precedes(message));
+        let gaps = Vec::from_iter(gaps.map(|(&row, _)| row));
+        if !gaps.is_empty()
+            && event.sender().server_name() != self.identity.server_name
+            && self.row_of(event.index)?.is_some_and(|it| it.log_index == row)
+        {
+            self.move_ahead_of(event, row, &gaps)?;
+        }
+        Ok(())
+    }
+
     /// A gap is filled when the message after it is in the graph, and all rows are in their places.
     pub(crate) fn close_filled_gaps(&mut self) {
-        let is_filled =
-            |id: &EventId| !self.history_order.has_work() && self.pending.get(id).is_none();
+        self.open_gaps.is_sorting = self.history_order.has_work();
+        let is_filled = |id: &EventId| !self.open_gaps.is_sorting && self.pending.get(id).is_none();
         let filled = self.open_gaps.rows.iter().filter(|(_, id)| is_filled(id));
         for row in Vec::from_iter(filled.map(|(&row, _)| row)) {
             self.open_gaps.close(row);

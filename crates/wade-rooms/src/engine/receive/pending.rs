@@ -39,6 +39,8 @@ pub(crate) struct Pending {
     /// that were waiting then have been added to the graph. Each counts for the server that gave it to us,
     /// and a fetched one for its author too.
     progress: HashMap<OwnedServerName, usize>,
+    /// The events that have come for the graph or been added to it, for [open gaps](super::open_gaps).
+    moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -98,6 +100,7 @@ impl Pending {
             keyless,
             arrivals: 0,
             progress: HashMap::new(),
+            moved_on: Vec::new(),
             missing,
             boundary_events,
         };
@@ -217,6 +220,7 @@ impl Pending {
         let event = std::sync::Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
+            self.moved_on.extend((needed_as == NeededAs::Parent).then(|| (event.clone(), arrival)));
             let (event, origin) = (event.clone(), origin.to_owned());
             Waiting {
                 event,
@@ -407,6 +411,7 @@ impl Pending {
         if let Some(waiting) = self.events.get(id).filter(|it| it.reviews > 0) {
             *self.progress.entry(waiting.origin.clone()).or_default() += 1;
         }
+        self.moved_on.extend(self.events.get(id).map(|it| (it.event.clone(), it.arrival)));
         self.boundary_events.remove(id);
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
@@ -508,6 +513,10 @@ impl Pending {
         self.get(id).is_some_and(|Waiting { arrival, charge, event, .. }| {
             *arrival == Arrival::Pushed || self.quotas.has_room_for(charge.payer(), weight(event))
         })
+    }
+
+    pub(super) fn take_moved_on(&mut self) -> Vec<(std::sync::Arc<Verified>, Arrival)> {
+        std::mem::take(&mut self.moved_on)
     }
 
     pub(super) fn take_progress(&mut self) -> HashMap<OwnedServerName, usize> {

@@ -1,12 +1,10 @@
 //! Messages that are hidden though they are valid, or that are out of order.
 
-use ruma::api::Direction;
 use serde_json::json;
 
 use crate::{
     Display,
     tests::{
-        history_order::{everything, read},
         latecomers::{MALLORY, follow},
         model::{FOUNDER, member, message},
         returns::under_full_state,
@@ -33,26 +31,6 @@ fn a_message_that_crosses_a_change_of_levels_is_shown_since_nobody_removed_its_s
     assert!(
         server.shown(Display::Quiet).contains(&hello),
         "known issue: a message that crosses a change of levels is hidden"
-    );
-}
-
-/// Rows that are moved to one place are sorted by depth there.
-#[test]
-#[should_panic(expected = "known issue: a false depth misplaces a late message")]
-fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
-    let (mut server, mut model, _) = under_full_state();
-    let parent = model.add(message(FOUNDER, "First"));
-    let lie = model.add_at_depth(message(MALLORY, "Second"), 1);
-    let bridge = model.add_at_depth(message(FOUNDER, "Third"), 100);
-    server.push(&model, &bridge);
-    server.supply_state(&model, &bridge);
-
-    [&parent, &lie].into_iter().for_each(|id| server.push(&model, id));
-
-    let history = read(&server, everything(&server), Direction::Forward);
-    assert!(
-        history.ends_with(&[parent, lie, bridge]),
-        "known issue: a false depth misplaces a late message"
     );
 }
 

@@ -3,7 +3,9 @@
 use serde_json::json;
 
 use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
-use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, in_time, texts};
+use crate::harness::{
+    Gate, Puppet, Server, Speaks, User, World, escape, eventually, in_time, texts,
+};
 
 /// Bob has joined after Ada said "Long ago", and has none of the history.
 async fn newcomer_behind(
@@ -211,12 +213,38 @@ async fn scrolling_forward_fills_an_absence_and_does_not_skip_it() {
 
 #[tokio::test]
 async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scroll() {
+    first_scroll_places_an_old_message(Comes::Cited).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_its_place_is_before_an_earlier_join() {
+    first_scroll_places_an_old_message(Comes::CitedAfterRejoin).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_it_was_pushed_as_news() {
+    first_scroll_places_an_old_message(Comes::Pushed).await;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Comes {
+    Cited,
+    CitedAfterRejoin,
+    Pushed,
+}
+
+async fn first_scroll_places_an_old_message(comes: Comes) {
     let world = World::new();
     let ((hub, gate), newcomer, puppet) =
         tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     let pen = Pen::of(&puppet, &hub, &ada, &room).await;
-    let old = ada.say(&room, "Old").await;
+    let mut old = ada.say(&room, if comes == Comes::Pushed { "Older" } else { "Old" }).await;
+    let puppets = pen.clone().at_depth(999).message("Old", &old);
+    if comes == Comes::Pushed {
+        push(&puppet, &hub, &[pdu(&puppets)]).await.ok();
+        old = puppets.id().to_string();
+    }
     let (said, mut last) =
         (Vec::from_iter((1000..2000).map(|it: u64| it.to_string())), old.clone());
     for bodies in said.chunks(50) {
@@ -229,6 +257,22 @@ async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scrol
     }
     bob.join(&room, hub.name()).await;
     converge(&bob, &ada, &room).await;
+    if comes == Comes::CitedAfterRejoin {
+        bob.leave(&room).await;
+        let is_out = async || {
+            ada.get(&format!("/rooms/{room}/joined_members")).await.ok()["joined"]
+                .get(&bob.id)
+                .is_none()
+                .then_some(())
+        };
+        eventually("the hub has the leave", is_out).await;
+        ada.set_topic(&room, "Meanwhile").await;
+        bob.join(&room, hub.name()).await;
+        converge(&bob, &ada, &room).await;
+    } else if comes == Comes::Pushed {
+        push(&puppet, &newcomer, &[pdu(&puppets)]).await.ok();
+        bob.sees(&room, &old).await;
+    }
     let parents = [&*ada.say(&room, "Welcome").await, &old];
     let news = pen.at_depth(3000).merge("m.room.message", None, json!({}), &parents);
     push(&puppet, &hub, &[pdu(&news)]).await.ok();
