@@ -79,8 +79,8 @@ start together would wait for each other.
 
 In two runs of the lab with 17 small servers, 20 messages a second, and kills, power cuts and old disks (a debug build
 on a busy machine), 53 rooms caught up after a start. The first request waited 0.09 to 0.79 s, with a median of 0.54 s,
-and a peer confirmed our heads every time. After a long absence from a busy room the wait is as long as the fetching from Wade peers, up
-to 30 s. A plain peer's backlog [is not waited for](bugs/a-send-waited-for-a-plain-peers-backlog.md). The full-size room is not measured yet.
+and a peer confirmed our heads every time. After a long absence from a busy room the wait is as long as the fetching, up
+to 30 s. The full-size room is not measured yet.
 
 Events of our own that come back from peers go into the outbox again (`55d86ef`). When an emptied server joins again,
 its resident passes on that server's events among the last 4,096 (`1b751b2`).
@@ -134,6 +134,13 @@ The same holds for a device that was added in the lost time, if there is no othe
 list after every start. That is an EDU for each user and server, ahead of every room key in the queue, and a query by every client that shares a room. We judged that the worse bug.
 
 After an empty disk nothing on our side names a room. A plain peer calls only when somebody speaks, and no request lists the rooms that it shares with us.
+
+### A plain peer's backlog
+
+After a start, a room's first request waits for up to 30 s while a plain peer's backlog is fetched. We tried giving that only as long as a silent peer has, since ruling 13 holds sends only when we
+know of a loss. But take two servers that start with equal disks, and whose peer names heads that lead to a long backlog. One was merely off. The other has an old disk, and its user's last message is at
+the far end of that backlog. Standard Matrix walks only backwards and cannot ask for a sender's events, so they hear the same until that message comes. If the first signs sooner, so does the second,
+and its user's next message does not follow their last, for good, though that was in reach (`an_old_disk_signs_before_a_plain_peers_backlog`). That is worse than the wait, so we took it out.
 
 ## Whether it still stands
 

@@ -4,7 +4,6 @@
 //! that we ask have named their heads and we hold those, but only for a while: most starts lose
 //! nothing, and a partition must not silence our users. Nor must a backlog that is slow to come or
 //! to be authorized: it is enough to have seen all of it, or to be told that none of it is ours.
-//! A plain peer cannot tell us that, so its backlog has no longer than a silent peer (ruling 13).
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
@@ -12,13 +11,9 @@
 //!
 //! No number of answers is enough, since names are free and our last event may have reached one peer alone.
 
-use std::{collections::HashSet, pin::pin, sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures_util::{
-    FutureExt, StreamExt,
-    future::{self, FusedFuture, OptionFuture},
-    stream::FuturesUnordered,
-};
+use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
@@ -26,7 +21,6 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_keys::Witnesses;
-use wade_protocol::Extension;
 use wade_resync::failure::Failure;
 use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms, Status};
 use wade_store::Store;
@@ -93,10 +87,8 @@ impl CatchUp {
             let (began, seen_all) = (Instant::now(), Notify::new());
             // The other peers still have their time, since they may have more.
             let has_seen_enough = future::join(seen_all.notified(), time::sleep(timeout));
-            let mut attempt =
-                pin!(this.attempt(&room, (ASKED, timeout), timeout, &seen_all).fuse());
             let level = tokio::select! {
-                level = &mut attempt => level,
+                level = this.attempt(&room, (ASKED, timeout), timeout, &seen_all) => level,
                 _ = has_seen_enough => Ok(LevelWith::Some),
             };
             let (room, took) = (room.id(), began.elapsed());
@@ -109,12 +101,7 @@ impl CatchUp {
             }
             drop(block);
             // If this fails, the next process asks the peers again.
-            let mark = this.store.mark_as_checked(room);
-            _ = future::join(
-                mark,
-                OptionFuture::from((!attempt.is_terminated()).then_some(attempt)),
-            )
-            .await;
+            this.store.mark_as_checked(room).await.ok();
         });
     }
 
@@ -205,7 +192,7 @@ impl CatchUp {
         // A silent peer must not hold up what the others have.
         let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
         let (mut fetches, mut fetched) = (FuturesUnordered::new(), Vec::new());
-        let (mut lacks_own_events, mut lacks_witness, mut pulls) = (None, false, 0);
+        let (mut lacks_own_events, mut lacks_witness) = (None, false);
         loop {
             tokio::select! {
                 biased;
@@ -214,24 +201,18 @@ impl CatchUp {
                         // One peer that has an event of ours outweighs those that have none.
                         lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
                         let has_ours = answer.lacks_own_events == Some(true) && witnesses.includes(&round.peer);
-                        let is_pull = self.shared.peer_clients.keys.shares(&round.peer, Extension::Heads);
-                        pulls += usize::from(is_pull);
                         let fetch = time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads));
-                        fetches.push(fetch.map(move |is_level| (is_level == Ok(true), has_ours, is_pull)));
+                        fetches.push(fetch.map(move |is_level| (is_level == Ok(true), has_ours)));
+                    }
+                    if turn.take_if(|_| answers.is_empty()).is_some() && lacks_own_events == Some(false) {
+                        seen_all.notify_one();
                     }
                 }
-                Some((is_level, has_ours, is_pull)) = fetches.next() => {
+                Some((is_level, has_ours)) = fetches.next() => {
                     fetched.push(is_level);
                     lacks_witness |= has_ours && !is_level;
-                    pulls -= usize::from(is_pull);
                 }
                 else => break,
-            }
-            if answers.is_empty() {
-                drop(turn.take());
-                if !fetches.is_empty() && lacks_own_events.map_or(pulls == 0, |lacks| !lacks) {
-                    seen_all.notify_one();
-                }
             }
         }
         // A server that joined in the lost time has not been asked yet.

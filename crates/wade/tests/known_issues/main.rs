@@ -135,8 +135,13 @@ fixed! { reading:
     an_invented_parent_stops_a_scroll,
 }
 
+known_issues! { backlogs:
+    a_send_after_a_restart_waits_for_a_plain_peers_backlog
+        => "the first send waited for the backlog",
+}
+
 fixed! { restarts:
-    a_send_after_a_restart_waits_for_a_plain_peers_backlog,
+    an_old_disk_signs_before_a_plain_peers_backlog,
 }
 
 known_issues! { returns:
