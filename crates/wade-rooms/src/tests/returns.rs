@@ -504,9 +504,7 @@ fn a_message_follows_the_last_one_across_a_return_whose_join_we_had_to_push() {
     assert!(descends(&model, &second, &first));
 }
 
-/// We look for a user's last event only among those that we have sent since we came in.
 #[test]
-#[should_panic(expected = "known issue: a message does not follow one from before an empty disk")]
 fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
     let mut model = room();
     let heard = model.heads();
@@ -521,8 +519,32 @@ fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
     returns(&mut server, &mut model, &heard);
     let second = says(&mut server, &mut model, ADA);
 
+    assert!(descends(&model, &second, &first));
+}
+
+/// Our own state has the leave again, and the resident's still has not.
+#[test]
+fn a_message_follows_one_from_before_a_leave_that_has_undone_the_first_return() {
+    let mut model = room();
+    model.add(member(FOUNDER, ADA, "invite"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heard = model.heads();
+    let first = says(&mut server, &mut model, ADA);
+    let leave = leaves(&mut server, &mut model, ADA);
+    let [join] = returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    let merge = model.add_after(message(FOUNDER, "Both"), &[leave, join.clone()], &[]);
+    server.push(&model, &merge);
+    assert_eq!(server.engine.status().local_members, 0);
+
+    returns(&mut server, &mut model, &[join]);
+
     assert!(
-        descends(&model, &second, &first),
-        "known issue: a message does not follow one from before an empty disk"
+        server
+            .send(&mut model, message(ADA, "Hello"))
+            .ok()
+            .is_none_or(|second| descends(&model, &second, &first))
     );
 }

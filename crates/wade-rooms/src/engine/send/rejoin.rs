@@ -49,20 +49,13 @@ impl Engine {
             self.last_sent.0.clear();
             return Ok(());
         }
-        for (user, sent) in self.last_sent.0.clone() {
-            if self.is_known_to_follow(sent, self.current.state())? {
-                self.last_sent.0.remove(&user);
-            }
-        }
-        let (cache, end) = (self.cache(), self.outbox.end());
+        let end = self.outbox.end();
         let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.outbox.floor());
         let mut last = BTreeMap::<_, Arc<Event>>::new();
-        for index in cache.outbox(start..end)? {
+        let first_join = self.join_after_a_lost_disk()?;
+        for index in first_join.into_iter().chain(self.cache().outbox(start..end)?) {
             let event = self.buffer.event(index)?;
-            // A resident chose the parents of a join, so it need not follow what is still uncited.
-            if event.membership() == Some(Membership::Join)
-                && self.last_sent.0.get(event.sender()).is_some_and(|sent| sent.cited_by.is_none())
-            {
+            if self.may_skip_last_event(&event)? {
                 continue;
             }
             // A join, or an event that was lost with a disk, can be queued after its descendants.
@@ -80,7 +73,7 @@ impl Engine {
             self.last_sent.0.insert(user, sent);
         }
         // Whoever last spoke before those rows follows another user's event, which follows theirs.
-        if let Some(sent) = oldest.filter(|_| start > self.outbox.floor()) {
+        if let Some(sent) = oldest.filter(|_| start > self.outbox.floor() || first_join.is_some()) {
             for member in self.current.state().entries(&self.buffer, self.local_prefix()) {
                 if let Some(user) = self.buffer.event(member?.event)?.target() {
                     self.last_sent.0.entry(user.to_owned()).or_insert(sent);
@@ -88,6 +81,28 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Our first join, if the room counted users of ours in by then. It follows what they said before,
+    /// of which the outbox knows nothing.
+    fn join_after_a_lost_disk(&mut self) -> Result<Option<EventIndex>> {
+        let first =
+            self.buffer.log_row(self.log.start())?.filter(|_| self.log.participation() == 1);
+        let Some(first) = first else { return Ok(None) };
+        let Some(before) = self.buffer.meta(first.event)?.state_before() else { return Ok(None) };
+        let ours = before.known_on(&self.buffer, &self.identity.server_name)?;
+        Ok((ours.joined > 0).then_some(first.event))
+    }
+
+    /// A resident chose the parents of a join, so it need not follow what is still uncited.
+    fn may_skip_last_event(&mut self, event: &Event) -> Result<bool> {
+        let sent = self.last_sent.0.get(event.sender()).copied();
+        let is_join = event.membership() == Some(Membership::Join);
+        let Some(sent) = sent.filter(|sent| is_join && sent.cited_by.is_none()) else {
+            return Ok(false);
+        };
+        let before = self.buffer.meta(event.index)?.state_before();
+        before.map_or(Ok(true), |before| Ok(!self.is_known_to_follow(sent, before.known())?))
     }
 
     /// The sender's member event, if it is `last_event` or descends from them.
