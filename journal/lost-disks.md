@@ -133,7 +133,8 @@ PostgreSQL [a note outside the database](bugs/lost-commits-went-unnoticed-after-
 The same holds for a device that was added in the lost time, if there is no other sign. No request asks a peer which version of our user's list it has, so we could only announce every
 list after every start. That is an EDU for each user and server, ahead of every room key in the queue, and a query by every client that shares a room. We judged that the worse bug.
 
-After an empty disk nothing on our side names a room. A plain peer calls only when somebody speaks, and no request lists the rooms that it shares with us.
+After an empty disk nothing on our side names a room. A plain peer calls only when somebody speaks, [reads](bugs/a-room-where-people-only-read-was-not-joined-again.md) or types, and no request lists the rooms that it shares with us.
+Typing names no event at which to ask for the state, and to ask about each of our accounts would tell any stranger their names.
 
 ### A plain peer's backlog
 

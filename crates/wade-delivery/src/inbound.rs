@@ -6,6 +6,7 @@
 mod admission;
 pub mod joins;
 mod key_queue;
+mod receipts;
 mod refusals;
 mod reminders;
 mod repeats;
@@ -213,7 +214,12 @@ impl Inbox {
                 // A member event may be the end of an invite, which is pushed to outsiders too.
                 if report.is_empty() && !self.peer_clients.keys.shares(origin, Extension::Heads) {
                     let last = &pdus[pdus.len().saturating_sub(1)..];
-                    self.reminders.note_sighting(possible_ids(&id, last), &id, origin);
+                    self.reminders.note_sighting(
+                        reminders::Sign::Event,
+                        possible_ids(&id, last),
+                        &id,
+                        origin,
+                    );
                 }
                 for event in possible_ids(&id, &pdus) {
                     report.entry(event).or_insert(Err("This server does not know the room".into()));

@@ -21,14 +21,23 @@ const MAX_OPEN_FOR_ONE_ORIGIN: usize = 32;
 const BETWEEN_SIGHTINGS: Duration = Duration::from_hours(1);
 const ROOMS_REMEMBERED: usize = 4096;
 
-/// A plain server has pushed us an event of a room that we have no record of. The state there
+/// A plain server has pushed us an event, or a receipt, of a room that we have no record of. The state there
 /// would show whether that is for a user of ours. Nothing of this has been checked.
 pub struct Sighting {
     pub origin: OwnedServerName,
     pub room: OwnedRoomId,
     /// The event has one of these, depending on the version of the room.
     pub ids: Vec<OwnedEventId>,
+    /// Whether we have been told only the event's ID, in a receipt.
+    pub is_unseen: bool,
     pub at: Instant,
+}
+
+/// Each has its own turn, since a receipt may be for an event from before our users joined.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Sign {
+    Event,
+    Receipt,
 }
 
 /// A claim by `origin`, of which nothing has been checked. It is open until this is dropped.
@@ -48,7 +57,7 @@ pub struct Reminders {
     open: Arc<Mutex<Vec<Weak<Subject>>>>,
     sender: mpsc::Sender<Reminder>,
     sightings: mpsc::Sender<Sighting>,
-    last_sighted: Arc<Cache<OwnedRoomId, Instant>>,
+    last_sighted: Arc<Cache<(OwnedRoomId, Sign), Instant>>,
 }
 
 impl Reminders {
@@ -60,13 +69,25 @@ impl Reminders {
     }
 
     /// A plain server sends no reminders, but pushes us the events of a room that counts us in.
-    pub(super) fn note_sighting(&self, ids: Vec<OwnedEventId>, room: &RoomId, origin: &ServerName) {
-        let at = Instant::now();
-        let is_due = self.last_sighted.get(room).is_none_or(|last| at - last > BETWEEN_SIGHTINGS);
+    pub(super) fn note_sighting(
+        &self,
+        sign: Sign,
+        ids: Vec<OwnedEventId>,
+        room: &RoomId,
+        origin: &ServerName,
+    ) {
+        let (at, key) = (Instant::now(), (room.to_owned(), sign));
+        let is_due = self.last_sighted.get(&key).is_none_or(|last| at - last > BETWEEN_SIGHTINGS);
         if is_due && !ids.is_empty() {
-            let sighting = Sighting { origin: origin.to_owned(), room: room.to_owned(), ids, at };
+            let sighting = Sighting {
+                origin: origin.to_owned(),
+                room: room.to_owned(),
+                ids,
+                is_unseen: sign == Sign::Receipt,
+                at,
+            };
             if self.sightings.try_send(sighting).is_ok() {
-                self.last_sighted.insert(room.to_owned(), at);
+                self.last_sighted.insert(key, at);
             }
         }
     }

@@ -35,7 +35,9 @@ pub(crate) async fn send(
         });
     // After the events, since an EDU may be about a user whose join is among them. They are taken
     // even if a room has refused its events, since a plain server may never send them again.
-    edu_handlers.dispatch(&peer.0, request.edus.into_iter().map(Raw::into_json).collect()).await?;
+    let edus = Vec::from_iter(request.edus.into_iter().map(Raw::into_json));
+    inbox.look_for_lost_rooms(&edus, &peer.0);
+    edu_handlers.dispatch(&peer.0, edus).await?;
     let report = report?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
     let digest = match landmark.filter(was_taken) {

@@ -5,7 +5,7 @@
 //! peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. It takes a join that we
 //! signed ourselves, and servers that the peer did not choose can veto it.
 //!
-//! A plain server sends no reminders. If one pushes us events of such a room, we look for our joins in
+//! A plain server sends no reminders. If one pushes us events or receipts of such a room, we look for our joins in
 //! its state, and treat those as reminders.
 
 use std::{iter, sync::Arc, time::Duration};
@@ -98,14 +98,22 @@ impl Remote {
 
     async fn search_state(
         self,
-        Sighting { origin, room, ids, .. }: Sighting,
+        Sighting { origin, room, ids, is_unseen, .. }: Sighting,
         reminders: Reminders,
     ) {
         for id in ids {
+            // It may be our join itself, which the state before it lacks.
+            let (transport, event) =
+                (&self.peer_clients.transport, get_event::Request::new(id.clone()));
+            if is_unseen
+                && let Ok(answer) = transport.send_within(&origin, event, TEMPLATE_LIMITS).await
+            {
+                reminders.find_in(&[answer.pdu], &room, &origin);
+            }
             let request = get_state::Request::new(id, room.clone());
             let (found, at, from) = (reminders.clone(), room.clone(), origin.clone());
             let sieve = StateSieve::new(move |event| found.find_in(&[event], &at, &from));
-            let answer = self.peer_clients.transport.begin(&origin, request, STATE_LIMITS);
+            let answer = transport.begin(&origin, request, STATE_LIMITS);
             if let Err(error) = answer.and_then(|answer| answer.pour(sieve)).await {
                 tracing::debug!(%room, %origin, "no state for an unknown room: {error}");
             }

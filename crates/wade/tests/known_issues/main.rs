@@ -110,7 +110,7 @@ known_issues! { scripted_peers:
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
         => "the room with the keyless event stays partial",
-    a_silent_room_is_not_joined_again_after_an_empty_disk
+    a_room_in_which_nobody_reads_is_not_joined_again
         => "the room was joined again only when somebody spoke",
     a_state_with_very_many_keyless_events_is_not_used
         => "the state with over 16,000 keyless events is not used",
@@ -141,14 +141,14 @@ known_issues! { backlogs:
 }
 
 fixed! { restarts:
+    a_second_return_forgets_the_leave,
+    a_silent_room_is_not_joined_again_after_an_empty_disk,
     an_old_disk_signs_before_a_plain_peers_backlog,
 }
 
 known_issues! { returns:
     a_restored_server_signs_in_a_room_that_it_joined_since
         => "the message after the restore does not follow the last one",
-    a_second_return_forgets_the_leave
-        => "the message after the second return does not follow the last one",
 }
 
 known_issues! { newcomers:
