@@ -57,6 +57,9 @@ struct Arguments {
     /// Break a promise on purpose, to see that it is noticed.
     #[arg(long)]
     sabotage: Option<Sabotage>,
+    /// Also fail a seed in which a removed server's disk has a later message of shared history. Some do.
+    #[arg(long)]
+    strict: bool,
     /// Be the process that runs the first seed, in this folder.
     #[arg(long, hide = true)]
     play_in: Option<PathBuf>,
@@ -97,7 +100,8 @@ fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCod
     // The oracle would otherwise start threads, which would take turns with the servers'.
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let runtime = runtime::Builder::new_current_thread().enable_time().build()?;
-    runtime.block_on(story::play(arguments.seeds.start, twists, arguments.sabotage, folder, finish))
+    let Arguments { sabotage, strict, .. } = *arguments;
+    runtime.block_on(story::play(arguments.seeds.start, twists, sabotage, strict, folder, finish))
 }
 
 /// Leaves the servers as they are, since taking them down would only cost time.

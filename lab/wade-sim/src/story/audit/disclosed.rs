@@ -12,7 +12,10 @@ use ruma::{
 use serde_json::{Value, value::RawValue};
 use wade_lab_check::Verdict;
 
-use super::record::{Entry, Record};
+use super::{
+    after_removal::{is_opened_by_resolution, said_after_removal},
+    record::{Entry, Record},
+};
 use crate::{
     disk::Events,
     network::{Host, name_of},
@@ -23,8 +26,11 @@ use crate::{
 /// How many of the oldest messages that it may not read a server asks for, and how many of the newest.
 const PROBES: usize = 2;
 
+/// Finds messages that a server may not read.
+type Secrets = for<'a> fn(&World, &'a Record, Host) -> Result<Vec<&'a Pdu>>;
+
 /// No disk has ever had the content of such a message, by whatever way it came.
-pub(super) fn check_disks(world: &World, record: &Record) -> Result<()> {
+pub(super) fn check_disks(world: &World, record: &Record, secrets_from: Secrets) -> Result<()> {
     for server in &world.servers {
         let secrets = secrets_from(world, record, server.host)?;
         if secrets.is_empty() {
@@ -33,7 +39,9 @@ pub(super) fn check_disks(world: &World, record: &Record) -> Result<()> {
         for disk in server.lost_disks().into_iter().chain([server.disk()]) {
             let Events { stored, pending } = disk.events(&world.room)?;
             for copy in stored.iter().chain(&pending).filter(|it| has_words(&it.content)) {
-                if secrets.iter().any(|it| it.event_id == copy.event_id) {
+                if secrets.iter().any(|it| it.event_id == copy.event_id)
+                    && !is_opened_by_resolution(record, server.host, copy)?
+                {
                     bail!("privacy: {} was given {}", server.name, describe(record, copy)?);
                 }
             }
@@ -47,6 +55,9 @@ pub(super) fn check_disks(world: &World, record: &Record) -> Result<()> {
 pub(super) async fn check_answers(world: &World, record: &Record) -> Result<()> {
     for asker in world.servers.iter().filter(|server| !server.is_destroyed()) {
         probe(world, record, asker.host, &secrets_from(world, record, asker.host)?).await?;
+        let later = secrets_since_removal(world, record, asker.host)?;
+        world.count_many("shared messages kept from a removed server", later.len() as u64);
+        probe(world, record, asker.host, &later).await?;
     }
     Ok(())
 }
@@ -76,7 +87,11 @@ pub(super) async fn check_latecomer(world: &World, record: &Record) -> Result<()
 }
 
 /// The messages that `host` may not read. Those of the hostile server are its own to give away.
-fn secrets_from<'a>(world: &World, record: &'a Record, host: Host) -> Result<Vec<&'a Pdu>> {
+pub(super) fn secrets_from<'a>(
+    world: &World,
+    record: &'a Record,
+    host: Host,
+) -> Result<Vec<&'a Pdu>> {
     let mut secrets = Vec::new();
     for Entry { pdu, verdict, .. } in record.entries() {
         let is_honest = pdu.origin().is_some_and(|origin| !world.is_rogue(origin));
@@ -89,6 +104,18 @@ fn secrets_from<'a>(world: &World, record: &'a Record, host: Host) -> Result<Vec
             secrets.push(pdu);
         }
     }
+    Ok(secrets)
+}
+
+/// Likewise those under shared history that were said after `host` went for the last time.
+pub(super) fn secrets_since_removal<'a>(
+    world: &World,
+    record: &'a Record,
+    host: Host,
+) -> Result<Vec<&'a Pdu>> {
+    let is_honest = |pdu: &Pdu| pdu.origin().is_some_and(|origin| !world.is_rogue(origin));
+    let mut secrets = said_after_removal(record, host)?;
+    secrets.retain(|pdu| pdu.kind == MESSAGE && is_honest(pdu));
     Ok(secrets)
 }
 
@@ -107,7 +134,7 @@ fn crosses_a_join(world: &World, record: &Record, host: Host, message: &Pdu) -> 
 }
 
 /// The client-server API's "Room History Visibility", for any user of `host`. Shared history is open
-/// to any server that has joined. That it should close when the server leaves is not checked.
+/// to any server that has joined. That it closes again is [checked apart](super::after_removal).
 pub(super) fn may_read(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
     let state = record.state_before(message)?;
     if message.origin() == Some(host) || record.has_user(&state, host, &["join"]) {
@@ -137,7 +164,9 @@ async fn probe(world: &World, record: &Record, asker: Host, secrets: &[&Pdu]) ->
             let page = us.send_within(&them, page, ANSWERS).await;
             let page = page.into_iter().flat_map(|page| page.pdus);
             for copy in page.chain(one.map(|answer| answer.pdu)) {
-                if let Some(secret) = disclosed_by(&copy, secrets)? {
+                if let Some(secret) = disclosed_by(&copy, secrets)?
+                    && !is_opened_by_resolution(record, asker, secret)?
+                {
                     bail!("privacy: {them} gives s{asker} {}", describe(record, secret)?);
                 }
             }

@@ -1,5 +1,6 @@
 //! What must be so once the faults have passed. "Limit N" is one of the promises' limits in the design.
 
+mod after_removal;
 mod disclosed;
 mod members;
 mod record;
@@ -15,6 +16,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use self::{
+    disclosed::{secrets_from, secrets_since_removal},
     members::{Room, agree, state_for},
     record::Record,
     shown::{Reader, Timeline},
@@ -39,7 +41,7 @@ pub(super) fn rooms_are_full(world: &World) -> Result<Vec<&Person>> {
 }
 
 /// `not_shown` is from [`rooms_are_full`].
-pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
+pub(super) async fn all(world: &World, not_shown: &[&Person], is_strict: bool) -> Result<()> {
     let record = &Record::read(world)?;
     saved::check_receipts(world, record)?;
     let room = &Room::survey(world, record).await?;
@@ -78,7 +80,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
         }
     }
 
-    disclosed::check_disks(world, record)?;
+    disclosed::check_disks(world, record, secrets_from)?;
     disclosed::check_answers(world, record).await?;
 
     let speaker = active.iter().find(|person| world.home_of(person).manner == Manner::Wade);
@@ -100,7 +102,8 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     disclosed::check_stranger(world, record).await?;
     a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
     disclosed::check_latecomer(world, record).await?;
-    a_removed_user_is_not_heard(world, &active).await
+    a_removed_user_is_not_heard(world, &active).await?;
+    if is_strict { disclosed::check_disks(world, record, secrets_since_removal) } else { Ok(()) }
 }
 
 /// A new user of `host` gets an answer within 3 s, be that a refusal (limit 6), and then the final state.

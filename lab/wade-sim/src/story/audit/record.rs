@@ -207,7 +207,11 @@ impl Record {
     }
 
     pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {
-        Ok(self.oracle.state_after(pdu.prev_events.iter().copied())?)
+        self.state_after(pdu.prev_events.iter().copied())
+    }
+
+    pub(super) fn state_after(&self, heads: impl IntoIterator<Item = Id>) -> Result<NamedState> {
+        Ok(self.oracle.state_after(heads)?)
     }
 
     pub(super) fn event_in(&self, state: &NamedState, kind: &str, key: &str) -> Option<&Pdu> {

@@ -7,6 +7,7 @@ use serde_json::{Value, json, value::to_raw_value};
 use wade_lab_check::history::Id;
 
 use super::{
+    after_removal::{is_opened_by_resolution, said_after_removal},
     disclosed::may_read,
     record::{Fate, Holding, Record, Surviving},
 };
@@ -186,6 +187,35 @@ fn a_server_may_read_shared_history_and_other_history_only_while_it_is_in() {
         assert_eq!(open_to(2), [is_past_open, true, is_past_open]);
         assert_eq!(open_to(3), [false; 3]);
     }
+}
+
+#[test]
+fn shared_history_closes_at_a_removal_until_the_server_joins_again_or_the_removal_loses() {
+    const CAROL: &str = "@carol:s2";
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    let (kind, levels) = (
+        ("m.room.power_levels", Some("")),
+        |bob: u8| json!({ "users": { FOUNDER: 100, BOB: bob } }),
+    );
+    let promotion = room.add(FOUNDER, kind, levels(50), &[&join], &[&founder]);
+    let entry = room.member(CAROL, CAROL, "join", &[&promotion], &[&public, &promotion]);
+    let kick = room.member(BOB, CAROL, "leave", &[&entry], &[&join, &entry, &promotion]);
+    let after = room.message(&kick, &join);
+    let beside = room.message(&entry, &join);
+    let is_closed = |room: &Room, message: &Pdu| {
+        let record = room.record();
+        said_after_removal(&record, 2).unwrap().iter().any(|it| it.id() == message.id())
+            && !is_opened_by_resolution(&record, 2, message).unwrap()
+    };
+    assert!(is_closed(&room, &after) && !is_closed(&room, &beside));
+
+    room.add(FOUNDER, kind, levels(0), &[&entry], &[&founder, &promotion]);
+    assert!(!is_closed(&room, &after), "the kick loses to its sender's demotion");
+
+    room.events.pop();
+    room.member(CAROL, CAROL, "join", &[&after], &[&public, &kick, &promotion]);
+    assert!(!is_closed(&room, &after), "she has joined again");
 }
 
 #[test]
