@@ -11,6 +11,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use tokio::time;
 use wade_graph::{Draft, Membership, Slot};
 use wade_resync::failure::{Failure, Result};
+use wade_rooms::MembershipRecord;
 use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
 use wade_tasks::{Backoff, spawn_worker};
 
@@ -60,9 +61,8 @@ impl Remote {
             let under_way = self.joins.begin(join.clone());
             under_way.after(|_| true).await;
             let record = self.record(&join.room, &join.user).await?;
-            // A state that merely lacks the user is nobody's word that they are to stay out.
-            if let Some(newer) = record.filter(|it| it.position > began && it.event_id.is_some()) {
-                // The resident itself can send an invite.
+            if let Some(newer) = record.filter(|it| overtakes(it, began)) {
+                // The resident itself can send an invite, and take it back.
                 self.end_join(&join, began, asked_at.filter(|_| newer.outside.is_some())).await?;
                 tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
                 return Ok(());
@@ -132,6 +132,16 @@ impl Remote {
         }
         Ok(self.store.commit(batch).await.map(drop)?)
     }
+}
+
+/// Whether the user's membership has changed, since their join `began`, in a way that ends that join.
+/// An invite does not, unless it may follow an exit: it can cross the join, and anybody can send one.
+fn overtakes(record: &MembershipRecord, began: StreamPosition) -> bool {
+    let is_only_invited = record.membership == Membership::Invite
+        && record.departure.is_none()
+        && record.outside_exit.as_ref().is_none_or(|&(_, position)| position <= began);
+    // A state that merely lacks the user is nobody's word that they are to stay out.
+    record.position > began && record.event_id.is_some() && !is_only_invited
 }
 
 /// For a join that was sent. A resident whose answer was no good would only give it again.

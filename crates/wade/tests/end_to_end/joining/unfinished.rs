@@ -43,7 +43,7 @@ async fn a_resident_cannot_put_a_user_in_later_by_a_join_that_it_failed() {
 }
 
 #[tokio::test]
-async fn nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite() {
+async fn nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite_and_its_end() {
     let world = World::new();
     let mut home = Server::new(&world);
     home.set("federation.rejoin_after_s", 4);
@@ -64,6 +64,7 @@ async fn nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite()
     assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
     let signed_at = MilliSecondsSinceUnixEpoch::now();
     ada.act(&room, "invite", &bob).await.ok();
+    ada.act(&room, "kick", &bob).await.ok();
     home.logs("an unfinished join was overtaken").await;
     gate.release();
 
@@ -78,6 +79,54 @@ async fn nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite()
 
     home.logs("the room counts in a user who").await;
     assert!(!home.log().contains("whom we thought outside"));
+}
+
+#[tokio::test]
+async fn an_invite_that_crosses_an_unanswered_join_does_not_end_it() {
+    let world = World::new();
+    let ((hub, gate), (mut home, home_gate)) = tokio::join!(world.gated_wade(), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    home_gate.hold("/invite/");
+    gate.lose_answers("/send_join/");
+
+    let _either_answer = tokio::join!(ada.act(&room, "invite", &bob), async {
+        home_gate.is_asked("/invite/").await;
+        assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+        home_gate.release();
+    });
+    assert!(bob.get("/sync").await.ok()["rooms"]["invite"].get(&room).is_some());
+    home.crash_and_restart().await;
+    gate.release();
+
+    let is_in = async || {
+        (bob.get("/joined_rooms").await.ok()["joined_rooms"] == json!([room])).then_some(())
+    };
+    eventually("the join is finished", is_in).await;
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+}
+
+#[tokio::test]
+async fn an_invite_does_not_revive_an_unanswered_join_that_a_rejection_has_ended() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    gate.hold_answers("/send_join/");
+    let meanwhile = async {
+        has_membership(&ada, &room, &bob, "join").await;
+        bob.leave(&room).await;
+        has_membership(&ada, &room, &bob, "leave").await;
+        ada.act(&room, "invite", &bob).await.ok();
+    };
+    tokio::select! {
+        _ = bob.try_join(&room, hub.name()) => panic!("the join was answered"),
+        () = meanwhile => {}
+    }
+    home.crash_and_restart().await;
+    gate.release();
+
+    home.logs("an unfinished join was overtaken").await;
+    assert_eq!(bob.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
 }
 
 #[tokio::test]
