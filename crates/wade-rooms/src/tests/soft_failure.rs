@@ -181,3 +181,23 @@ fn a_message_is_shown_once_its_senders_join_no_longer_loses_to_a_join_rule() {
     server.assert_agrees(&model);
     assert!(server.shown(Display::Quiet).contains(&hello[0]));
 }
+
+/// Bob changes his name on two branches beside his leave. One change loses to the leave, and one wins.
+#[test]
+fn a_message_is_shown_once_its_senders_leave_has_lost_though_to_another_join_than_it_cites() {
+    let named = |name| json!({"membership": "join", "displayname": name});
+    let rename = |name| draft(BOB, "m.room.member", Some(BOB), named(name));
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    let loser = model.add_after(rename("Rob"), &fork, &[]);
+    model.add_after(member(BOB, BOB, "leave"), &fork, &[]);
+    let hello = model.add_after(message(BOB, "Hello"), &[loser], &[]);
+    follow(&mut server, &model, start);
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+
+    let winner = model.add_after(rename("Robert"), &fork, &[]);
+    server.push(&model, &winner);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}

@@ -109,8 +109,8 @@ impl Engine {
     }
 
     /// Shows what was hidden only because its sender was out, now that the state counts their join.
-    /// That is so if they sent it under that join, or were never removed, even if they have left since.
-    /// It is not if they have joined anew after a removal.
+    /// That is so if they sent it under that join, or what put them out has lost to it, or they were never
+    /// removed, even if they have left since. It is not if they have joined anew after a removal.
     ///
     /// Each of `members` is a member event in the current state, with the entry that it has replaced.
     pub(crate) fn reconsider_soft_failures(
@@ -130,6 +130,12 @@ impl Engine {
             for join in &joins {
                 memberships.insert(join.index);
                 start = start.min(self.buffer.meta(join.index)?.first_cited.unwrap_or(end));
+            }
+            if let Some((join, exit)) = joins.first().zip(replaced.filter(is_exit))
+                && line.iter().all(|it| it.index != exit.event)
+            {
+                start = start.min(self.buffer.meta(exit.event)?.log_index.unwrap_or(end));
+                senders.insert(join.sender().to_owned());
             }
             if let Some(sender) = joins.first().map(|join| join.sender().to_owned())
                 && let Some(&first) = self.soft_failures.never_admitted.get(&sender)
@@ -200,6 +206,10 @@ impl Engine {
     }
 }
 
+fn is_exit(member: &Entry) -> bool {
+    matches!(member.membership, Some(Membership::Leave | Membership::Ban))
+}
+
 pub(crate) fn is_removal(member: &Event) -> bool {
     matches!(member.membership(), Some(Membership::Leave | Membership::Ban))
         && member.target() != Some(member.sender())
@@ -209,8 +219,7 @@ pub(crate) fn is_removal(member: &Event) -> bool {
 /// of `replaced`. Whoever has left cannot make up an earlier stay beside that leave.
 fn newly_counted_joins(line: &[Arc<Event>], replaced: Option<Entry>) -> Vec<&Arc<Event>> {
     let is_join = |member: &&Arc<Event>| member.membership() == Some(Membership::Join);
-    let exit =
-        replaced.filter(|it| matches!(it.membership, Some(Membership::Leave | Membership::Ban)));
+    let exit = replaced.filter(is_exit);
     let stay = line.iter().take_while(is_join).count();
     let new =
         exit.map_or(Some(line.len()), |exit| line.iter().position(|it| it.index == exit.event));
