@@ -200,6 +200,27 @@ fn a_false_ban_of_our_user_is_obeyed_and_then_undone() {
     server.assert_agrees(&story.model);
 }
 
+/// To fail would give the join up, and the user would be made to leave once the ban is undone.
+#[test]
+fn a_return_after_a_false_ban_is_taken_though_a_peer_has_brought_it_before_the_answer() {
+    let mut story = story();
+    let fork = [story.model.add(member(MALLORY, MALLORY, "leave"))];
+    (0..3).for_each(|_| drop(story.model.add(message(FOUNDER, "Chatter"))));
+    let mut server = story.ada_joins();
+    story.forge(&mut server, &story.last(), member(MALLORY, ADA, "ban"));
+    // The new join follows a branch from below the first, so we only assume the state before it.
+    story.model.add_after(message(FOUNDER, "Beside"), &fork, &[]);
+    let again = story.model.add(member(ADA, ADA, "join"));
+    server.push(&story.model, &again);
+    server.fetch_all(&story.model);
+
+    server.join(&story.model, &again);
+    server.resync(&story.model);
+
+    server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    server.assert_agrees(&story.model);
+}
+
 #[test]
 fn a_wrongly_refused_message_reaches_history_but_not_the_sync_timeline() {
     let mut story = story();

@@ -238,6 +238,11 @@ impl Engine {
             return Ok(false);
         }
         let mode = self.mode();
+        // A peer has brought it before the answer. If it does not count yet, full state will decide.
+        if self.buffer.find_meta(join.id())?.is_some_and(|(_, it)| mode.auth_result(&it).is_some())
+        {
+            return Ok(true);
+        }
         let basis =
             self.derive_now(mode, join)?.filter(|basis| basis.provenance == Provenance::Join);
         let (Some(basis), Ok(auth)) = (basis, self.authorizers(join)?) else { return Ok(false) };
