@@ -276,6 +276,10 @@ impl Engine {
             }
             None => {}
         }
+        if self.pending.get(id).is_some() {
+            let (is_stored, missing) = (index.is_some(), self.pending.missing.len());
+            tracing::debug!(%id, ?needed_as, is_stored, missing, "an event waits");
+        }
         if let Some(index) = index.filter(|_| self.pending.get(id).is_none())
             && (self.buffer.meta(index)?.is_rejected() || self.buffer.is_from_outside(index)?)
         {
