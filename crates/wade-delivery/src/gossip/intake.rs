@@ -1,6 +1,6 @@
 //! Giving a room the first copy of each event, whichever stream it came in.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -122,7 +122,7 @@ impl Worker {
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
-            let added = self.log_end().0.saturating_sub(log_end.0) as usize;
+            let added = added_by(count, log_end..self.log_end());
             if tick == LONGEST_TICK && added >= STRAINING.max(count / 2) {
                 self.parts.peer_clients.overload.note(&self.room);
             }
@@ -169,8 +169,25 @@ impl Worker {
     }
 }
 
+/// How many of the `rows` that were added while the room took `count` events can be those. They may have
+/// waited behind a page of a backlog, which says nothing of how much the streams bring.
+fn added_by(count: usize, rows: Range<LogIndex>) -> usize {
+    count.min(rows.end.0.saturating_sub(rows.start.0) as usize)
+}
+
 fn check(verifier: &Verifier, room: &Room, Run { neighbour, events, .. }: Run) -> Checked {
     let (prints, events) = events.into_iter().unzip();
     let outcomes = verifier.check(&WayIn::new(Route::Gossip, room, &neighbour), events);
     Checked { neighbour, prints, outcomes }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_events_that_wait_behind_a_backlog_are_no_strain() {
+        assert!(added_by(4, LogIndex(100)..LogIndex(604)) < STRAINING);
+        assert_eq!(added_by(600, LogIndex(100)..LogIndex(604)), 504);
+    }
 }
