@@ -300,7 +300,9 @@ impl StateSearches {
         }
         // Any one server may have the first state, so the pause is for each and not between two.
         let is_cheap = matches!(outcome, Outcome::Denied | Outcome::Failed);
-        let servers = if self.awaits_first_state && is_cheap { sources.members().len() } else { 1 };
+        let in_lane =
+            sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
+        let servers = if self.awaits_first_state && is_cheap { in_lane.count() } else { 1 };
         self.pause(now, lane, &event, servers);
         let search = self.searches.get_mut(&event)?;
         search.record(now, lane, server, outcome);

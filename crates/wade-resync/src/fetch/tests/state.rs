@@ -162,6 +162,20 @@ fn each_of_many_servers_is_asked_for_the_first_state_within_ten_minutes_though_t
 }
 
 #[test]
+fn the_only_wade_server_among_thousands_is_not_asked_in_place_of_each() {
+    let names = Vec::from_iter((0..2400).map(|number| format!("s{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str).chain(["wade"]));
+    let mut story = Story::joined_through(&["resident"], &names);
+    // The resident is slowly answering, and the other newcomer has no full state either.
+    story.boundary_event("parent", "resident");
+
+    let effects = story.frustrate(Duration::from_mins(2), Outcome::Denied);
+
+    let asked = effects.iter().filter(|&effect| *effect == ask("parent", "wade")).count();
+    assert!((20..60).contains(&asked), "{asked}");
+}
+
+#[test]
 fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_event() {
     let mut story = Story::just_joined();
     story.boundary_event("parent", "resident");
