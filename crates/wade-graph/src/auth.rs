@@ -2,6 +2,7 @@
 
 mod levels;
 mod own_rules;
+mod stripped_levels;
 mod subject;
 
 use std::{
@@ -108,7 +109,9 @@ impl AuthEvents {
     /// allow what either form allows, so that a redaction never rejects what the room has built on.
     pub fn check(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
         let verdict = self.check_as_sent(version, pdu);
-        if verdict.is_ok() || !self.iter().any(|event| event.is_stripped) {
+        if verdict.is_ok() || self.allow_once_restored(version, pdu) {
+            return Ok(());
+        } else if !self.iter().any(|event| event.is_stripped) {
             return verdict;
         }
         let as_it_is_now = |event: &Arc<Event>| match event.is_stripped {

@@ -12,6 +12,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use super::{
     excerpt::Levels,
+    receipt::{Body, body_of},
     redaction,
     restated::{Restated, server_of, user as stand_in_for},
 };
@@ -251,6 +252,15 @@ impl Pdu {
     /// The same event, stripped to what its ID and signatures cover.
     pub fn redacted(&self, version: RoomVersion) -> Self {
         self.edited(|object| redaction::redact(version, object).is_ok())
+    }
+
+    /// The event as it was sent, if its content hash proves that it lacks just these `fields`.
+    pub(crate) fn intact_with(&self, fields: CanonicalJsonObject) -> Option<Self> {
+        let mut object = self.to_object();
+        object.get_mut("content")?.as_object_mut()?.extend(fields);
+        let json = to_raw_value(&object).ok()?;
+        let is_intact = body_of(&Object::parse(json.get())?).ok()? == Body::Intact;
+        is_intact.then(|| Self::new(self.0.hash, json).ok())?
     }
 
     pub fn is_redaction(&self) -> bool {

@@ -413,7 +413,7 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
     )
 }
 
-fn body_of(object: &Object) -> Result<Body, Malformed> {
+pub(super) fn body_of(object: &Object) -> Result<Body, Malformed> {
     let claimed = object
         .object("hashes")
         .and_then(|hashes| Base64::<Standard>::parse(&*hashes.string("sha256")?).ok())

@@ -36,6 +36,7 @@ mod outlived_heads;
 mod outsiders;
 mod partial;
 mod random;
+mod redacted_levels;
 mod redactions;
 mod removals;
 mod returns;

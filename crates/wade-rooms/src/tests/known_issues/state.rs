@@ -9,7 +9,8 @@ use crate::{
     Arrival, Credence,
     tests::{
         latecomers::{MALLORY, ada_joins, chatter, follow, room},
-        model::{FOUNDER, Model, member, topic},
+        model::{FOUNDER, member, topic},
+        redacted_levels::change_counts,
         server::Server,
     },
 };
@@ -58,30 +59,25 @@ fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
     );
 }
 
-/// Against the redacted form, the change seems to add an `invite` above its sender's own level.
+/// Only its hash is left of a value that is neither kept nor usual.
 #[test]
 #[should_panic(expected = "known issue: redacted power levels reject a change that keeps `invite`")]
-fn a_change_of_levels_counts_on_a_server_that_has_the_earlier_ones_only_redacted() {
-    let mut model = Model::new(RoomVersion::V10, 1);
-    model.add(member(MALLORY, MALLORY, "join"));
-    let [earlier, change] = [FOUNDER, MALLORY].map(|sender| {
-        let mut levels = model.levels(sender, json!({MALLORY: 50}));
-        levels.content.insert("invite".into(), ruma::int!(100).into());
-        model.add(levels)
-    });
-    assert!(model[&change].accepted);
-    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
-    let mut server = Server::founding(&store, "watcher", &model);
-
-    model.order[..model.number(&earlier)].iter().for_each(|id| server.push(&model, id));
-    server.push_redacted(&model, &earlier);
-    server.push(&model, &change);
-
-    let view = server.view();
-    let stored = view.find(&change).unwrap().unwrap();
+fn a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted() {
+    let forms = [json!({"invite": 100, "note": "Old"}), json!({"invite": 100, "note": "New"})];
     assert!(
-        !view.meta(stored.index).unwrap().is_rejected(),
+        change_counts(RoomVersion::V10, forms, [true, false]),
         "known issue: redacted power levels reject a change that keeps `invite`"
+    );
+}
+
+/// It seems to remove `invite`. Synapse rejects that copy too.
+#[test]
+#[should_panic(expected = "known issue: a redacted change that kept `invite` is rejected")]
+fn a_change_of_levels_counts_on_a_server_that_has_it_only_redacted() {
+    let forms = [json!({"invite": 100}), json!({"invite": 100})];
+    assert!(
+        change_counts(RoomVersion::V10, forms, [false, true]),
+        "known issue: a redacted change that kept `invite` is rejected"
     );
 }
 

@@ -1,0 +1,58 @@
+//! Working out what a redaction has stripped from power levels.
+//!
+//! It strips `notifications`, and before room version 11 `invite`. A later change then seems to add
+//! those, which its sender may lack the rank to do. But a change usually keeps them, and the content
+//! hash survives redaction. So we put the change's fields in, and the hash proves whether that is what
+//! was sent.
+
+use std::sync::Arc;
+
+use ruma::{CanonicalJsonObject, CanonicalJsonValue, Int, events::TimelineEventType};
+
+use super::AuthEvents;
+use crate::{Event, Pdu, RoomVersion};
+
+/// What is tried for a field that the change may have altered, beside its absence.
+const USUAL_LEVELS: [u8; 3] = [0, 50, 100];
+
+impl AuthEvents {
+    /// Whether `pdu` changes redacted levels in a way that they allowed as they were sent.
+    pub(super) fn allow_once_restored(&self, version: RoomVersion, pdu: &Pdu) -> bool {
+        let replaced = self.find(&TimelineEventType::RoomPowerLevels, "");
+        let Some(replaced) = replaced.filter(|it| it.slot() == pdu.slot()) else { return false };
+        let kept = strippable_fields(version, pdu);
+        let may_be_redacted = !kept.is_empty() && strippable_fields(version, replaced).is_empty();
+        let Some(sent) = may_be_redacted.then(|| restored(replaced, kept)).flatten() else {
+            return false;
+        };
+        let sent = Arc::new(Event::new(replaced.index, sent, replaced.auth.clone()));
+        let others = self.iter().filter(|it| it.index != replaced.index).cloned();
+        Self::from_iter(others.chain([sent])).check_as_sent(version, pdu).is_ok()
+    }
+}
+
+fn strippable_fields(version: RoomVersion, levels: &Pdu) -> CanonicalJsonObject {
+    let [mut all, kept] = [levels, &levels.redacted(version)]
+        .map(|it| it.content_object().to_tree().unwrap_or_default());
+    all.retain(|name, _| !kept.contains_key(name));
+    all
+}
+
+/// `redacted` as it was sent, if it had `fields`, or those but for one usual value.
+fn restored(redacted: &Pdu, fields: CanonicalJsonObject) -> Option<Pdu> {
+    let mut guesses = vec![fields.clone()];
+    for name in ["invite", "notifications"] {
+        let mut guess = fields.clone();
+        guess.remove(name);
+        guesses.push(guess.clone());
+        for level in USUAL_LEVELS.map(|it| CanonicalJsonValue::Integer(Int::from(it))) {
+            let value = match name {
+                "invite" => level,
+                _ => CanonicalJsonValue::Object([("room".to_owned(), level)].into()),
+            };
+            guess.insert(name.to_owned(), value);
+            guesses.push(guess.clone());
+        }
+    }
+    guesses.into_iter().find_map(|guess| redacted.intact_with(guess))
+}

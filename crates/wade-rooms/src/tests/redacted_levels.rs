@@ -1,0 +1,81 @@
+//! A change of the power levels gets the same verdict on a server that has the earlier ones only redacted.
+
+use serde_json::{Value, json};
+use wade_graph::RoomVersion;
+use wade_store::{Sqlite, Store};
+
+use super::{
+    latecomers::MALLORY,
+    model::{FOUNDER, Model, member},
+    server::Server,
+};
+
+/// The founder sends levels with the first of `fields`, and then a moderator with the second.
+pub(super) fn change_counts(
+    version: RoomVersion,
+    fields: [Value; 2],
+    is_redacted: [bool; 2],
+) -> bool {
+    let mut model = Model::new(version, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let [earlier, change] = fields;
+    let both = [(FOUNDER, earlier), (MALLORY, change)].map(|(sender, fields)| {
+        let mut levels = model.levels(sender, json!({MALLORY: 50}));
+        levels.content.extend(serde_json::from_value::<ruma::CanonicalJsonObject>(fields).unwrap());
+        model.add(levels)
+    });
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::founding(&store, "watcher", &model);
+
+    model.order[..model.number(&both[0])].iter().for_each(|id| server.push(&model, id));
+    for (id, is_redacted) in both.iter().zip(is_redacted) {
+        if is_redacted { server.push_redacted(&model, id) } else { server.push(&model, id) }
+    }
+
+    server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == both[1])
+}
+
+#[test]
+fn a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_are_redacted() {
+    let room = |level| json!({"room": level});
+    for (version, earlier, change) in [
+        (RoomVersion::V6, json!({"invite": 100}), json!({"invite": 100})),
+        (
+            RoomVersion::V10,
+            json!({"invite": 75, "historical": 100}),
+            json!({"invite": 75, "historical": 100}),
+        ),
+        (
+            RoomVersion::V10,
+            json!({"invite": 100}),
+            json!({"invite": 100, "notifications": room(50)}),
+        ),
+        (
+            RoomVersion::V10,
+            json!({"invite": 0, "notifications": room(99)}),
+            json!({"invite": 50, "notifications": room(99)}),
+        ),
+        (
+            RoomVersion::V11,
+            json!({"notifications": room(100)}),
+            json!({"notifications": room(100)}),
+        ),
+    ] {
+        for is_redacted in [[true, false], [true, true]] {
+            let counts = change_counts(version, [earlier.clone(), change.clone()], is_redacted);
+            assert!(counts, "{earlier} {change} {is_redacted:?}");
+        }
+    }
+}
+
+#[test]
+fn one_that_raises_or_removes_such_a_level_does_not() {
+    for (earlier, change, is_redacted) in [
+        (json!({}), json!({"invite": 100}), [true, false]),
+        (json!({"invite": 50}), json!({"invite": 100}), [true, false]),
+        (json!({"invite": 100}), json!({}), [false, true]),
+        (json!({"invite": 100}), json!({"invite": 0}), [false, true]),
+    ] {
+        assert!(!change_counts(RoomVersion::V10, [earlier, change], is_redacted));
+    }
+}

@@ -1,0 +1,19 @@
+# Redacted power levels rejected a change that the room had accepted
+
+**How it showed.** A moderator changed the levels and left `invite` at 100, above their own. A server that was given the earlier levels only in redacted form rejected the change, and all that rested on it.
+
+**The cause.** Redaction strips `notifications`, and before version 11 `invite`. The change then seems to add a level above its sender's.
+
+**The fix.** The content hash survives redaction. Before such a change is rejected, its own fields are put into the redacted levels, also with `invite` or `notifications` absent or at 0, 50 or 100.
+If the hash then fits, we have that event as it was sent, and the rules are run on it (`wade-graph/src/auth/stripped_levels.rs`). Nothing is stored or shown.
+To overlook the stripped fields would have been simpler, but would let a moderator raise `invite` on Wade alone.
+
+**Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_are_redacted`, `one_that_raises_or_removes_such_a_level_does_not`.
+
+**The cost.** Up to nine hashes for a change of the levels that fails. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
+
+**What cannot be fixed.** If the change also replaces a stripped value that cannot be guessed, only its hash is left. The levels may then have had any `invite`, and the change is valid under one and not under another.
+`a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted` is expected to fail.
+
+**What is left.** If the change itself is redacted and the earlier levels are not, it seems to remove those fields. We built the same cure for that, and it worked. But Synapse rejects such a copy,
+so 4 of the 1,500 seeds of `verdicts_and_states_are_those_of_synapse` and its twin failed, and we took it out (ruling 2). `a_change_of_levels_counts_on_a_server_that_has_it_only_redacted` is expected to fail.
