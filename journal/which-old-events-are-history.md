@@ -12,7 +12,7 @@ An event from before our join is *anchored* if our join descends from it, a memb
 One that is not anchored is held back while the current state shuts its sender out (`backfill/backdated.rs`).
 
 - A member is a user who is joined, or has left of their own accord. A user is shut out by a ban or a kick. So is one whom the state has never had,
-  if they came by a join rule that has since closed, or by the invite of somebody who is shut out (`backfill/standing.rs`).
+  if they came by a join rule that has since closed, or were invited or authorized by somebody who is shut out (`backfill/standing.rs`). In a closed room, so is one whose way in is over 64 events long.
 - A removal that reached us as news after the event says nothing against it, as with soft failure.
 - An event does not vouch for a parent whose sender its own state shuts out, because honest servers cite what they hide in order to merge it away.
 - A hidden redaction would not apply, and a user's own deletion must. So a redaction that is held back loses only a moderator's power.

@@ -13,3 +13,6 @@ Yet a user who was kicked, or banned after our join, could add messages to the h
 **The cost.** New fields of the room, which are empty in older databases. A kicked user's true message is now hidden like a banned user's, if nobody has built on it.
 One that was shown under partial state is withdrawn until backfill proves it an ancestor of our join. A user who has left, or has been muted, can add to a backlog while our state is partial.
 Beyond 1,000 events from each of 256 senders, one that is held back returns only by being anchored, and not by its sender's return.
+
+**A hole in the fix.** A puppet whose way in was too long to follow was taken for an honest stranger, and so was one whose restricted join the banned user had authorized.
+`nor_one_at_the_end_of_many_guests_or_names` and `nor_one_whose_restricted_join_she_has_authorized` hold both.

@@ -116,6 +116,56 @@ fn nor_a_guest_of_her_own_making() {
 }
 
 #[test]
+fn nor_one_at_the_end_of_many_guests_or_names() {
+    let removal = |model: &mut Model| {
+        ban(model);
+        close(model);
+    };
+    let guest = |n: usize| if n == 0 { MALLORY.to_owned() } else { format!("@guest{n}:rogue") };
+    let invited = |n| {
+        let (host, guest) = (guest(n), guest(n + 1));
+        [member(&host, &guest, "invite"), member(&guest, &guest, "join")]
+    };
+    let guests = Vec::from_iter((0..70).flat_map(invited).chain([message(&guest(70), "Spam")]));
+    let names = (0..70).map(|_| member(&guest(1), &guest(1), "join"));
+    let names =
+        Vec::from_iter(invited(0).into_iter().chain(names).chain([message(&guest(1), "Spam")]));
+    for side in [guests, names] {
+        let mut model = room();
+        let fork = model.heads();
+        removal(&mut model);
+        (0..15).for_each(|_| chatter(&mut model));
+        let Story { mut server, side, .. } = joined_later(&mut model, &side, &fork);
+        server.push(&model, side.last().unwrap());
+
+        server.resync(&model);
+        scroll_back(&mut server, &model, 0);
+
+        assert_eq!(count_shown(&server, &side), 0);
+    }
+}
+
+#[test]
+fn nor_one_whose_restricted_join_she_has_authorized() {
+    let mut model = room();
+    let rule = json!({"join_rule": "restricted", "allow": []});
+    let fork = [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), rule))];
+    ban(&mut model);
+    model.add(member(FOUNDER, ADA, "invite"));
+    let join = json!({"membership": "join", "join_authorised_via_users_server": MALLORY});
+    let puppet = "@puppet:rogue";
+    let side = [draft(puppet, "m.room.member", Some(puppet), join), message(puppet, "Spam")];
+    let Story { mut server, side, .. } = joined_later(&mut model, &side, &fork);
+    assert!(model[&side[1]].accepted);
+    server.push(&model, &side[1]);
+
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+
+    assert_eq!(count_shown(&server, &side), 0);
+}
+
+#[test]
 fn a_stranger_who_joins_on_top_of_it_vouches_for_nothing() {
     let side = Vec::from_iter(spam(0..3).chain([member(EVE, EVE, "join"), message(EVE, "Hello")]));
     assert_eq!(shown_after(ban, &side), 2);

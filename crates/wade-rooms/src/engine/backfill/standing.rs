@@ -37,9 +37,11 @@ impl Engine {
         Ok(standing)
     }
 
+    /// A sender whom `state` lacks is followed back to whoever let them in.
     pub(crate) fn standing_in(&self, state: State, event: &Event) -> Result<Standing> {
-        let mut event = self.buffer.event(event.index)?;
-        for link in 0..NOT_FAR {
+        let rules = Slot::of(StateEventType::RoomJoinRules);
+        let (sender, mut event) = (event.sender(), self.buffer.event(event.index)?);
+        for _ in 0..NOT_FAR {
             let slot = Slot::member(event.sender());
             let claimed = match event.slot() == Some(slot) {
                 true => Some(event.clone()),
@@ -47,27 +49,40 @@ impl Engine {
             };
             let present = state.event(&self.buffer, slot)?;
             match self.standing_by(present.clone())? {
-                // Whoever a member has invited is no member yet.
-                Standing::Member if link > 0 => return Ok(Standing::Stranger),
-                Standing::Member => return Ok(Standing::Member),
+                Standing::Member if event.sender() == sender => return Ok(Standing::Member),
+                // Whoever a member has let in is no member yet.
+                Standing::Member => return Ok(Standing::Stranger),
                 // They may have come back on a branch that the state does not count.
                 Standing::ShutOut(removal) if !self.follows(claimed.as_deref(), removal)? => {
                     return Ok(Standing::ShutOut(removal));
                 }
                 _ => {}
             }
-            let Some(join) = self.first_join_of_stay(claimed)? else { break };
-            match self.cited_in(&join, slot)? {
-                Some(invite) if invite.membership() == Some(Membership::Invite) => {
-                    if present.is_some_and(|it| it.index == invite.index) {
-                        break;
-                    }
-                    event = invite;
+            let Some(join) = claimed.filter(|it| it.membership() == Some(Membership::Join)) else {
+                return Ok(Standing::Stranger);
+            };
+            let cited = AuthEvents::load(&self.buffer, &join.auth)?;
+            let is_way_in = |it: &&Arc<Event>| {
+                matches!(it.membership(), Some(Membership::Join | Membership::Invite))
+            };
+            let is_authorizer =
+                |it: &&Arc<Event>| it.target().is_some_and(|it| it != join.sender());
+            event = match (cited.in_slot(slot).filter(is_way_in), cited.in_slot(rules)) {
+                (Some(invite), _) if present.is_some_and(|it| it.index == invite.index) => {
+                    return Ok(Standing::Stranger);
                 }
-                _ => return self.standing_by_join_rule(state, &join),
-            }
+                (Some(replaced), _) => replaced.clone(),
+                (None, Some(rule)) if is_public(rule) => {
+                    return self.standing_by_join_rule(state, rule.depth() + 1);
+                }
+                (None, _) => match cited.iter().find(is_authorizer) {
+                    Some(authorizer) => authorizer.clone(),
+                    None => return Ok(Standing::Stranger),
+                },
+            };
         }
-        Ok(Standing::Stranger)
+        // No honest newcomer has so long a way in.
+        self.standing_by_join_rule(state, 0)
     }
 
     /// What a user's member event in a state says of them, with those that it has replaced.
@@ -92,30 +107,11 @@ impl Engine {
         Ok(exit.map_or(Standing::Stranger, |it| Standing::ShutOut(it.index)))
     }
 
-    /// Whether `join` rests on a join rule that was public before `state` closed the room.
-    fn standing_by_join_rule(&self, state: State, join: &Event) -> Result<Standing> {
-        let slot = Slot::of(StateEventType::RoomJoinRules);
-        Ok(match (self.cited_in(join, slot)?, state.event(&self.buffer, slot)?) {
-            (Some(then), Some(now))
-                if is_public(&then) && !is_public(&now) && then.depth() < now.depth() =>
-            {
-                Standing::ShutOut(now.index)
-            }
-            _ => Standing::Stranger,
-        })
-    }
-
-    /// Goes back from `member` over its user's changes of profile, if it is a join.
-    fn first_join_of_stay(&self, mut member: Option<Arc<Event>>) -> Result<Option<Arc<Event>>> {
-        let mut first = None;
-        for _ in 0..NOT_FAR {
-            let Some(join) = member.filter(|it| it.membership() == Some(Membership::Join)) else {
-                break;
-            };
-            member = self.cited_in(&join, Slot::member(join.sender()))?;
-            first = Some(join);
-        }
-        Ok(first)
+    /// A stranger is shut out if `state` has closed the room at the depth `since` or later.
+    fn standing_by_join_rule(&self, state: State, since: u64) -> Result<Standing> {
+        let rule = state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
+        let closing = rule.filter(|it| !is_public(it) && it.depth() >= since);
+        Ok(closing.map_or(Standing::Stranger, |it| Standing::ShutOut(it.index)))
     }
 
     fn follows(&self, member: Option<&Event>, earlier: EventIndex) -> Result<bool> {
