@@ -59,6 +59,7 @@ is the machine's load average.
 - [One way in for a peer's events](one-way-in.md)
 - [One way out for events](one-way-out.md)
 - [One set of budgets](budgets.md)
+- [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)

@@ -81,3 +81,21 @@ fn a_backlog_that_is_pushed_after_a_join_costs_no_more_than_a_few_states() {
         "known issue: a backlog from before our join costs dozens of states"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: invented ancestors are stored beyond any quota")]
+fn the_ancestors_that_a_member_invents_stay_within_its_quota() {
+    const BYTES: usize = 60_000;
+    let (mut server, mut model, _) = under_full_state();
+    let chain = Vec::from_iter((0..360).map(|_| model.add(message(MALLORY, &"x".repeat(BYTES)))));
+    server.push(&model, &chain[359]);
+
+    for id in chain[1..359].iter().rev() {
+        server.offer(model[id].event.clone(), crate::Arrival::Fetched).ok();
+    }
+
+    let view = server.view();
+    let stored = chain.iter().filter(|id| view.find(id).unwrap().is_some()).count();
+    let is_within = stored * BYTES / 1024 <= wade_limits::members::PENDING.each;
+    assert!(is_within, "known issue: invented ancestors are stored beyond any quota");
+}
