@@ -38,6 +38,10 @@ pub const FETCHED_BYTES: Rate =
 /// share, which has room for a storm of newcomers, and what we fetch for them may fill the total.
 pub const PENDING: Quota = Quota { name: "stranger_pending", each: 1024, light: 1024, total: 4096 };
 
+/// As [for members](crate::members::PENDING_OVERDRAFT), whose own nothing from outside can use up.
+pub const PENDING_OVERDRAFT: Quota =
+    Quota { name: "stranger_pending_overdraft", each: 1024, light: 64, total: 4096 };
+
 /// Events from strangers that wait on disk for a key, and likewise for their content. All strangers
 /// count as one holder, with room for two transactions.
 pub const AWAITING_KEYS: Quota =

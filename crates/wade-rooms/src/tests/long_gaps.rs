@@ -571,3 +571,21 @@ fn an_outsiders_backdated_joins_and_messages_are_not_taken_for_a_backlog() {
     });
     assert_eq!(shown, [0, 0]);
 }
+
+/// Their events lack nothing, and stay pending since no merge is worked out for them.
+#[test]
+fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
+    let (mut server, mut model, _folder) = room();
+    let fork = model.heads();
+    let sides = ["Left", "Right"].map(|it| model.add_after(topic(FOUNDER, it), &fork, &[]));
+    let more = model.add_after(topic(FOUNDER, "More"), &sides[1..], &[]);
+    [&sides[1], &more, &sides[0]].iter().for_each(|id| server.push(&model, id));
+    fill_quota(&mut server, &mut model, BOB);
+    for number in 0..800 {
+        let junk = message(&format!("@eve:s{number}.outside"), &"x".repeat(14_000));
+        server.offer(model.sign_after(junk, &sides, &[]), Arrival::Pushed).ok();
+    }
+
+    let complete = model.add(message(BOB, &large()));
+    server.offer(model[&complete].event.clone(), Arrival::Pushed).unwrap();
+}
