@@ -23,6 +23,7 @@
 mod blocking;
 mod by_server;
 mod cache;
+mod closers;
 mod copy;
 mod destinations;
 mod engine;

@@ -81,6 +81,7 @@ pub struct Status {
     pub to_backfill: Vec<u32>,
     pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
+    pub(crate) closers: crate::closers::Closers,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,

@@ -351,6 +351,7 @@ impl Engine {
             mark,
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
+            closers: self.pending.closers.clone(),
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),

@@ -143,3 +143,29 @@ fn a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_p
         assert!(server.serves("far", &before) && server.serves("rogue", &after));
     }
 }
+
+#[test]
+fn a_ban_or_a_stricter_setting_closes_a_pending_message_however_far_back_it_waits() {
+    for is_ban in [true, false] {
+        let mut model = room();
+        is_ban.then(|| model.add(member(BOB, BOB, "join")));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let fork = model.heads();
+        model.add(message(FOUNDER, "Slow"));
+        let closing = if is_ban { member(FOUNDER, BOB, "ban") } else { visibility("joined") };
+        let mut waiting = vec![model.add(closing)];
+        waiting.extend((0..40).map(|_| model.add(message(FOUNDER, "A secret"))));
+        if !is_ban {
+            let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+            server.push(&model, &join);
+        }
+        waiting.iter().for_each(|id| server.push(&model, id));
+
+        for restarts in [false, true] {
+            restarts.then(|| server.restart());
+            assert!(!server.serves("far", &waiting[40]), "{is_ban}");
+            assert!(server.serves("rogue", &waiting[40]));
+        }
+    }
+}

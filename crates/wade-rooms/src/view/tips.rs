@@ -32,6 +32,8 @@ struct Lineage {
     stateless: Vec<Arc<Event>>,
     /// The states after the first that have one.
     states: Vec<State>,
+    /// There are more than were looked at.
+    goes_on: bool,
 }
 
 impl View {
@@ -126,7 +128,7 @@ impl View {
     }
 
     /// Whether history has been shared, or `server` has been in the room, since before `event`,
-    /// and none of its nearest ancestors puts an end to that.
+    /// and none of the ancestors that we have puts an end to that.
     pub(super) fn may_see_without_state(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
         if !self.status.destinations.contains(server)
             || self.seems_out_in(self.status.state, server)?
@@ -139,7 +141,22 @@ impl View {
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
         });
-        let Lineage { stateless, states } = self.lineage(event)?;
+        let Lineage { mut stateless, states, goes_on } = self.lineage(event)?;
+        for key in [None, Some(server)].into_iter().filter(|_| goes_on) {
+            let listed = Vec::from_iter(self.status.closers.of(key).take(MAX_ANCESTORS + 1));
+            // Those that are looked at could not put out a server with more members.
+            if listed.len() > MAX_ANCESTORS
+                && (key.is_none() || self.members_on(server, listed.len())?.len() < listed.len())
+            {
+                return Ok(false);
+            }
+            for index in listed {
+                let closer = self.event(index)?;
+                let may_precede = closer.depth() < event.depth()
+                    || closer.origin_server_ts() < event.origin_server_ts();
+                stateless.extend(may_precede.then_some(closer));
+            }
+        }
         if self.is_put_out_by(server, &stateless)? {
             return Ok(false);
         }
@@ -167,7 +184,7 @@ impl View {
             }
             lineage.stateless.extend((!meta.fails_auth_events).then_some(ancestor));
         }
-        Ok(lineage)
+        Ok(Lineage { goes_on: ancestors.len() > MAX_ANCESTORS, ..lineage })
     }
 
     /// Whether `events`, which do not count yet, would leave `server` with no member that we know of.

@@ -143,6 +143,7 @@ impl Engine {
         self.shelf_quota.refund(event.index);
         self.unshelve_children_of(event)?;
         self.pending.in_graph(event.id());
+        self.pending.closers.remove(event);
         Ok(auth_result)
     }
 

@@ -61,8 +61,9 @@ impl Engine {
             }
             _ => is_ours && matches!(event.membership(), Some(Membership::Leave | Membership::Ban)),
         };
-        if restricts && !self.buffer.meta(event.index)?.fails_auth_events {
-            self.early.readers.restrictions.insert(event.index);
+        if event.state_key().is_some() && !self.buffer.meta(event.index)?.fails_auth_events {
+            self.early.readers.restrictions.extend(restricts.then_some(event.index));
+            self.pending.closers.insert(event);
         }
         Ok(())
     }

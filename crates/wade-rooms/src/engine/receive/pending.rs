@@ -11,7 +11,7 @@ use super::{
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
 };
-use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, closers::Closers, engine::saved::Part};
 
 /// How many of a server's refused events are kept at once. Any of them may lead nowhere.
 const REFUSED_KEPT: usize = 4;
@@ -42,6 +42,7 @@ pub(crate) struct Pending {
     /// The events that have come for the graph or been added to it, for [open gaps](super::open_gaps).
     moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
 
+    pub(crate) closers: Closers,
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
 }
@@ -101,6 +102,7 @@ impl Pending {
             arrivals: 0,
             progress: HashMap::new(),
             moved_on: Vec::new(),
+            closers: Closers::default(),
             missing,
             boundary_events,
         };
