@@ -58,6 +58,7 @@ is the machine's load average.
 - [Of two pasts, the first stands](two-pasts.md)
 - [One way in for a peer's events](one-way-in.md)
 - [One way out for events](one-way-out.md)
+- [What a server is given on a guess](giving-on-a-guess.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)

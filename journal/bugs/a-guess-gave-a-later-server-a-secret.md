@@ -13,4 +13,4 @@ have changed, or that server's join is older than the message.
 
 **The cost.** In such a room, a peer gets a message from below our join from another server, or once our state is full.
 
-**What is left.** A setting that is missing or further back is not seen, and a message on an old branch can be deeper and later than a join that it does not follow.
+**What is left.** A setting that is missing or further back is not seen, and a message on an old branch can be deeper and later than a join that it does not follow. So the guess is now [put off](../giving-on-a-guess.md).

@@ -10,5 +10,6 @@
 
 **The cost.** A room has sixteen delegates at most, and an origin whose witnesses are all plain pushes to everybody itself. That was not measured again.
 
-**What is left.** A witness can still do both. A redacted copy has a valid signature, so only giving up delegates altogether would stop it, and any member
-that gets an event early can race the origin with such a copy anyway.
+**What is left.** A witness can still do both, and nothing at the origin can prevent the first. A redacted copy has a valid signature, and Synapse takes events from any member and keeps the first copy. So all that the attack needs is to hold
+the event before its victim does. Without delegates we would push to 2,400 servers in turn, which takes about two seconds, and every member near the front of that queue could do it to those near the back.
+Only the receiver can mend it, by [replacing a redacted copy](../redacted-copies.md) as Wade does.

@@ -295,6 +295,7 @@ impl Engine {
         [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now), notice, gap]
             .into_iter()
             .flatten()
+            .chain(self.pending.unjudged.next_due())
             .min()
     }
 
@@ -361,6 +362,7 @@ impl Engine {
             unproven: Arc::clone(&self.unproven),
             seals: self.seals.clone(),
             pending: self.pending.len(),
+            unjudged: self.pending.unjudged.list(),
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),

@@ -148,6 +148,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
         show_early(&mut server, &early, &early);
+        server.despair_of_states();
 
         for secret in [&after, &early] {
             assert!(!is_given(&server, "rogue", secret));
@@ -332,6 +333,7 @@ fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_
     while let Some(id) = server.engine.status().missing.keys().find(|id| !is_lost(id)) {
         server.push(&model, id);
     }
+    server.despair_of_states();
 
     assert!(server.serves("far", &meanwhile));
     assert!(!server.serves("far", &before));
@@ -360,6 +362,7 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
     let lost = model.add_after(message(MALLORY, "Lost"), &[join], &[]);
     let secret = model.add_after(message(MALLORY, "Secret"), &[lost], &[]);
     server.push(&model, &secret);
+    server.despair_of_states();
     assert!(!server.serves("far", &secret));
 
     let back = model.add_after(member(second, second, "join"), &[leave], &[]);

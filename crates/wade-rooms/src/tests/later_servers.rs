@@ -1,14 +1,15 @@
 //! A server is not given a message from before its join, though we lack the state before that message.
 
-use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name};
+use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
     disclosure::{ada_says, is_sent, partial_room, show_early},
-    history_states::visibility,
+    history_states::{read_page, visibility},
     latecomers::{ADA, ada_joins, chatter, room},
-    model::{FOUNDER, Model, member, message},
-    returns::leaves,
+    model::{FOUNDER, Model, draft, member, message},
+    returns::{leaves, under_full_state},
     server::Server,
 };
 use crate::Members;
@@ -27,6 +28,7 @@ fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_s
     let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
 
     [&join, &setting, &secret].iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
 
     assert!(!server.serves("far", &secret));
 }
@@ -45,6 +47,7 @@ fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
 
     [&join, &open, &setting, &secret].iter().for_each(|id| server.push(&model, id));
     show_early(&mut server, &open, &secret);
+    server.despair_of_states();
 
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     assert_eq!(is_sent(&server, "far", &open), [true; 2]);
@@ -137,6 +140,7 @@ fn a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_p
 
         [&before, &ban, &after].iter().for_each(|id| server.push(&model, id));
         show_early(&mut server, &before, &after);
+        server.despair_of_states();
 
         assert_eq!(server.serves("far", &after), has_another);
         assert_eq!(is_sent(&server, "far", &after), [has_another; 2]);
@@ -164,8 +168,99 @@ fn a_ban_or_a_stricter_setting_closes_a_pending_message_however_far_back_it_wait
 
         for restarts in [false, true] {
             restarts.then(|| server.restart());
+            server.despair_of_states();
             assert!(!server.serves("far", &waiting[40]), "{is_ban}");
             assert!(server.serves("rogue", &waiting[40]));
         }
     }
+}
+
+#[test]
+fn a_message_behind_a_stricter_setting_that_is_still_sought_is_not_given_to_a_later_server() {
+    let (mut server, mut model, fork) = under_full_state();
+    model.add(visibility("joined"));
+    let secret = model.add(message(FOUNDER, "A secret"));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+
+    [&join, &secret].iter().for_each(|id| server.push(&model, id));
+
+    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+    server.fetch_all(&model);
+    assert!(!server.serves("far", &secret));
+}
+
+/// Bob is banned from a room with this join rule and history visibility. We get only the message that follows.
+pub(super) fn a_message_behind_a_missing_ban(
+    rule: &str,
+    setting: &str,
+) -> (Server, Model, OwnedEventId) {
+    let mut model = room();
+    model.add(visibility(setting));
+    model.add(member(BOB, BOB, "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let rule = model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
+    server.push(&model, &rule);
+    model.add(member(FOUNDER, BOB, "ban"));
+    let secret = model.add(message(FOUNDER, "At last"));
+    server.push(&model, &secret);
+    (server, model, secret)
+}
+
+#[test]
+fn nor_is_one_behind_a_ban_that_is_still_sought_given_to_the_server_that_this_puts_out() {
+    for (rule, setting) in [("public", "joined"), ("invite", "shared"), ("invite", "invited")] {
+        let (mut server, model, secret) = a_message_behind_a_missing_ban(rule, setting);
+        show_early(&mut server, &secret, &secret);
+
+        assert!(!server.serves("far", &secret) && server.tips_for("far").is_empty());
+        assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+        server.restart();
+        assert!(!server.serves("far", &secret));
+        server.fetch_all(&model);
+        assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+    }
+}
+
+#[test]
+fn nor_is_a_backlog_that_is_shelved_behind_such_a_ban() {
+    let (mut server, mut model, _) = a_message_behind_a_missing_ban("invite", "shared");
+    let backlog = Vec::from_iter((0..9).map(|_| model.add(message(FOUNDER, &"x".repeat(60_000)))));
+    let last = model.add(message(FOUNDER, "The latest"));
+
+    server.push(&model, &last);
+    for id in backlog.iter().rev() {
+        server.offer(model[id].event.clone(), crate::Arrival::Fetched).unwrap();
+    }
+
+    assert!(server.engine.status().pending < backlog.len());
+    assert!(!backlog.iter().any(|id| server.serves("far", id)));
+}
+
+#[test]
+fn a_message_whose_parent_is_lost_spreads_from_a_closed_room_after_a_wait() {
+    let (mut server, _, survivor) = a_message_behind_a_missing_ban("invite", "joined");
+    let tips = Vec::from_iter(server.engine.status().tips.iter());
+    let (given, put_off) = server.view().tips_for("rogue".try_into().unwrap(), &tips).unwrap();
+    assert!(given.is_empty() && put_off == tips);
+
+    server.despair_of_states();
+
+    assert_eq!(server.tips_for("rogue"), [survivor]);
+}
+
+#[test]
+fn history_without_a_state_is_given_to_an_old_member_while_the_witnesses_are_awaited() {
+    let mut model = room();
+    chatter(&mut model);
+    let said = model.add(message(FOUNDER, "Before Bob"));
+    model.add(member(BOB, BOB, "join"));
+    let page = model.order[model.number(&said)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+
+    read_page(&mut server, &model, &page, &[]);
+
+    assert!(server.engine.status().awaits_witnesses);
+    assert!(server.serves("rogue", &said) && !server.serves("far", &said));
 }

@@ -142,6 +142,11 @@ impl Server {
         self.run();
     }
 
+    /// Lets so much time pass that the messages without a state are no longer expected to get one.
+    pub(super) fn despair_of_states(&mut self) {
+        self.wait_for(Duration::from_mins(2));
+    }
+
     pub(super) fn take_a_turn(&mut self) {
         self.turn();
         self.run();
@@ -368,7 +373,7 @@ impl Server {
         while !tips.is_empty() {
             let (copies, put_off) = view.tips_for(server.try_into().unwrap(), &tips).unwrap();
             owed.extend(copies);
-            tips = put_off;
+            tips = if put_off == tips { Vec::new() } else { put_off };
         }
         owed.sort_by_key(|tip| tip.origin_server_ts());
         owed.iter().map(|tip| tip.id().to_owned()).collect()

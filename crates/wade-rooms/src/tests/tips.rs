@@ -65,6 +65,7 @@ fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
     let later = model.add_after(message(MALLORY, "Welcome"), slice::from_ref(&secret), &[]);
 
     [&secret, &later].into_iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
 
     assert!(server.serves("hub", &secret) && !server.serves("late", &secret));
     assert!(server.serves("late", &later));
@@ -91,6 +92,7 @@ fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_s
         follow(&mut server, &model, start);
 
         server.push(&model, &secret);
+        server.despair_of_states();
 
         assert!(server.serves("hub", &secret));
         assert_eq!(server.serves("late", &secret), before == "shared", "{before} {after:?}");
@@ -199,6 +201,7 @@ fn a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later() {
     }
     follow(&mut early, &model, start);
     [&first, &last].into_iter().for_each(|id| early.push(&model, id));
+    early.despair_of_states();
     assert_eq!(early.tips_for("late"), slice::from_ref(&last));
 
     let mut late = Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "late", &model);

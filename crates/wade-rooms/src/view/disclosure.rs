@@ -342,8 +342,10 @@ impl View {
         if !self.status.awaits_witnesses || event.state_key().is_some() {
             return Ok(false);
         }
-        let members = before.map(|state| state.known_on(self, server)).transpose()?;
-        Ok(members.is_none_or(|members| members.joined == 0))
+        Ok(match before {
+            Some(state) => state.known_on(self, server)?.joined == 0,
+            None => !self.has_joined_before(server, event)?,
+        })
     }
 
     fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {

@@ -9,7 +9,8 @@ use wade_graph::{
 };
 
 use crate::{
-    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, engine::entry_time_field,
+    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View,
+    engine::{entry_time_field, is_public_in},
 };
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
@@ -41,6 +42,7 @@ impl View {
     /// A later comer would have to ask for the state at each, so it gets only those that no history
     /// may ever lead to: the ones still pending here, and those that are rejected or set aside.
     /// Where a state is costly it gets one of the latter, and the others are returned for another time.
+    /// So are those that it may not have yet.
     pub fn tips_for(
         &self,
         server: &ServerName,
@@ -54,7 +56,10 @@ impl View {
             self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
         let mut may_cost_a_state = true;
         for tip in tips {
-            let Some(copy) = self.find_copy_for(server, &tip.event_id())? else { continue };
+            let Some(copy) = self.find_copy_for(server, &tip.event_id())? else {
+                put_off.extend(self.status.unjudged.contains(tip).then_some(*tip));
+                continue;
+            };
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             if is_pending || joins.iter().any(|it| !JoinBoundary::at(it).is_after(&copy)) {
                 owed.push(copy);
@@ -128,7 +133,8 @@ impl View {
     }
 
     /// Whether history has been shared, or `server` has been in the room, since before `event`,
-    /// and none of the ancestors that we have puts an end to that.
+    /// and none of the ancestors that we have puts an end to that. That is a guess, so while we are
+    /// [about to know better](crate::Status::unjudged) it will do only for what is public.
     pub(super) fn may_see_without_state(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
         if !self.status.destinations.contains(server)
             || self.seems_out_in(self.status.state, server)?
@@ -166,7 +172,21 @@ impl View {
             settings.extend(state.event(self, slot)?);
         }
         let is_open = |it: &Arc<Event>| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
-        Ok(is_shared && settings.iter().all(is_open) || self.has_joined_before(server, event)?)
+        let is_shared = is_shared && settings.iter().all(is_open);
+        if self.status.unjudged.contains(&event.hash()) && event.author() != Some(&self.status.us) {
+            return Ok(is_shared && self.is_as_good_as_public_to(server, event)?);
+        }
+        Ok(is_shared || self.has_joined_before(server, event)?)
+    }
+
+    /// Whether anybody may join, and `server` is not known to have come after `event`. Gossip in a large
+    /// room then need not stop at each gap, and a server that the gap puts out could join again anyway.
+    fn is_as_good_as_public_to(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
+        let (state, confirmed) = (self.status.state, self.status.confirmed_state);
+        let is_omitted = state.is_partial() && state.known_on(self, server)?.entries == 0;
+        Ok(is_public_in(self, state.known())?
+            && is_public_in(self, confirmed)?
+            && (is_omitted || self.has_joined_before(server, event)?))
     }
 
     fn lineage(&self, event: &Pdu) -> Result<Lineage> {

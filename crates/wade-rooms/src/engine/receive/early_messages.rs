@@ -83,6 +83,7 @@ impl Engine {
     /// Shows the messages that have waited long enough. Call it at the end of each turn.
     pub(crate) fn show_overdue_messages(&mut self, now: Instant) -> Result<()> {
         self.gap_notices.set_time(now);
+        self.pending.unjudged.set_time(now);
         self.pass_missing_events(now)?;
         while let Some(id) = self.early.pop_overdue(now) {
             self.show_early_in_order(&id)?;

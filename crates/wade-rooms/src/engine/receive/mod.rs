@@ -32,3 +32,4 @@ pub(super) mod stand_ins;
 pub(super) mod stuck;
 pub(super) mod tips;
 pub(super) mod trace;
+mod unjudged;

@@ -10,6 +10,7 @@ use super::{
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
+    unjudged::Unjudged,
 };
 use crate::{MissingEvent, NeededAs, cache::ReadCache, closers::Closers, engine::saved::Part};
 
@@ -43,6 +44,7 @@ pub(crate) struct Pending {
     moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
 
     pub(crate) closers: Closers,
+    pub(crate) unjudged: Unjudged,
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
 }
@@ -103,6 +105,7 @@ impl Pending {
             progress: HashMap::new(),
             moved_on: Vec::new(),
             closers: Closers::default(),
+            unjudged: Unjudged::default(),
             missing,
             boundary_events,
         };
@@ -221,6 +224,10 @@ impl Pending {
         let id = event.id().to_owned();
         let event = std::sync::Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
+        let is_new = self.get(&id).is_none_or(|waiting| waiting.needed_as < needed_as);
+        if is_new && needed_as == NeededAs::Parent && event.state_key().is_none() {
+            self.unjudged.insert(event.hash());
+        }
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
             self.moved_on.extend((needed_as == NeededAs::Parent).then(|| (event.clone(), arrival)));
             let (event, origin) = (event.clone(), origin.to_owned());
@@ -415,6 +422,7 @@ impl Pending {
         }
         self.moved_on.extend(self.events.get(id).map(|it| (it.event.clone(), it.arrival)));
         self.boundary_events.remove(id);
+        EventHash::of(id).into_iter().for_each(|event| self.unjudged.remove(event));
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
     }

@@ -27,6 +27,7 @@ fn an_event_without_a_state_is_given_to_a_server_whose_join_it_follows() {
     let [_lost, welcome] = ["Lost", "Welcome, Bob"].map(|it| model.add(message(MALLORY, it)));
 
     server.push(&model, &welcome);
+    server.despair_of_states();
 
     assert!(server.serves("hub", &welcome));
     assert!(

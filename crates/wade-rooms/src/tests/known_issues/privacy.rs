@@ -8,6 +8,7 @@ use crate::tests::{
     disclosure::ada_says,
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+    later_servers::a_message_behind_a_missing_ban,
     model::{FOUNDER, draft, member, message},
     returns::under_full_state,
     unused_states::{a_join_beside_branches, unchecked},
@@ -55,7 +56,7 @@ fn a_witness_cannot_add_a_join_under_rules_that_have_since_changed() {
 
 /// Nothing that we hold shows the setting, and if it is lost the message must still be passed on.
 #[test]
-#[should_panic(expected = "known issue: a stricter setting that is missing closes nothing")]
+#[should_panic(expected = "known issue: a stricter setting that stays missing closes nothing")]
 fn a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server() {
     let (mut server, mut model, fork) = under_full_state();
     model.add(visibility("joined"));
@@ -63,9 +64,22 @@ fn a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_serv
     let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
 
     [&join, &secret].iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
 
     let is_served = server.serves("far", &secret);
-    assert!(!is_served, "known issue: a stricter setting that is missing closes nothing");
+    assert!(!is_served, "known issue: a stricter setting that stays missing closes nothing");
+}
+
+/// The same goes for a ban.
+#[test]
+#[should_panic(expected = "known issue: a ban that stays missing puts no server out")]
+fn a_message_behind_a_ban_that_we_lack_is_not_given_to_the_server_that_this_puts_out() {
+    let (mut server, _, secret) = a_message_behind_a_missing_ban("invite", "joined");
+
+    server.despair_of_states();
+
+    let is_served = server.serves("far", &secret);
+    assert!(!is_served, "known issue: a ban that stays missing puts no server out");
 }
 
 /// Only a witness or the whole history could show the ban, and neither need ever be had.
