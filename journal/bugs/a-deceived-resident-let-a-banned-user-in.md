@@ -22,7 +22,6 @@ And a later server took the messages that a page lacked for lost, and in the end
 **The cost.** If a witness is dead, silent or will not tell the state, and the history is too long to fetch or is not served, joins through us get 404 for two minutes after our state is full
 (`a_dead_witness_keeps_a_new_room_closed`). Later servers get no history from us for as long, and a restart begins the two minutes again. A witness that needs over 2 s costs a joiner a try.
 With a plain witness that answers, later servers get no history for 30 s, or for a minute beside a silent member, unless a server asks to join.
-Repair visits eight peers in a round, so among 100 plain peers a member that only seemed to be out got its withheld messages 90 s after full state in two runs, and not within 130 s in a third.
 
 **What is left.** After the two minutes the lie stands, until a witness is heard. And a liar can pass off a server that has left as a member, which is then sent what is said. Only
 silence until the witnesses are heard would prevent that, and the liar is sent those messages itself.

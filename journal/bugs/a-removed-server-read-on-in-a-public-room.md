@@ -12,7 +12,7 @@ later message, not even redacted. A message without a state is kept from a serve
 **The tests.** `under_partial_state_shared_history_closes_to_a_server_that_seems_out`, `a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full` and
 `a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_puts_out`.
 
-**The cost.** A server that does have an omitted member gets those messages from others, or by repair once our state is full. One leave is enough for that, if we know of no other member there, and
+**The cost.** A server that does have an omitted member gets those messages from others, or [once our state is full](a-member-that-seemed-out-waited-for-repair.md). One leave is enough for that, if we know of no other member there, and
 so is a forged kick. A push under partial state costs a read for each peer, which has not been measured. If a ban's parent is lost, its target's server is never given the messages that wait behind it.
 
 **What is left.** We know nothing against a server whose removal is older than our join, if a list names it. It can [no longer name itself](a-removed-server-listed-itself.md).

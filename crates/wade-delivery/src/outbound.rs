@@ -23,6 +23,7 @@ mod suspects;
 mod tests;
 
 use std::{
+    collections::HashMap,
     num::NonZero,
     sync::Arc,
     thread,
@@ -37,9 +38,10 @@ use tokio::{
     time,
 };
 use wade_edus::EduQueue;
+use wade_graph::RoomState;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{OutboxIndex, Rooms, Status};
+use wade_rooms::{OutboxIndex, Room, Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
@@ -167,9 +169,15 @@ async fn follow(
     push_to_all_up_to: usize,
     inputs: mpsc::Sender<Input>,
 ) {
+    let mut partial_states = HashMap::new();
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
+            if status.state.is_partial() {
+                partial_states.insert(room.id().to_owned(), status.state);
+            } else if let Some(partial) = partial_states.remove(room.id()) {
+                spawn(send_what_was_withheld(room.clone(), partial, inputs.clone()));
+            }
             let (route, carriage) =
                 (gossip.route(&room, push_to_all_up_to), delegates.carriage(&room, &status));
             let Status { outbox_end: end, log_end, destinations, state, .. } = status;
@@ -184,6 +192,13 @@ async fn follow(
             }
         }
     }
+}
+
+/// The `room` has turned full. If we stop before this is done, repair makes up for it.
+async fn send_what_was_withheld(room: Room, partial: RoomState, inputs: mpsc::Sender<Input>) {
+    let peers = room.read(move |view| view.wrongly_taken_for_out(partial)).await;
+    let (id, from) = (room.id().to_owned(), room.status().outbox_floor);
+    inputs.send(Input::Withheld(id, peers.unwrap_or_default(), from)).await.ok();
 }
 
 async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {

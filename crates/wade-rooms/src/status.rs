@@ -56,6 +56,8 @@ pub struct Status {
     /// `Some` while the room has lost events, and so signs none.
     pub catching_up: Option<CatchingUp>,
 
+    /// Where the outbox ended when this participation began.
+    pub outbox_floor: OutboxIndex,
     pub outbox_end: OutboxIndex,
     pub destinations: Destinations,
     /// That of `state`.

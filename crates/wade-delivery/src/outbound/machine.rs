@@ -38,6 +38,8 @@ const INQUIRY_BACKOFF: Duration = Duration::from_mins(10);
 
 pub(super) enum Input {
     Room(OwnedRoomId, News),
+    /// These peers may now have events that were left out for them, from here on.
+    Withheld(OwnedRoomId, Vec<OwnedServerName>, OutboxIndex),
     /// EDUs wait for these peers.
     Edus(BTreeSet<OwnedServerName>),
     /// The transaction that was in flight to a peer has ended.
@@ -118,6 +120,12 @@ impl Machine {
                 let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);
+            }
+            Input::Withheld(id, peers, from) => {
+                if let Some(room) = self.rooms.get_mut(&id) {
+                    peers.iter().for_each(|peer| room.outbox.go_back(peer, from));
+                }
+                self.review(now, &id, peers);
             }
             Input::Report(reply) => {
                 let mut reports = PeerReports::new();

@@ -250,10 +250,17 @@ impl Outbox {
 
     /// Takes back whatever `peer` was only said to have.
     pub(super) fn disbelieve(&mut self, peer: &OwnedServerName) {
-        let Some(start) = self.cursors.unconfirmed.remove(peer) else { return };
+        if let Some(&start) = self.cursors.unconfirmed.get(peer) {
+            self.go_back(peer, start);
+        }
+    }
+
+    /// Has us push to `peer` ourselves all that it is owed `from` there on.
+    pub(super) fn go_back(&mut self, peer: &OwnedServerName, from: OutboxIndex) {
+        let sure_until = self.cursors.unconfirmed.remove(peer).unwrap_or(self.cursor(peer));
         self.recalled.insert(peer.clone(), self.news.end);
         self.consigned.remove(peer);
-        self.cursors.taken.insert(peer.clone(), start);
+        self.cursors.taken.insert(peer.clone(), from.min(sure_until));
         self.has_moved = true;
     }
 

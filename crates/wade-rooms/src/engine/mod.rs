@@ -342,6 +342,7 @@ impl Engine {
             join_boundary: self.log.join_boundary(),
             via: self.join.via(),
             catching_up: *self.catching_up,
+            outbox_floor: self.outbox.floor(),
             outbox_end: self.outbox.end(),
             recent_ends: self.recent_ends.marks(),
             unconfirmed: self.confirmation.unconfirmed(),

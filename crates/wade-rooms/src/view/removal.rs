@@ -59,6 +59,17 @@ impl View {
         Ok(members.is_some_and(|it| it.entries > 0 && it.joined + it.invited == 0))
     }
 
+    /// The servers in the room that may have seemed out until `partial`, our last partial state, gave
+    /// way to a full one. Messages were withheld from them.
+    pub fn wrongly_taken_for_out(&self, partial: RoomState) -> Result<Vec<OwnedServerName>> {
+        let mut servers = Vec::new();
+        for server in self.status.destinations.servers() {
+            let members = partial.known_on(self, server)?;
+            servers.extend((members.entries > members.joined).then(|| server.clone()));
+        }
+        Ok(servers)
+    }
+
     /// Whether `server` seemed out by the time of `event`: in the state `before` it, or on another
     /// branch that we had by then.
     pub(super) fn seems_out_by(

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{Member, Scene};
 use crate::{
-    harness::{Puppet, Speaks, eventually},
+    harness::{Puppet, Speaks, escape, eventually},
     joining::{Pen, converge, is_partial, pdu, push},
 };
 
@@ -41,6 +41,34 @@ async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out
     assert!(crate::joining::is_partial(&newcomer.user, room).await);
     hub.gate.stop_holding("/state");
     scene.reaches_both(&hello).await;
+}
+
+#[tokio::test]
+async fn and_to_a_server_that_only_seemed_to_be_out() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, wade, plain } = &scene;
+    let bob = plain.server.user("bob").await;
+    bob.join(room, hub.name()).await;
+    scene.settle().await;
+    // It starts no repair round, so the message can leave it only by being sent.
+    let newcomer = Member::new(world, Speaks::PlainMatrix).await;
+    [hub, wade, plain].iter().for_each(|member| member.gate.hold("/state"));
+    newcomer.user.join(room, hub.name()).await;
+    converge(&plain.user, &hub.user, room).await;
+    bob.leave(room).await;
+    let leave = plain.user.state(room).await[&("m.room.member".into(), bob.id.to_string())].clone();
+    newcomer.gets(room, &leave).await;
+    hub.gets(room, &leave).await;
+    [hub, wade].iter().for_each(|member| member.cut_off_from(plain));
+
+    let hello = newcomer.user.say(room, "Hello").await;
+    hub.gets(room, &hello).await;
+    wade.gets(room, &hello).await;
+    assert!(is_partial(&newcomer.user, room).await);
+    assert_eq!(plain.user.event(room, &escape(&hello)).await.status, 404);
+    hub.gate.stop_holding("/state");
+
+    plain.gets(room, &hello).await;
 }
 
 /// Each resident tells only the servers that it knew, so neither joiner is pushed the other's join.
