@@ -143,6 +143,14 @@ know of a loss. But take two servers that start with equal disks, and whose peer
 the far end of that backlog. Standard Matrix walks only backwards and cannot ask for a sender's events, so they hear the same until that message comes. If the first signs sooner, so does the second,
 and its user's next message does not follow their last, for good, though that was in reach (`an_old_disk_signs_before_a_plain_peers_backlog`). That is worse than the wait, so we took it out.
 
+## What clients and bridges keep
+
+A sync takes something back only by naming it. After a loss, the names of the rooms and slots that never left the server are nowhere but in the client, and all that it tells us is its token.
+A token that listed them would grow with the account, past what a URL can hold. No standard field of `/sync` says "and nothing else".
+
+How far a bridge had come was on the lost disk, and no request asks a bridge what it has had. Two servers are put back to the same copy. One had sent its bridge a message in the lost time, and the other
+had not yet. Their disks are equal and they hear the same from peers, so either the first repeats the message or the second loses it. We repeat it, under the same event ID, by which a bridge can tell.
+
 ## Whether it still stands
 
 Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no

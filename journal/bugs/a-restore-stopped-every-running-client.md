@@ -18,6 +18,6 @@ and with matrix-js-sdk the story `a_restore_stops_every_running_client`.
 **The cost.** Tokens are five characters longer, and a room has one more field. Such a client's syncs read two fields for each room with news, its first waits up to 30 s for peers,
 and a backdated event costs it a gap. It may get to-device messages twice.
 
-**What is left.** An event that a fast clock dated after the loss, and that comes back only after the room has caught up, is shown twice. Only a list of all that the
-client was shown could tell, and that was on the lost disk. Likewise nobody knows any more of a slot that was filled only in the lost time.
+**What is left.** An event that a fast clock dated after the loss, and that comes back only after the room has caught up, [was shown twice](a-wrong-clock-repeated-an-event-after-a-lost-token.md).
+Nobody knows any more of a slot that was filled only in the lost time.
 So a missing name, topic, avatar, alias or list of pins is sent as an empty event, and any other such slot stays with the client.

@@ -1,7 +1,8 @@
 //! A token from `/sync`, which also remembers if its holder once had one that was lost with a disk.
 //!
 //! We cannot know what such a client was shown, and any of it may come back from a peer at any time.
-//! So all its later tokens say when the loss was (journal/lost-disks.md).
+//! So all its later tokens say when the loss was (journal/lost-disks.md). Clocks may be wrong, so every
+//! token also has the latest date that its holder has been shown.
 
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
@@ -16,6 +17,10 @@ pub(crate) struct Since {
     pub token: Token,
     pub loss: Option<Loss>,
     pub is_lost: bool,
+    /// The latest `origin_server_ts` in any of the holder's timelines.
+    pub latest_date: u64,
+    /// The same for the token that was lost.
+    pub latest_lost_date: u64,
     pub unsent: Unsent,
 }
 
@@ -23,11 +28,12 @@ impl Since {
     /// Any other kind of token is as for [`Token::parse`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let (text, unsent) = Unsent::split_off(text.unwrap_or_default());
-        let (text, suffix) = Token::split_off_loss(text);
-        let earlier = suffix.and_then(|suffix| {
-            let (shared, time) = suffix.split_once('_')?;
-            Some(Loss { shared: StreamPosition(shared.parse().ok()?), time: time.parse().ok()? })
-        });
+        let (text, loss) = text.split_once('L').unwrap_or((text, ""));
+        let (text, date) = text.split_once('H').unwrap_or((text, ""));
+        let (latest_date, mut loss) = (date.parse().unwrap_or(0), loss.split('_'));
+        let mut next = || loss.next()?.parse().ok();
+        let earlier =
+            next().zip(next()).map(|(shared, time)| Loss { shared: StreamPosition(shared), time });
         if let Some(Token::Stream(moment, _)) = Token::read(text)
             && !store.has_seen(moment)
         {
@@ -36,10 +42,26 @@ impl Since {
             // A room may still be held back from the client since the earlier loss.
             loss.shared = earlier.map_or(loss.shared, |earlier| earlier.shared.min(loss.shared));
             let (token, unsent) = (shared(loss, store), Unsent::default());
-            return Ok(Some(Self { token, loss: Some(loss), is_lost: true, unsent }));
+            let (loss, latest_lost_date) = (Some(loss), latest_date);
+            return Ok(Some(Self {
+                token,
+                loss,
+                is_lost: true,
+                latest_date,
+                latest_lost_date,
+                unsent,
+            }));
         }
-        let token = Token::parse(Some(text), store)?;
-        Ok(token.map(|token| Self { token, loss: earlier, is_lost: false, unsent }))
+        let Some(token) = Token::parse(Some(text), store)? else { return Ok(None) };
+        let latest_lost_date = next().unwrap_or(0);
+        Ok(Some(Self {
+            token,
+            loss: earlier,
+            is_lost: false,
+            latest_date,
+            latest_lost_date,
+            unsent,
+        }))
     }
 
     /// The loss, if the client has not been given the room since that last caught up.
@@ -63,12 +85,9 @@ fn shared(loss: Loss, store: &Store) -> Token {
 
 impl Serialize for Since {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { token, unsent, .. } = self;
-        match self.loss {
-            Some(Loss { shared, time }) => {
-                serializer.collect_str(&format_args!("{token}L{}_{time}{unsent}", shared.0))
-            }
-            None => serializer.collect_str(&format_args!("{token}{unsent}")),
-        }
+        let Self { token, latest_date, latest_lost_date, unsent, .. } = self;
+        let loss = |Loss { shared, time }| format!("L{}_{time}_{latest_lost_date}", shared.0);
+        let loss = self.loss.map(loss).unwrap_or_default();
+        serializer.collect_str(&format_args!("{token}H{latest_date}{loss}{unsent}"))
     }
 }

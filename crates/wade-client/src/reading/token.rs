@@ -11,8 +11,6 @@ use wade_store::{
     change_index::{Cursor, MemoryPosition},
 };
 
-use super::Unsent;
-
 /// Any kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a request has only a few")]
@@ -52,7 +50,8 @@ impl Token {
     /// no place in our history. Where an earlier place will do, use [`super::Since`].
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        let token = Self::read(Self::split_off_loss(text).0)
+        // What follows a capital letter is for `Since`.
+        let token = (text.split(char::is_uppercase).next().and_then(Self::read))
             .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
         if let Self::Stream(moment, _) | Self::Place(_, moment) | Self::Page(_, moment) = token
@@ -63,12 +62,6 @@ impl Token {
             return Err(MatrixError::bad_request("M_UNKNOWN_POS", why));
         }
         Ok(Some(token))
-    }
-
-    /// The token itself, and what [`super::Since`] has added to it about a loss.
-    pub(super) fn split_off_loss(text: &str) -> (&str, Option<&str>) {
-        let text = Unsent::split_off(text).0;
-        text.split_once('L').map_or((text, None), |(token, loss)| (token, Some(loss)))
     }
 
     pub(super) fn read(text: &str) -> Option<Self> {

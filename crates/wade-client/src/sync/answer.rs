@@ -71,6 +71,8 @@ pub(super) fn answer(
             token: Token::Stream(snapshot.now, snapshot.cursor.memory),
             loss: ask.after_loss.and_then(|since| since.loss),
             is_lost: false,
+            latest_date: rooms.latest_date().max(ask.latest_date),
+            latest_lost_date: ask.after_loss.map_or(0, |since| since.latest_lost_date),
             unsent: Unsent {
                 memberships_after: since.filter(|_| owes_memberships),
                 receipts_after: receipts.unsent_after(),

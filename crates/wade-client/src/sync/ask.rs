@@ -29,6 +29,8 @@ pub(super) struct Ask {
     pub since: Option<Cursor>,
     /// The client's token, if it or an earlier one was [lost](super::lost).
     pub after_loss: Option<Since>,
+    /// As in [`Since`].
+    pub latest_date: u64,
     pub unsent: Unsent,
     pub filter: FilterDefinition,
     pub format: Format,
@@ -91,6 +93,7 @@ impl Ask {
             filter,
             full_state,
             after_loss: token.filter(|it| it.loss.is_some()),
+            latest_date: token.map_or(0, |it| it.latest_date),
             unsent,
             required_state: None,
             style,
@@ -119,6 +122,7 @@ impl Ask {
             required_state: Some(required_state),
             full_state: false,
             after_loss: None,
+            latest_date: 0,
             unsent: Unsent::default(),
             style: Style::StateAfter,
             timeout: Duration::ZERO,

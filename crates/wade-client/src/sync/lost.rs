@@ -11,7 +11,7 @@ use ruma::{
 use wade_graph::{Graph, Lookup, Prefix, Slot};
 use wade_poll::{Source, UserRoom};
 use wade_rooms::{Display, LogEntry, MadeUp, Result, View};
-use wade_store::{Moment, StreamPosition, change_index::Cursor};
+use wade_store::{Loss, Moment, StreamPosition, change_index::Cursor};
 
 use super::{Ask, room::Window};
 use crate::reading::{Since, allows_type};
@@ -20,6 +20,10 @@ use crate::reading::{Since, allows_type};
 const MAX_MEMBERS: u32 = 2000;
 /// How many of a window's rows are searched for rejected events.
 const MAX_SEARCHED: usize = 10_000;
+/// An event whose date is this close to our clock is taken to have just been sent.
+const FRESH_MS: u64 = 3000;
+/// So is one that is dated this long after a loss, once that date has come.
+const DOUBT_MS: u64 = 24 * 60 * 60 * 1000;
 /// What users see of a room, and what every client takes to be unset if its content is empty.
 const APPEARANCE: [&str; 5] = [
     "m.room.name",
@@ -118,12 +122,19 @@ impl Ask {
     pub(super) fn may_be_repeated(&self, view: &View) -> Result<impl Fn(&LogEntry) -> bool> {
         let loss = self.after_loss.and_then(|since| since.loss);
         let caught_up = loss.map(|_| view.caught_up()).transpose()?.unwrap_or_default();
-        let latest = self.is_lost().then(MilliSecondsSinceUnixEpoch::now);
+        let latest_lost = self.after_loss.map_or(0, |since| since.latest_lost_date);
+        let (now, is_lost) = (u64::from(MilliSecondsSinceUnixEpoch::now().get()), self.is_lost());
         Ok(move |entry: &LogEntry| {
-            let sent = entry.event.origin_server_ts();
+            let sent = u64::from(entry.event.origin_server_ts().get());
+            let is_old = |Loss { time, .. }| {
+                // Or one event from the far future would keep all news out of the client's timelines.
+                let is_news =
+                    sent.abs_diff(now) <= FRESH_MS || (time + DOUBT_MS..=now).contains(&sent);
+                sent < time || sent <= latest_lost && !is_news
+            };
             caught_up.is_after_row(entry.log_index)
-                || loss.is_some_and(|loss| u64::from(sent.get()) < loss.time)
-                || latest.is_some_and(|now| sent > now)
+                || loss.is_some_and(is_old)
+                || is_lost && sent > now
         })
     }
 }

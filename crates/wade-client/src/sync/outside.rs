@@ -68,7 +68,7 @@ pub(super) fn left(
     let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
     let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));
     RoomEntry {
-        timeline: TimelineSection { events, limited: false, prev_batch: None },
+        timeline: TimelineSection { events, limited: false, prev_batch: None, latest_date: 0 },
         state: StateSection::new(ask.style, state),
         summary: None,
         partial_state: None,

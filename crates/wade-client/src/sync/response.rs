@@ -76,6 +76,11 @@ pub(super) struct Sections {
 }
 
 impl Sections {
+    pub(super) fn latest_date(&self) -> u64 {
+        let rooms = self.join.values().chain(self.leave.values());
+        rooms.map(|room| room.timeline.latest_date).max().unwrap_or(0)
+    }
+
     fn is_empty(&self) -> bool {
         let Self { join, invite, knock, leave } = self;
         join.is_empty() && invite.is_empty() && knock.is_empty() && leave.is_empty()
@@ -169,6 +174,9 @@ pub(super) struct TimelineSection {
     pub limited: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prev_batch: Option<Token>,
+    /// The latest `origin_server_ts` of those events that are in the room's log.
+    #[serde(skip)]
+    pub latest_date: u64,
 }
 
 impl TimelineSection {

@@ -266,6 +266,7 @@ impl Window<'_> {
         let redactions = Redactions::of(self, &withdrawn, timeline.start, now)?;
         timeline.limited |= redactions.needs_gap;
         state.events.extend(redactions.restored);
+        let latest_date = timeline.entries.iter().map(|it| it.event.origin_server_ts()).max();
         let events = timeline.entries.into_iter().map(|entry| entry.event);
         // A client that has missed nothing is shown every child, and aggregates them itself.
         let events = match timeline.limited || ask.since.is_none() {
@@ -288,6 +289,7 @@ impl Window<'_> {
                 events: events.collect(),
                 limited: timeline.limited,
                 prev_batch: Some(Token::Place(timeline.start, now)),
+                latest_date: latest_date.map_or(0, |date| date.get().into()),
             },
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
             summary: None,

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 use wade_graph::{Citations, Draft, RoomVersion};
 
 use super::{copy_disk, go_back_to};
@@ -116,9 +117,8 @@ async fn what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeli
     scene.goes_on_as_usual().await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a postdated event that comes back late is shown twice")]
-async fn nor_if_a_fast_clock_has_dated_it() {
+/// How often Ada is shown a message that is dated so far `ahead`, and that comes back once her lost token has been answered.
+async fn times_shown(ahead: Duration) -> usize {
     let world = World::new();
     let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
     let ada = server.user("ada").await;
@@ -127,12 +127,12 @@ async fn nor_if_a_fast_clock_has_dated_it() {
     let (state, user) = (ada.state(&room).await, peer.user());
     let cited = [("m.room.power_levels", ""), ("m.room.member", user.as_str())];
     let cited = cited.map(|(kind, key)| state[&(kind.into(), key.into())].parse().unwrap());
-    let in_an_hour = SystemTime::now() + Duration::from_hours(1);
+    let date = SystemTime::now() + ahead;
     let citations = Citations {
         prev_events: vec![ada.say(&room, "Welcome").await.parse().unwrap()],
         auth_events: cited.into(),
         depth: 100,
-        origin_server_ts: MilliSecondsSinceUnixEpoch::from_system_time(in_an_hour).unwrap(),
+        origin_server_ts: MilliSecondsSinceUnixEpoch::from_system_time(date).unwrap(),
     };
     let content = serde_json::from_value(json!({ "body": "Once" })).unwrap();
     let draft = Draft { sender: user, kind: "m.room.message".into(), state_key: None, content };
@@ -147,13 +147,40 @@ async fn nor_if_a_fast_clock_has_dated_it() {
             go_back_to(&copy, &mut server).await;
             token = ada.sync(Some(&token)).await["next_batch"].as_str().unwrap().to_owned();
         }
+        if is_again && ahead < Duration::from_mins(1) {
+            sleep(date.duration_since(SystemTime::now()).unwrap_or_default()).await;
+        }
         push(&peer, &server, &[pdu(&message)]).await.ok();
         ada.sees(&room, message.id().as_str()).await;
         let sync = ada.sync(Some(&token)).await;
         token = sync["next_batch"].as_str().unwrap().to_owned();
         shown.extend(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body"));
     }
-    assert!(shown.len() < 2, "known issue: a postdated event that comes back late is shown twice");
+    ada.say(&room, "News").await;
+    let sync = ada.sync(Some(&token)).await;
+    let timeline = &sync["rooms"]["join"][&room]["timeline"];
+    assert_eq!(texts(&timeline["events"], "/content/body"), ["News"]);
+    shown.len()
+}
+
+#[tokio::test]
+async fn nor_if_a_fast_clock_has_dated_it() {
+    for hours in [1, 1000] {
+        assert_eq!(times_shown(Duration::from_hours(hours)).await, 1);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an event that comes back just at its date is shown twice")]
+async fn nor_if_it_comes_back_just_at_that_date() {
+    // A slow machine may miss the moment.
+    for seconds in [5, 15, 45] {
+        let times = times_shown(Duration::from_secs(seconds)).await;
+        assert!(
+            times == 1,
+            "known issue: an event that comes back just at its date is shown twice"
+        );
+    }
 }
 
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.

@@ -1,0 +1,14 @@
+# A wrong clock repeated an event after a lost token
+
+**How it showed.** In about one of the simulator's seeds in 500. After an old or empty disk, an event came back once the client's lost token had been answered, and was in its timeline again.
+
+**The cause.** Such an event was known only by being dated before the loss. That fails if its sender's clock is ahead, or ours is behind.
+
+**The fix.** Every token has the latest date that its holder has been shown in a timeline, so a lost one tells it to us. Events up to that date go into a gap.
+
+**What is left.** Any member can send an event from the far future, and would then keep all news out of that client's timelines. So an event counts as news if its date is within 3 s of our clock,
+or has come and is over a day after the loss. One that comes back just so is shown twice. Only a list of all that the client was shown could tell, and that fits in no token.
+
+**The test.** `nor_if_a_fast_clock_has_dated_it`.
+
+**The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, events that it does not sync at once come in gaps.
