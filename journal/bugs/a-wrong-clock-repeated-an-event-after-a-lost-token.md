@@ -11,4 +11,4 @@ or has come and is over a day after the loss. One that comes back just so is sho
 
 **The test.** `nor_if_a_fast_clock_has_dated_it`.
 
-**The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, events that it does not sync at once come in gaps.
+**The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, other servers' events that it does not sync at once come in gaps.

@@ -126,11 +126,15 @@ impl Ask {
         let (now, is_lost) = (u64::from(MilliSecondsSinceUnixEpoch::now().get()), self.is_lost());
         Ok(move |entry: &LogEntry| {
             let sent = u64::from(entry.event.origin_server_ts().get());
+            // What has come back from a peer has no transaction.
+            let was_sent_here = || {
+                view.transactions_of([entry.event.index]).is_ok_and(|mut it| it.next().is_some())
+            };
             let is_old = |Loss { time, .. }| {
                 // Or one event from the far future would keep all news out of the client's timelines.
                 let is_news =
                     sent.abs_diff(now) <= FRESH_MS || (time + DOUBT_MS..=now).contains(&sent);
-                sent < time || sent <= latest_lost && !is_news
+                sent < time || sent <= latest_lost && !is_news && !was_sent_here()
             };
             caught_up.is_after_row(entry.log_index)
                 || loss.is_some_and(is_old)

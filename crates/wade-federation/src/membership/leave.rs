@@ -9,17 +9,19 @@ use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
+use wade_delivery::outside::outside_event;
 use wade_graph::{Citations, Membership, Pdu, RoomVersion};
 use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError, Result};
 use wade_rooms::MembershipRecord;
-use wade_store::{Batch, Store, joins::UnheardLeave};
+use wade_store::{Batch, Store, StreamPosition, joins::UnheardLeave};
 use wade_tasks::spawn_worker;
 
 use super::{
     Remote,
     handshake::{MembershipRequest, Signed, for_a_week, may_pass, sent_singly},
+    membership_at_peer::MembershipAtPeer,
 };
 use crate::handshake_event;
 
@@ -178,6 +180,29 @@ impl Remote {
             present.and_then(|it| it.event_id.as_ref()).is_none_or(|id| ended.contains(id))
         };
         Ok(self.rooms.record_outside_if(is_unchanged, leave, Vec::new(), Vec::new()).await?)
+    }
+
+    /// A join that the room may have taken has since been refused. If it was taken it has used up the
+    /// user's invite, and whatever then put them out does not cite that, so nobody tells us. The inviter's
+    /// server knows the invite and could take it back, so its word counts that it is of no more use.
+    pub(super) async fn end_spent_invite(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        began: StreamPosition,
+    ) -> Result<()> {
+        let invite = outside_event(&self.store, user, room).await?.map(|(_, event)| event);
+        // A later invite is recorded here before its own server has it.
+        let record = self.record(room, user).await?.filter(|it| it.position <= began);
+        if let Some(invite) =
+            invite.filter(|_| record.is_some_and(|it| it.membership == Membership::Invite))
+            && let MembershipAtPeer::Barred =
+                self.regard(invite.sender().server_name(), room, user).await
+        {
+            let wish = MembershipRequest::new(room, user, Membership::Leave, Default::default());
+            self.end_here(&[invite.id().to_owned()], &self.unheard_leave(&wish)?).await?;
+        }
+        Ok(())
     }
 
     /// Whether the room may be told now of a user who has `left` here. Not while they are trying to

@@ -227,9 +227,6 @@ async fn a_join_that_overtakes_a_rejection_is_ended_in_the_room() {
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: the invite outlasts a kick that follows an unanswered join"
-)]
 async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
@@ -244,5 +241,5 @@ async fn a_kick_that_follows_an_unanswered_join_ends_the_invite() {
 
     let is_out = async || section(&bob, &room).await.is_none().then_some(());
     let ended = timeout(Duration::from_secs(8), eventually("the invite has ended", is_out)).await;
-    ended.expect("known issue: the invite outlasts a kick that follows an unanswered join");
+    ended.expect("the invite outlasts a kick that follows an unanswered join");
 }
