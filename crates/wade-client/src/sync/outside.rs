@@ -63,7 +63,8 @@ pub(super) fn left(
 ) -> RoomEntry {
     let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
     event.extend(to_raw_value(&record.event_id).map(|id| ("event_id".to_owned(), id)));
-    let is_news = has_moved || ask.since.is_none();
+    // It may have been shown in a time that was lost with a disk, and the state says as much.
+    let is_news = (has_moved || ask.since.is_none()) && ask.after_loss.is_none();
     let is_state = ask.style != Style::StateBefore || !is_news;
     let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
     let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));

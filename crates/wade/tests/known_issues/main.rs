@@ -65,6 +65,7 @@ fixed! { disks:
     a_real_client_goes_on_showing_what_was_withdrawn,
     a_restore_stops_every_running_client,
     a_restored_server_signs_before_it_has_its_own_events,
+    the_end_of_an_invite_is_shown_twice_after_an_old_disk,
     three_names_keep_a_restored_server_from_signing,
     three_names_make_a_restored_server_sign_while_it_is_behind,
 }
