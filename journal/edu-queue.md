@@ -56,6 +56,14 @@ since one EDU carries a room key for all of them. Olm decrypts messages in any o
 The first plan was to return a device's whole backlog in one sync, to keep the token simple. That can be
 of any size, so it was dropped before it was built.
 
+## What cannot be kept
+
+**Order, past a message that a peer keeps refusing.** One peer will take that message in an hour, and another never will. Until then they give the same answers. If the sender's later messages wait,
+the second peer gets no room key from that user again. If they go on, the first gets them out of order. To wait only for the same device is the same choice, for that device. Lost keys are the worse, so we go on after two minutes.
+
+**Each stranger's message once.** To know a repeat we must keep something of the first copy, and server names are free. With a bounded disk we either forget some stranger, or refuse new ones while the list is full,
+which lets anybody shut out all honest strangers. We forget the one that was heard from longest ago.
+
 ## Whether it still stands
 
 Yes. The 2,400 rows are written inside the shared commit, so every other writer waits those tens of milliseconds. If very large encrypted rooms become

@@ -116,6 +116,36 @@ async fn a_scroll_stops_at_messages_that_the_timeline_has_passed_but_not_for_eve
 }
 
 #[tokio::test]
+async fn a_scroll_has_each_message_once_though_one_that_it_began_with_moves_into_a_gap() {
+    let world = World::new();
+    let (hub, one, other) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let sam = Pen::of(&one, &hub, &ada, &room).await;
+    let grace = Pen::of(&other, &hub, &ada, &room).await;
+    let deep = grace.clone().at_depth(5000).message("Deep", &ada.say(&room, "Go").await);
+    let first = sam.message("One", deep.id().as_str());
+    let second = sam.at_depth(1001).message("Two", first.id().as_str());
+    let third = grace.at_depth(1002).message("Three", second.id().as_str());
+    push(&one, &hub, &[pdu(&second)]).await.ok();
+    push(&other, &hub, &[pdu(&third)]).await.ok();
+    ada.sees(&room, third.id().as_str()).await;
+    push(&other, &hub, &[pdu(&deep)]).await.ok();
+    let page = ada.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+    assert_eq!(texts(&page["chunk"], "/content/body"), ["Deep"]);
+
+    push(&one, &hub, &[pdu(&first)]).await.ok();
+
+    let (mut read, mut from) = (Vec::new(), page["end"].as_str().map(str::to_owned));
+    while let Some(token) = from {
+        let page =
+            ada.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body"));
+        from = page["end"].as_str().map(str::to_owned);
+    }
+    assert_eq!(read, ["Three", "Two", "One", "Go"]);
+}
+
+#[tokio::test]
 async fn a_full_page_does_not_pass_a_parent_that_backfill_has_yet_to_fetch() {
     let world = World::new();
     let (hub, newcomer, puppet) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
