@@ -168,12 +168,13 @@ impl Remote {
         let (began, mut head_start, mut refused_at) = (Instant::now(), HEAD_START, None);
         loop {
             let deadline = refused_at.map(|at| (began + REFUSAL_DEADLINE).max(at + HEAD_START));
-            let may_send = sent.len() < MAX_SENT_AT_ONCE;
+            let is_overdue = deadline.is_some_and(|deadline| deadline <= Instant::now());
+            let may_send = sent.len() < MAX_SENT_AT_ONCE && !is_overdue;
             if may_send {
                 last_asked = unasked.next();
                 offers.extend(last_asked.clone().map(ask));
             }
-            if offers.is_empty() && sent.is_empty() {
+            if (offers.is_empty() || is_overdue) && sent.is_empty() {
                 return Err(most_telling);
             }
             let answer = tokio::select! {

@@ -2,12 +2,19 @@
 
 use std::{
     net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use axum::{Json, Router, routing::any};
+use futures_util::future::join_all;
+use http::StatusCode;
 use serde_json::json;
 
-use crate::harness::World;
+use crate::harness::{Puppet, World};
 
 /// What the `join` promise allows.
 const PROMISED: Duration = Duration::from_secs(3);
@@ -29,6 +36,39 @@ async fn a_refusal_does_not_wait_for_the_silent_servers_before_or_after_the_one_
         bob.try_join(&room, &via.join("&via=")).await.refused(403, "M_FORBIDDEN");
         assert!(began.elapsed() < PROMISED, "it took {:?}", began.elapsed());
     }
+}
+
+#[tokio::test]
+async fn nor_for_each_server_that_gives_a_template_and_then_refuses_the_join() {
+    let (world, room, sent) = (World::new(), "!room:example.org", Arc::new(AtomicUsize::new(0)));
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    let cited = [format!("${}", "A".repeat(43))];
+    let event = json!({
+        "type": "m.room.member", "room_id": room, "sender": bob.id, "state_key": bob.id,
+        "content": { "membership": "join" }, "depth": 9, "prev_events": cited, "auth_events": cited,
+    });
+    let (offer, count) = (Json(json!({ "room_version": "11", "event": event })), sent.clone());
+    let refuse = async move || {
+        count.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        (StatusCode::FORBIDDEN, Json(json!({ "errcode": "M_FORBIDDEN", "error": "No" })))
+    };
+    // So all are asked before the next has answered.
+    let offer = async move || {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        offer
+    };
+    let routes = Router::new()
+        .route("/_matrix/federation/v1/make_join/{*rest}", any(offer))
+        .route("/_matrix/federation/v2/send_join/{*rest}", any(refuse));
+    let servers = join_all((0..12).map(|_| Puppet::serving(&world, routes.clone()))).await;
+    let via = Vec::from_iter(servers.iter().map(|server| server.name().to_string()));
+
+    bob.try_join(room, &via.join("&via=")).await.refused(403, "M_FORBIDDEN");
+
+    // No more fit into the time, one after another.
+    assert!((1..=6).contains(&sent.load(Relaxed)), "{sent:?}");
 }
 
 #[tokio::test]
