@@ -100,6 +100,12 @@ wait 12 s for its first events. The 90,000 handshakes for keys remain, and cost 
 **We believed two witnesses over a live owner,** and let a peer's answer name the witnesses. One outsider with two names
 could then plant a key for any server, ours included.
 
+### A keyless event and no witness
+
+If every witness is gone, a member lists the state at our join. Take two members whose lists have an event that no key proves. One is honest, and the event's server has died. The other has made it up.
+They answer every request alike. To use the event lets any member write into our state in a dead server's name. To leave it out drops a true member or lifts a true ban, in a state that we then call
+complete and that nobody is left to correct. Both are wrong states, and partial state is only a wait, so the room waits for a witness or the key.
+
 ## Whether it still stands
 
 Witnesses, the bulk query and the audit stand. Because of that last mistake [nothing is counted any

@@ -17,3 +17,6 @@ and the story `a_failed_join_keeps_the_only_copy`.
 
 **The cost.** A server that has gone learns the IDs of such events, and so that the room is in use. It gets no event by that. A long search makes twice as many requests.
 Listing those servers reads every member's entry, at most once in 10 s and 10 ms for each member, which is half an hour in the largest room.
+
+**What is left.** If nothing that a member holds cites the event, nobody knows its ID. A plain server shows its heads only in a template, which it refuses once it is out, and it pushes only its own events.
+So no request finds such an event there (`and_one_that_passes_nothing_on_is_asked_for_it`, and seed 340882).

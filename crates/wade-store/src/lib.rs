@@ -44,6 +44,7 @@ mod records;
 mod redaction_targets;
 pub mod registration_tokens;
 pub mod reports;
+mod restores;
 pub mod rooms;
 mod runs;
 mod schema;

@@ -57,6 +57,11 @@ impl Run {
         Self { start: StreamPosition(position.0 + 1), number: number & i64::MAX as u64 }
     }
 
+    /// In milliseconds since 1970.
+    pub(crate) fn began(self) -> u64 {
+        self.number >> RANDOM_BITS
+    }
+
     /// Oldest first.
     pub(crate) fn earlier(database: &dyn Database) -> Result<Vec<Self>> {
         let rows = database.query("SELECT start, run FROM runs ORDER BY start", &[])?;

@@ -85,6 +85,7 @@ impl Home {
         if is_restored || has_gone_back || storage.has_lost_commits()? {
             let mut batch = Batch::default();
             batch.distrust_restored_keys();
+            store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
             for room in rooms.all() {
                 room.begin_catching_up().await?;

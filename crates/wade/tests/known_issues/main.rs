@@ -142,14 +142,15 @@ known_issues! { backlogs:
 }
 
 fixed! { restarts:
+    a_restored_server_signs_in_a_room_that_it_joined_since,
     a_second_return_forgets_the_leave,
     a_silent_room_is_not_joined_again_after_an_empty_disk,
     an_old_disk_signs_before_a_plain_peers_backlog,
 }
 
 known_issues! { returns:
-    a_restored_server_signs_in_a_room_that_it_joined_since
-        => "the message after the restore does not follow the last one",
+    an_emptied_server_signs_in_a_room_that_it_was_in
+        => "the message after the empty disk does not follow the last one",
 }
 
 known_issues! { newcomers:

@@ -213,7 +213,8 @@ impl Engine {
         self.assume_state_at_last_events(state, &resident)?;
         self.announce()?;
         self.announced.doubted_end = None;
-        self.outlast_own_leave(&join)
+        self.outlast_own_leave(&join)?;
+        self.catch_up_if_lately_restored()
     }
 
     pub(crate) fn has_had_full_state(&self) -> bool {

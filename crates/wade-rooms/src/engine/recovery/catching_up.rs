@@ -4,10 +4,15 @@
 //! peer has shown us an event of ours that we do not have, that cannot be ensured until we have
 //! caught up with the room. However long that takes, only the operator can overrule it.
 
+use std::time::Duration;
+
 use ruma::events::StateEventType;
 use wade_graph::{Draft, PartialState, Pdu, RoomState, State};
 
 use crate::{CatchingUp, CaughtUp, Error, Result, engine::Engine};
+
+/// By then a resident that lagged has nearly always had what we sent before the restore.
+const LATELY: Duration = Duration::from_hours(1);
 
 impl Engine {
     /// Notices if `event`, which a peer has given us, is one of ours that we have lost.
@@ -61,6 +66,12 @@ impl Engine {
             self.catching_up.get_or_insert_default();
         }
         Ok(())
+    }
+
+    /// After a join. We may have been in the room in the lost time, and the resident need not know that.
+    pub(crate) fn catch_up_if_lately_restored(&mut self) -> Result<()> {
+        let is_lately = self.cache().store.time_since_restore()?.is_some_and(|it| it < LATELY);
+        if is_lately { self.begin_catching_up() } else { Ok(()) }
     }
 
     /// Does nothing if more of our events have come back since the status was `as_of`.

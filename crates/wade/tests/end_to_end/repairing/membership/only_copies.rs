@@ -1,7 +1,10 @@
 //! Events that only one server has, though it is out of the room or has rejected them.
 
+use std::time::Duration;
+
 use ruma::api::federation::event::get_event;
 use serde_json::json;
+use tokio::time;
 
 use super::{Scene, has_left};
 use crate::{
@@ -19,10 +22,12 @@ async fn a_leave_that_could_not_be_pushed_is_fetched_from_the_server_that_is_out
     has_left(&home.user, room).await;
 }
 
-async fn a_server_leaves_with_the_only_copy(speaks: Speaks) {
-    let Scene { room, hub, other, home, .. } = &mut Scene::new(speaks).await;
+/// Gives the message that only the leaver has, besides its own server, which the hub cannot reach.
+async fn a_server_leaves_with_the_only_copy(speaks: Speaks, repairs: bool) -> (Scene, String) {
+    let mut scene = Scene::new(speaks).await;
+    let Scene { room, hub, other, home, .. } = &mut scene;
     home.server.stop().await;
-    home.server.set("federation.repair", true).start().await;
+    home.server.set("federation.repair", repairs).start().await;
     home.user.join(room, hub.name()).await;
     for member in [&*home, &*other] {
         converge(&member.user, &hub.user, room).await;
@@ -34,18 +39,27 @@ async fn a_server_leaves_with_the_only_copy(speaks: Speaks) {
     has_membership(&hub.user, room, &home.user, "leave").await;
 
     home.gate.release();
-
-    hub.gets(room, &message).await;
+    (scene, message)
 }
 
 #[tokio::test]
 async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
-    a_server_leaves_with_the_only_copy(Speaks::Wade).await;
+    let (scene, message) = a_server_leaves_with_the_only_copy(Speaks::Wade, true).await;
+    scene.hub.gets(&scene.room, &message).await;
 }
 
 #[tokio::test]
 async fn so_does_one_without_extensions() {
-    a_server_leaves_with_the_only_copy(Speaks::PlainMatrix).await;
+    let (scene, message) = a_server_leaves_with_the_only_copy(Speaks::PlainMatrix, true).await;
+    scene.hub.gets(&scene.room, &message).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an uncited event stays on a plain server that has left")]
+async fn and_one_that_passes_nothing_on_is_asked_for_it() {
+    let (scene, message) = a_server_leaves_with_the_only_copy(Speaks::PlainMatrix, false).await;
+    let comes = time::timeout(Duration::from_secs(40), scene.hub.gets(&scene.room, &message));
+    comes.await.expect("known issue: an uncited event stays on a plain server that has left");
 }
 
 /// The event is a head there and no tip, and nobody follows up the heads of a server that is out.
