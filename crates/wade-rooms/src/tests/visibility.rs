@@ -251,6 +251,49 @@ fn a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow() {
 }
 
 #[test]
+fn it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event() {
+    for follows_join in [false, true] {
+        let (mut server, mut model) = among_members();
+        let before = model.heads();
+        server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+        let parents = if follows_join { model.heads() } else { before.clone() };
+        let keyless = model.add_after(member("@cy:dead", "@cy:dead", "join"), &before, &[]);
+        let parents = [parents, vec![keyless]].concat();
+        let stuck = model.add_after(message("@cy:dead", "stuck"), &parents, &[]);
+        server.push(&model, &stuck);
+        assert!(server.view().find(&stuck).unwrap().is_none());
+
+        let secret = model.add_after(message("@bo:far", "secret"), &[stuck], &[]);
+        let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
+        [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
+        server.wait_for(Duration::from_secs(5));
+
+        assert_eq!([&secret, &reply].map(|id| may_read(&server, DEE, id)), [follows_join; 2]);
+    }
+}
+
+#[test]
+fn later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it() {
+    let (mut server, mut model) = among_members();
+    let before = model.heads();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    for number in 0..5 {
+        let beside = model.add_after(message(FOUNDER, &number.to_string()), &before, &[]);
+        server.push(&model, &beside);
+    }
+    let parents = model.heads();
+    let slow = model.add_after(message("@bo:far", "slow"), &before, &[]);
+
+    let secret =
+        model.add_after(message("@bo:far", "secret"), &[parents, vec![slow]].concat(), &[]);
+    let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
+    [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
+    server.wait_for(Duration::from_secs(5));
+
+    assert!(may_read(&server, DEE, &secret) && may_read(&server, DEE, &reply));
+}
+
+#[test]
 fn nor_to_a_user_who_was_away_when_it_was_sent() {
     let (mut server, mut model) = among_members();
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();

@@ -153,9 +153,8 @@ known_issues! { returns:
         => "the message after the empty disk does not follow the last one",
 }
 
-known_issues! { newcomers:
-    a_silent_servers_key_keeps_a_newcomer_from_reading
-        => "the newcomer's reading waited for the silent server's key",
+fixed! { newcomers:
+    a_silent_servers_key_keeps_a_newcomer_from_reading,
 }
 
 fixed! { lost_history:

@@ -138,35 +138,58 @@ impl Engine {
         Ok(counting)
     }
 
-    /// The latest of those that we can reach. A message descends from its auth events too.
+    /// The latest of those that we can reach, and first those that have our users as they are now. A
+    /// message descends from its auth events too.
     fn ancestors_in_graph(&mut self, message: &Event) -> Result<Vec<EventIndex>> {
         let (mut found, mut unvisited) = (BTreeSet::new(), vec![message.index]);
         for next in 0..MOST_VISITED {
             let Some(&index) = unvisited.get(next) else { break };
             let meta = self.buffer.meta(index)?;
-            if index != message.index && self.mode().auth_result(&meta).is_some() {
-                found.insert((Reverse(meta.log_index), index));
+            if let Some((result, _)) = self.mode().auth_result(&meta)
+                && index != message.index
+            {
+                let (now, ours) = (self.current.state(), self.local_prefix());
+                let has_other_users = !result.after.diff(&self.buffer, now, ours)?.is_empty();
+                found.insert((has_other_users, Reverse(meta.log_index), index));
                 continue;
             }
             let mut earlier = self.early.readers.recent.get(&index).cloned().unwrap_or_default();
             if earlier.is_empty() {
                 let event = self.buffer.event(index)?;
                 earlier.extend(&event.auth);
-                for parent in event.prev_events() {
-                    earlier.extend(self.buffer.find(parent)?);
-                }
+                earlier.extend(self.nearest_stored_ancestors(&event)?);
             }
             for index in earlier {
                 unvisited.extend((!unvisited.contains(&index)).then_some(index));
             }
         }
-        let latest = Vec::from_iter(found.into_iter().take(MOST_FOLLOWED).map(|(_, index)| index));
+        let latest = Vec::from_iter(found.into_iter().take(MOST_FOLLOWED).map(|(.., index)| index));
         let recent = &mut self.early.readers.recent;
         if recent.len() > self.pending.len() {
             recent.pop_first();
         }
         recent.insert(message.index, latest.clone());
         Ok(latest)
+    }
+
+    /// An event is not stored while it lacks an auth event, but its ID proves its parents. It is not
+    /// passed if it may change who can read.
+    fn nearest_stored_ancestors(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
+        let (mut found, mut ancestors) = (Vec::new(), event.prev_events().to_vec());
+        for next in 0..MOST_VISITED {
+            let Some(id) = ancestors.get(next) else { break };
+            if let Some(index) = self.buffer.find(id)? {
+                found.push(index);
+            } else if let Some(unstored) = self.pending.get(id).map(|it| &it.event)
+                && *unstored.kind() != TimelineEventType::RoomHistoryVisibility
+                && unstored.target().is_none_or(|it| it.server_name() != self.identity.server_name)
+            {
+                for parent in unstored.prev_events() {
+                    ancestors.extend((!ancestors.contains(parent)).then(|| parent.clone()));
+                }
+            }
+        }
+        Ok(found)
     }
 
     fn states_after(&mut self, events: &[EventIndex]) -> Result<Vec<State>> {
