@@ -10,3 +10,7 @@ In a longer one we still rely on the peer, which withholds the content of such a
 **The tests.** `what_was_said_under_a_setting_that_lost_in_resolution_stays_secret` and `so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion`.
 
 **The cost.** The first page of a short history waits for up to ten more, and each is fetched twice.
+
+**What is left.** A long history, in two cases. If the peer breaks the rules, no request helps short of the whole history: it would tell a false state as readily, and it could publish the message itself.
+If another of our users was in the room then, an honest peer gives us the content, and the state before each branch of the page would show the setting. That is not built. It matters only where we lack that user's stay,
+as after an empty disk, and there each page would wait for those states.

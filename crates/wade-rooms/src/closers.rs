@@ -6,7 +6,7 @@
 use ruma::{OwnedServerName, ServerName, events::TimelineEventType};
 use wade_graph::{Event, EventIndex, HistoryVisibility, Membership};
 
-/// Leaves and bans, under their target's server, and stricter history visibilities, under `None`.
+/// Leaves and bans, under their target's server, and ACLs and stricter history visibilities, under `None`.
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Closers(imbl::OrdSet<(Option<OwnedServerName>, EventIndex)>);
@@ -30,8 +30,11 @@ fn entry(event: &Event) -> Option<(Option<OwnedServerName>, EventIndex)> {
     if matches!(event.membership(), Some(Membership::Leave | Membership::Ban)) {
         return Some((Some(event.target()?.server_name().to_owned()), event.index));
     }
-    let is_stricter = *event.kind() == TimelineEventType::RoomHistoryVisibility
-        && event.state_key() == Some("")
-        && HistoryVisibility::set_by(event) < HistoryVisibility::Shared;
-    is_stricter.then_some((None, event.index))
+    let may_close = match event.kind() {
+        TimelineEventType::RoomHistoryVisibility => {
+            HistoryVisibility::set_by(event) < HistoryVisibility::Shared
+        }
+        kind => *kind == TimelineEventType::RoomServerAcl,
+    };
+    (may_close && event.state_key() == Some("")).then_some((None, event.index))
 }

@@ -264,3 +264,24 @@ fn history_without_a_state_is_given_to_an_old_member_while_the_witnesses_are_awa
     assert!(server.engine.status().awaits_witnesses);
     assert!(server.serves("rogue", &said) && !server.serves("far", &said));
 }
+
+#[test]
+fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
+    for distance in [1, 40] {
+        let mut model = room();
+        model.add(member(BOB, BOB, "join"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        model.add(message(FOUNDER, "Slow"));
+        let acl = json!({"allow": ["*"], "deny": ["far"]});
+        let acl = draft(FOUNDER, "m.room.server_acl", Some(""), acl);
+        let mut waiting = vec![model.add(message(FOUNDER, "Behave")), model.add(acl)];
+        waiting.extend((0..distance).map(|_| model.add(message(FOUNDER, "A secret"))));
+
+        waiting.iter().for_each(|id| server.push(&model, id));
+
+        let secret = waiting.last().unwrap();
+        assert!(!server.serves("far", secret), "{distance}");
+        assert!(server.serves("far", &waiting[0]) && server.serves("rogue", secret));
+    }
+}

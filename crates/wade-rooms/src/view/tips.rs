@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
 use wade_graph::{
     Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
-    Slot, State,
+    ServerAcl, Slot, State,
 };
 
 use crate::{
@@ -163,7 +163,11 @@ impl View {
                 stateless.extend(may_precede.then_some(closer));
             }
         }
-        if self.is_put_out_by(server, &stateless)? {
+        let denies_it = |it: &Arc<Event>| {
+            it.slot() == Some(Slot::of(StateEventType::RoomServerAcl))
+                && !ServerAcl::set_by(it).allows(server)
+        };
+        if stateless.iter().any(denies_it) || self.is_put_out_by(server, &stateless)? {
             return Ok(false);
         }
         let mut settings = stateless;

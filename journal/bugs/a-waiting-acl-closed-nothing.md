@@ -1,0 +1,11 @@
+# A waiting ACL closed nothing
+
+**How it showed.** An ACL that denied a server was pending behind a missing event. That server was given every later message by `/event` and `/get_missing_events`.
+
+**The cause.** The ancestors of a message without a state were searched for bans and history visibilities, and not for ACLs.
+
+**The fix.** They are searched for those too, [however far back](a-ban-far-back-closed-nothing.md).
+
+**The test.** `a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies`.
+
+**The cost.** While over 32 ACLs and stricter settings are waiting, a message that is far behind a gap is given to nobody.
