@@ -155,7 +155,15 @@ impl Remote {
         event: &Arc<Event>,
         test: Test,
     ) -> Result<Testimony> {
-        match self.regard(server, room.id(), event.sender()).await {
+        let regard = self.regard(server, room.id(), event.sender()).await;
+        // A member may always join again. To know the state at the join is then no sign of counting it,
+        // since the join may be set aside. Under partial state we may simply have yet to hear why.
+        let is_barred =
+            matches!(regard, MembershipAtPeer::Barred) && !room.status().state.is_partial() && {
+                let user = event.sender().to_owned();
+                room.read(move |view| view.is_joined(&user)).await?
+            };
+        match regard {
             MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {
                 return Ok(Testimony::Abstains);
             }
@@ -170,6 +178,7 @@ impl Remote {
         // Only the status is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
         Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
+            Ok(_) if is_barred => Testimony::NotInGraph,
             Ok(_) => Testimony::InGraph,
             Err(failure) => match failure.status().map(u16::from) {
                 Some(403 | 404) => Testimony::NotInGraph,

@@ -93,3 +93,21 @@ async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_b
         assert_eq!(member, removal.id().as_str());
     }
 }
+
+/// Resolution would let the join pass by the invite that it cites, so its own server goes on counting it.
+#[tokio::test]
+async fn a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_home() {
+    let Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+    hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    promote(&hub.user, room, &other.user.id).await;
+    converge(&other.user, &hub.user, room).await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &other.user).await.ok();
+    other.user.act(room, "invite", &home.user).await.ok();
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    has_left(&home.user, room).await;
+}
