@@ -220,6 +220,8 @@ impl Round {
     async fn fetch(&self, difference: Difference) -> Result<()> {
         let wants_old = self.is_to_be_cited(&difference).await?;
         let boundary = self.room.status().join_boundary;
+        // One that came with a state, or as an auth event, would be left out of any answer.
+        self.room.receive_held(difference.lacking.clone(), self.peer.clone()).await?;
         let mut events = self.fetch_some(difference.lacking).await?;
         events.retain(|event| wants_old || !boundary.is_after(event));
         if !events.is_empty() {

@@ -35,6 +35,18 @@ impl Room {
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
     }
 
+    /// Takes those of the events `ids` that are stored, but not in the graph, as if `origin` had pushed them.
+    pub async fn receive_held(
+        &self,
+        ids: Vec<OwnedEventId>,
+        origin: OwnedServerName,
+    ) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.writer.call(move |engine| engine.receive_held(&ids, &origin)).await
+    }
+
     /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
     /// a moment in order to share a commit with the others. Gives the events that are too old to keep.
     pub async fn receive_transaction(

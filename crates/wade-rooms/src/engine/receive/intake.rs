@@ -101,6 +101,17 @@ impl Engine {
         Ok(())
     }
 
+    /// See [`crate::Room::receive_held`].
+    pub(crate) fn receive_held(&mut self, ids: &[OwnedEventId], origin: &ServerName) -> Result<()> {
+        let mut events = Vec::new();
+        for id in ids.iter().filter(|id| self.pending.get(id).is_none()).collect::<Vec<_>>() {
+            if let Some(index) = self.buffer.find(id)?.filter(|&it| !self.shelf.has(it)) {
+                events.extend(self.stored_as_received(index)?);
+            }
+        }
+        self.receive(events, origin, Arrival::Pushed)
+    }
+
     /// See [`crate::Room::receive_tips`].
     pub(crate) fn receive_tips(&mut self, tips: Vec<Verified>, origin: &ServerName) -> Result<()> {
         self.pending.quotas.set_members(self.outbox.destinations());

@@ -5,6 +5,7 @@
 
 mod absence;
 mod gaps;
+mod held_heads;
 mod limits;
 mod membership;
 mod outsiders;
