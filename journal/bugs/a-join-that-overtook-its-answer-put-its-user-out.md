@@ -11,3 +11,7 @@ join was [given up](a-refused-join-put-its-user-in-later.md), and she counted as
 **The test.** `a_return_after_a_false_ban_is_taken_though_a_peer_has_brought_it_before_the_answer`.
 
 **The cost.** None. She is still out until the state is full.
+
+**The same after a lie.** A false state had us reject a user's join, and then each further one that he tried. Those were given up, so he was made to leave when a witness corrected the state.
+A join that is given up now counts as a leave only if the state has some member event of the user's. The test is
+`a_user_who_fails_to_join_again_while_a_lie_has_him_out_is_back_once_it_is_corrected`. The cost is that a resident can later bring out that join, of a user who had joined before and never left.

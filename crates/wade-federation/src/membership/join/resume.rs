@@ -129,7 +129,10 @@ impl Remote {
             && !self.is_in(join).await?
         {
             batch.abandon_joins(&join.room, &join.user, [since, MilliSecondsSinceUnixEpoch::now()]);
-            if let Some(room) = self.rooms.get(&join.room) {
+            // If a state merely lacks the user, it may be wrong, and their earlier join then stands.
+            let record = self.record(&join.room, &join.user).await?;
+            let has_only_lapsed = record.is_some_and(|it| it.event_id.is_none());
+            if let Some(room) = self.rooms.get(&join.room).filter(|_| !has_only_lapsed) {
                 room.record_departure(join.user.clone()).await?;
             }
         }

@@ -104,6 +104,34 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
     assert_eq!(bob.history(room).await, ["Nothing to see", "Hello"]);
 }
 
+/// The lie has us reject the power levels that Bob's join cites, and so each join that he tries.
+#[tokio::test]
+async fn a_user_who_fails_to_join_again_while_a_lie_has_him_out_is_back_once_it_is_corrected() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, newcomer, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    converge(cleo, ada, room).await;
+    let mut levels = ada.content(room, "m.room.power_levels").await.ok();
+    levels["events"]["m.room.power_levels"] = 50.into();
+    cleo.sees(room, &ada.set_state(room, "m.room.power_levels", levels).await).await;
+    ada.sees(room, &promote(cleo, room, "@dan:elsewhere").await).await;
+    scene.falsify(scene.member_event(&cleo.id).await, Vec::new());
+    scene.liar.forbid(&["/backfill/"]);
+    scene.witness.hold("/federation/");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+    let is_out =
+        async || (bob.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(());
+    eventually("the lie has put Bob out", is_out).await;
+
+    assert_ne!(bob.try_join(room, hub.name()).await.status, 200);
+    scene.witness.release();
+
+    newcomer.logs(CORRECTED).await;
+    converge(bob, ada, room).await;
+    assert!(!newcomer.log().contains("a user has left again"));
+}
+
 /// The hub has hidden Eve's ban from the newcomer. Cleo moderates, on a plain server.
 async fn a_hidden_ban_of_a_stranger() -> (Scene, Server, User) {
     let scene = Scene::new(Speaks::PlainMatrix).await;
