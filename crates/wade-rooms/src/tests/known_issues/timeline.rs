@@ -6,7 +6,7 @@ use crate::{
     Display,
     tests::{
         latecomers::{MALLORY, follow},
-        model::{FOUNDER, member, message},
+        model::{FOUNDER, draft, member, message},
         returns::under_full_state,
     },
 };
@@ -54,5 +54,28 @@ fn a_message_is_shown_though_its_senders_leave_came_first_across_a_lost_event() 
     assert!(
         server.shown(Display::Quiet).contains(&hello),
         "known issue: a message behind a lost event is hidden by its sender's leave"
+    );
+}
+
+/// His join would win once the room is open again, but by then a later invite has its place.
+#[test]
+#[should_panic(expected = "known issue: a message stays hidden behind its sender's invite")]
+fn a_message_is_shown_though_an_invite_took_the_place_of_a_join_that_had_lost_for_a_while() {
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let (mut server, mut model, fork) = under_full_state();
+    let start = model.order.len();
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = [model.add_after(message(BOB, "Hello"), &[join], &[])];
+    model.add_after(member(BOB, BOB, "leave"), &hello, &[]);
+    let invite = model.add_after(member(FOUNDER, BOB, "invite"), &[closing], &[]);
+    model.add_after(rule("public"), &[invite], &[]);
+    model.add(message(FOUNDER, "Open again"));
+
+    follow(&mut server, &model, start);
+
+    assert!(
+        server.shown(Display::Quiet).contains(&hello[0]),
+        "known issue: a message stays hidden behind its sender's invite"
     );
 }
