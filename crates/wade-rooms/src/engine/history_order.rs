@@ -10,6 +10,7 @@ use std::{
     mem::take,
 };
 
+use ruma::{EventId, OwnedEventId};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Pdu};
 use wade_store::{
@@ -25,6 +26,8 @@ use crate::{Result, cache::ReadCache};
 
 /// Parents that never come would otherwise pile up. Those of the oldest rows are forgotten first.
 const MOST_AWAITED: usize = 1024;
+/// How many pending events a search for the rows beyond them passes. A backlog is placed when it gets rows.
+const MOST_PASSED: usize = 32;
 
 pub(crate) struct HistoryOrder {
     /// Events that have no row yet, each with the place that it must come before.
@@ -102,17 +105,67 @@ impl Part for HistoryOrder {
     }
 }
 
+/// `from`, and the first events that steps of `next` lead to.
+fn nearest<I: IntoIterator<Item = OwnedEventId>>(
+    from: &EventId,
+    next: impl Fn(&EventId) -> I,
+) -> Vec<OwnedEventId> {
+    let mut found = vec![from.to_owned()];
+    for nth in 0..MOST_PASSED {
+        let Some(id) = found.get(nth) else { break };
+        for id in next(id).into_iter().take(MOST_PASSED) {
+            if !found.contains(&id) {
+                found.push(id);
+            }
+        }
+    }
+    found
+}
+
 impl Engine {
     /// `event` is now shown by a new row. That goes before its descendants, which came no earlier than
     /// the row that it `replaces`.
     pub(crate) fn order_new_row(&mut self, event: &Pdu, replaces: Option<LogIndex>) -> Result<()> {
-        let mut before = replaces.map(|row| self.place_of(row)).transpose()?;
+        let before = replaces.map(|row| self.place_of(row)).transpose()?;
+        let before = before.into_iter().chain(self.awaited_before(event)).min();
         if self.history_order.awaited.0.contains_key(&event.hash()) {
-            before =
-                self.history_order.awaited.0.remove(&event.hash()).into_iter().chain(before).min();
+            self.history_order.awaited.0.remove(&event.hash());
         }
         if let Some(before) = before {
             self.history_order.unchecked.insert((before, event.hash()));
+        }
+        Ok(())
+    }
+
+    /// `event` is pending, and may never have a row. It links its ancestors with its descendants all the same.
+    pub(crate) fn order_across(&mut self, event: &Pdu) -> Result<()> {
+        if let Some(before) = self.awaited_before(event) {
+            self.put_ancestors_before(event.hash(), before)?;
+        }
+        Ok(())
+    }
+
+    /// The first place before which `event` is awaited, or one of its pending descendants.
+    fn awaited_before(&self, event: &Pdu) -> Option<HistoryIndex> {
+        let awaited = Some(&self.history_order.awaited.0).filter(|it| !it.is_empty())?;
+        let children = |id: &EventId| self.pending.children_of(id).into_iter().map(|it| it.0);
+        let found = nearest(event.id(), children);
+        found.iter().filter_map(|id| awaited.get(&EventHash::of(id)?)).min().copied()
+    }
+
+    /// For the ancestors of a pending event that are not still on their way.
+    fn put_ancestors_before(&mut self, event: EventHash, before: HistoryIndex) -> Result<()> {
+        let parents = |id: &EventId| {
+            self.pending.get(id).map(|it| it.event.prev_events().to_vec()).unwrap_or_default()
+        };
+        for id in nearest(&event.event_id(), parents).iter().skip(1) {
+            // The others are looked at when they come, and would crowd out those that must be awaited.
+            let is_coming = self.pending.get(id).is_some() || self.pending.missing.contains_key(id);
+            if let Some(hash) = EventHash::of(id)
+                && (!is_coming || self.row_by_hash(hash)?.is_some())
+            {
+                self.history_order.unchecked.insert((before, hash));
+            }
         }
         Ok(())
     }
@@ -125,6 +178,7 @@ impl Engine {
         {
             let Some(row) = self.row_by_hash(hash)? else {
                 self.history_order.awaited.add(hash, before);
+                self.put_ancestors_before(hash, before)?;
                 continue;
             };
             if row.log_index >= before.anchor.max(self.horizon.shown_from)

@@ -17,7 +17,7 @@ use wade_graph::{Body, RoomVersion, Verified};
 use super::{
     cases::{Case, for_seeds},
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, topic},
     returns::under_full_state,
     server::Server,
 };
@@ -163,6 +163,40 @@ fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
 
     let history = read(&server, everything(&server), Direction::Forward);
     assert!(history.ends_with(&[parent, lie, bridge]));
+}
+
+/// The first of the `links` between the two has another parent, which never comes.
+fn is_in_order_across(links: usize, is_late_last: bool) -> bool {
+    let (mut server, mut model, fork) = under_full_state();
+    let late = model.add_after(message(MALLORY, "Late"), &fork, &[]);
+    model.add_after(message(MALLORY, "Lost"), &fork, &[]);
+    let mut rest = Vec::from_iter((0..links).map(|_| model.add(topic(FOUNDER, "Link"))));
+    let news = [FOUNDER, MALLORY].map(|sender| model.add(message(sender, "News")));
+    news.iter().for_each(|id| server.push(&model, id));
+    [5, 30].into_iter().for_each(|seconds| server.wait_for(Duration::from_secs(seconds)));
+    rest.reverse();
+    rest.insert(if is_late_last { links } else { 0 }, late.clone());
+
+    rest.iter().for_each(|id| server.push(&model, id));
+
+    let history = read(&server, everything(&server), Direction::Forward);
+    history.ends_with(&[&[late][..], &news].concat())
+}
+
+#[test]
+fn a_late_message_comes_before_a_descendant_beyond_an_event_that_is_never_shown() {
+    for links in [1, 10] {
+        assert!(is_in_order_across(links, true) && is_in_order_across(links, false), "{links}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: many events that are never shown break the order")]
+fn so_it_does_however_many_there_are() {
+    assert!(
+        is_in_order_across(100, true),
+        "known issue: many events that are never shown break the order"
+    );
 }
 
 #[test]

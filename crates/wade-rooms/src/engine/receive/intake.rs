@@ -275,6 +275,7 @@ impl Engine {
                 self.add_or_request_parents(&event, &origin, arrival)?;
                 if self.pending.get(id).is_some() {
                     self.record_unshown(&event);
+                    self.order_across(&event)?;
                     self.record_waiting_restriction(&event)?;
                 }
             }
