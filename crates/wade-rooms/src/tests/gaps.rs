@@ -173,6 +173,7 @@ fn an_event_with_lost_ancestors_is_passed_on_until_they_turn_up() {
     story.server.restart();
     assert_eq!(owed_to(&story, "early"), limb[1..]);
     assert!(story.server.serves("early", &limb[0]));
+    story.server.despair_of_states();
     assert_eq!(owed_to(&story, "late"), limb[1..], "they are no ancestors of its join");
 
     story.push(&[lost]);

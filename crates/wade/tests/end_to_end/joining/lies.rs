@@ -334,13 +334,16 @@ async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_parti
     unlisted.join(&scene.room, scene.hub.name()).await;
     converge(&scene.cleo, &scene.ada, &scene.room).await;
     scene.ada.say(&scene.room, "Nothing to see").await;
-    scene.liar.falsify("/send_join/", |answer| answer["servers_in_room"] = json!([]));
+    // A witness that it left out too would look like a banned server that lists an accomplice.
+    let listed = json!([scene.honest.name()]);
+    scene.liar.falsify("/send_join/", move |answer| answer["servers_in_room"] = listed.clone());
     [&scene.liar, &scene.witness].into_iter().for_each(|gate| gate.hold("/state"));
 
     scene.bob.join(&scene.room, &format!("{}&via={}", scene.hub.name(), scene.honest.name())).await;
     scene.bob.say(&scene.room, "Hello").await;
 
     unlisted.is_pushed(|event| event["content"]["body"] == "Hello").await;
+    scene.newcomer.logs("a witness knows more servers").await;
     assert!(!scene.newcomer.log().contains("the room has full state"));
 }
 
