@@ -25,3 +25,7 @@ With a plain witness that answers, later servers get no history for 30 s, or for
 
 **What is left.** After the two minutes the lie stands, until a witness is heard. And a liar can pass off a server that has left as a member, which is then sent what is said. Only
 silence until the witnesses are heard would prevent that, and the liar is sent those messages itself.
+
+A backfilled message has no state, so it is withheld from old members too. In `wild` (seed 9707) that outlasts the audit, and counts against `saved` though the message is held.
+We tried giving it to a server whose join seems older than the message. But for the servers that were there before us only the join's own depth and time say so. A resident that had
+backdated its join and hidden a stricter setting could then read what we fetch back of an earlier stay, and did so in the story `a_liar_reads_what_we_fetch_back`. So we took that out again.

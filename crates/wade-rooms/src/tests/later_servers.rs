@@ -6,7 +6,7 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     disclosure::{ada_says, is_sent, partial_room, show_early},
-    history_states::{read_page, visibility},
+    history_states::visibility,
     latecomers::{ADA, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
     returns::{leaves, under_full_state},
@@ -247,22 +247,6 @@ fn a_message_whose_parent_is_lost_spreads_from_a_closed_room_after_a_wait() {
     server.despair_of_states();
 
     assert_eq!(server.tips_for("rogue"), [survivor]);
-}
-
-#[test]
-fn history_without_a_state_is_given_to_an_old_member_while_the_witnesses_are_awaited() {
-    let mut model = room();
-    chatter(&mut model);
-    let said = model.add(message(FOUNDER, "Before Bob"));
-    model.add(member(BOB, BOB, "join"));
-    let page = model.order[model.number(&said)..].to_vec();
-    let mut server = ada_joins(&mut model);
-    server.resync_on_one_peers_word(&model);
-
-    read_page(&mut server, &model, &page, &[]);
-
-    assert!(server.engine.status().awaits_witnesses);
-    assert!(server.serves("rogue", &said) && !server.serves("far", &said));
 }
 
 #[test]

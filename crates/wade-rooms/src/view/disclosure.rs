@@ -342,10 +342,9 @@ impl View {
         if !self.status.awaits_witnesses || event.state_key().is_some() {
             return Ok(false);
         }
-        Ok(match before {
-            Some(state) => state.known_on(self, server)?.joined == 0,
-            None => !self.has_joined_before(server, event)?,
-        })
+        // Without a state nobody qualifies: the age of a join is its own server's word.
+        let members = before.map(|state| state.known_on(self, server)).transpose()?;
+        Ok(members.is_none_or(|members| members.joined == 0))
     }
 
     fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {

@@ -158,6 +158,7 @@ known_issues! { returns:
 }
 
 fixed! { newcomers:
+    a_liar_reads_what_we_fetch_back,
     a_silent_servers_key_keeps_a_newcomer_from_reading,
 }
 

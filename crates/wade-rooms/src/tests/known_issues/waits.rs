@@ -8,9 +8,9 @@ use wade_graph::RoomVersion;
 use wade_limits::strangers;
 
 use crate::{
-    Arrival, Display,
+    Arrival, Display, History,
     tests::{
-        latecomers::MALLORY,
+        latecomers::{MALLORY, ada_joins, room},
         model::{FOUNDER, member, message, reissued},
         returns::under_full_state,
     },
@@ -72,4 +72,27 @@ fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join()
     let outcome = server.offer(model[&hello].event.clone(), Arrival::Pushed);
 
     assert!(outcome.is_ok(), "known issue: an outsider keeps the strangers' pool full for good");
+}
+
+/// Mallory's server has been in the room all along, but we have no state that says so for this message.
+#[test]
+#[should_panic(
+    expected = "known issue: an old member is given no history while a witness is awaited"
+)]
+fn history_is_given_to_an_old_member_before_the_witnesses_are_heard() {
+    let mut model = room();
+    model.add(message(FOUNDER, "Long ago"));
+    let page = ["Before", "Welcome"].map(|text| model.add(message(FOUNDER, text))).to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+
+    server.store_outliers(&model, page.clone());
+    server.engine.backfill(1, &History { events: page.clone(), ..History::default() }).unwrap();
+    server.run();
+
+    assert!(server.shown(Display::Quiet).contains(&page[0]));
+    assert!(
+        server.serves("rogue", &page[0]),
+        "known issue: an old member is given no history while a witness is awaited"
+    );
 }
