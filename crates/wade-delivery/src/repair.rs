@@ -10,6 +10,7 @@
 
 mod catch_up;
 mod driver;
+mod forgeries;
 mod machine;
 mod merge;
 mod pull;

@@ -18,6 +18,7 @@ use wade_tasks::{spawn, spawn_worker};
 
 use super::{
     Claim, Shared,
+    forgeries::seek_keys_of_forgeries,
     machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
     merge,
     round::{PushedTips, Round},
@@ -46,6 +47,7 @@ impl Driver {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
+        spawn_worker("keys of forgeries", seek_keys_of_forgeries(room.clone(), shared.clone()));
         spawn_worker("overlooked heads", merge::find_overlooked_heads(room.clone()));
         let driver = Self {
             room,

@@ -70,7 +70,7 @@ impl PeerClient {
 
     /// Clears the events that are or may be forged, if their keys can now be had first-hand. The
     /// witness that lacked one may have lied while its signer was away.
-    pub(crate) async fn check_forgeries_again(&self) -> Result<()> {
+    pub async fn check_forgeries_again(&self) -> Result<()> {
         let read = |view: &View| -> Result<_> {
             let doubtful = view.status().forgeries.iter().chain(view.status().unproven.unlisted());
             let events = doubtful.take(BATCH).map(|&index| view.event(index));
