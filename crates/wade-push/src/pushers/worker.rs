@@ -4,7 +4,7 @@
 //! repeats a notification, which a gateway recognizes by its event ID.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -34,6 +34,9 @@ const REFUSALS_IN_ORDER: usize = 2;
 const LONGEST_AFTER_A_REFUSAL: Duration = Duration::from_mins(1);
 /// How many later notifications are then tried in one attempt.
 const TRIED_BESIDE: usize = 8;
+/// A notification is given up after failing in so many attempts in which another was taken. An
+/// overloaded gateway, or one with a dead machine, also takes some and fails on others.
+const STRIKES: usize = 5;
 /// How often the position is saved while nothing is pushed, so that a restart has little to redo.
 const SAVE_EVERY: Duration = Duration::from_mins(10);
 
@@ -51,6 +54,8 @@ pub(super) struct Worker {
     pushed: HashSet<OwnedEventId>,
     /// How many attempts in a row it has answered with an error.
     refusals: usize,
+    /// See [`STRIKES`].
+    strikes: HashMap<OwnedEventId, usize>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +87,7 @@ impl Worker {
             unread_rooms,
             pushed,
             refusals: 0,
+            strikes: HashMap::new(),
         }
     }
 
@@ -110,7 +116,9 @@ impl Worker {
     /// Each attempt looks afresh, so that what has been read or redacted meanwhile is not pushed.
     async fn push_next(&mut self) -> Result<Outcome, Failure> {
         let (Pending { pushes, unread_rooms }, now) = self.wait().await?;
-        self.pushed.retain(|id| pushes.iter().any(|push| push.event_id == *id));
+        let is_pending = |id: &OwnedEventId| pushes.iter().any(|push| push.event_id == *id);
+        self.pushed.retain(is_pending);
+        self.strikes.retain(|id, _| is_pending(id));
         let has_fewer =
             self.unread_rooms.as_ref().is_some_and(|old| unread_rooms.len() < old.len());
         let only_counts = (pushes.is_empty() && has_fewer).then_some(None);
@@ -118,6 +126,7 @@ impl Worker {
         let mut due = Vec::from_iter(
             pushes.iter().filter(|it| !self.pushed.contains(&it.event_id)).map(Some),
         );
+        due.sort_by_key(|&push| self.strikes_of(push));
         due.extend(only_counts);
         if let Outcome::KeyRejected = self.notify_all(due, unread_rooms.len()).await? {
             self.commit(|batch, key| batch.remove_pusher(key)).await?;
@@ -137,6 +146,7 @@ impl Worker {
         due: Vec<Option<&Push>>,
         unread_rooms: usize,
     ) -> Result<Outcome, wade_net::Error> {
+        let (taken_before, mut failure) = (self.pushed.len(), None);
         let suspects = match self.refusals < REFUSALS_IN_ORDER || due.len() < 2 {
             true => Vec::new(),
             false => self
@@ -145,18 +155,30 @@ impl Worker {
                 .inspect_err(|error| self.count(error))?,
         };
         for (place, push) in due.into_iter().enumerate() {
-            match self.notify(push, unread_rooms).await {
-                Ok(Outcome::Done) => {}
-                Err(error) if error.refusal().is_some() && suspects.contains(&place) => {
-                    tracing::warn!(user = %self.key.user_id, "a gateway fails on one push: {error}");
-                    self.pushed.extend(push.map(|push| push.event_id.clone()));
-                }
-                Err(error) => {
-                    self.count(&error);
-                    return Err(error);
-                }
+            let error = match self.notify(push, unread_rooms).await {
+                Ok(Outcome::Done) => continue,
+                Err(error) => error,
                 end => return end,
+            };
+            let strikes = self.strikes_of(push);
+            let is_suspect = error.refusal().is_some()
+                && self.pushed.len() > taken_before
+                && (strikes > 0 || suspects.contains(&place));
+            let Some(push) = push.filter(|_| is_suspect) else {
+                failure = Some(error);
+                break;
+            };
+            self.strikes.insert(push.event_id.clone(), strikes + 1);
+            if strikes + 1 < STRIKES {
+                failure = Some(error);
+            } else {
+                tracing::warn!(user = %self.key.user_id, "a gateway fails on one push: {error}");
+                self.pushed.insert(push.event_id.clone());
             }
+        }
+        if let Some(error) = failure {
+            self.count(&error);
+            return Err(error);
         }
         self.refusals = 0;
         Ok(Outcome::Done)
@@ -193,6 +215,10 @@ impl Worker {
             self.pushed.extend(push.map(|push| push.event_id.clone()));
         }
         Ok(outcome)
+    }
+
+    fn strikes_of(&self, push: Option<&Push>) -> usize {
+        push.and_then(|push| self.strikes.get(&push.event_id)).copied().unwrap_or(0)
     }
 
     fn count(&mut self, error: &wade_net::Error) {

@@ -13,11 +13,14 @@ use super::Scene;
 use crate::harness::{Answer, User, World, eventually, in_time, texts};
 
 const PATH: &str = "/_matrix/push/v1/notify";
+const UNLUCKY: &str = "Unlucky";
 
 /// A push gateway that rejects the pushkey `stale`, and fails on a message whose body is no string.
 struct Gateway {
     url: String,
     is_down: Arc<AtomicBool>,
+    /// It fails on [`UNLUCKY`], as if that had gone to the dead one of two machines.
+    is_unsteady: Arc<AtomicBool>,
     /// Each notification, and whether it was taken.
     calls: mpsc::UnboundedReceiver<(Value, bool)>,
     _serving: AbortOnDropHandle<std::io::Result<()>>,
@@ -28,10 +31,12 @@ impl Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}{PATH}", listener.local_addr().unwrap());
         let (is_down, (sender, calls)) = (Arc::<AtomicBool>::default(), mpsc::unbounded_channel());
-        let down = is_down.clone();
+        let is_unsteady = Arc::<AtomicBool>::default();
+        let (down, unsteady) = (is_down.clone(), is_unsteady.clone());
         let notify = async move |Json(body): Json<Value>| {
-            let is_taken = !down.load(Ordering::SeqCst)
-                && !body["notification"]["content"]["body"].is_number();
+            let text = &body["notification"]["content"]["body"];
+            let is_unlucky = unsteady.load(Ordering::SeqCst) && text == UNLUCKY;
+            let is_taken = !down.load(Ordering::SeqCst) && !text.is_number() && !is_unlucky;
             sender.send((body["notification"].clone(), is_taken)).unwrap();
             let answer = Json(json!({ "rejected": ["stale"] }));
             is_taken.then_some(answer).ok_or(StatusCode::BAD_GATEWAY)
@@ -40,6 +45,7 @@ impl Gateway {
         Self {
             url,
             is_down,
+            is_unsteady,
             calls,
             _serving: AbortOnDropHandle::new(tokio::spawn(serving.into_future())),
         }
@@ -136,6 +142,22 @@ async fn a_notification_that_the_gateway_always_fails_on_holds_up_no_other() {
     assert_eq!(gateway.taken().await["event_id"], later);
     let last = ada.say(room, "Hello?").await;
     assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
+async fn one_that_it_fails_on_for_a_while_is_not_given_up_because_it_takes_another() {
+    let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { room, ada, bob, .. } = &scene;
+    set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
+    gateway.is_unsteady.store(true, Ordering::SeqCst);
+    let unlucky = ada.say(room, UNLUCKY).await;
+    let later = ada.say(room, "Are you there?").await;
+    assert_eq!(gateway.taken().await["event_id"], later);
+    assert!(!gateway.call().await.1);
+
+    gateway.is_unsteady.store(false, Ordering::SeqCst);
+
+    assert_eq!(gateway.taken().await["event_id"], unlucky);
 }
 
 #[tokio::test]
