@@ -16,7 +16,7 @@ mod interest;
 mod reader;
 mod transaction;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::value::RawValue;
@@ -151,29 +151,23 @@ impl Feed {
 
     /// Sends saved transactions in order, and removes each once it is acknowledged.
     async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
-        for SavedTransaction { id, body } in transactions {
+        let mut queue = VecDeque::from(transactions);
+        while let Some(SavedTransaction { id, body }) = queue.pop_front() {
             let mut batch = Batch::default();
             if let Err(Indigestible) = self.send(&id.to_string(), &body).await {
-                let (items, mut refused) = (transaction::divided(&body), Vec::new());
-                let appservice = self.appservice.id();
-                if items.len() <= 1 {
+                let (appservice, mut bodies) = (self.appservice.id(), transaction::divided(&body));
+                if bodies.len() <= 1 {
                     tracing::warn!(appservice, id, "an item that it refuses is put aside");
                     continue;
                 }
-                // After a crash the items are sent under the same IDs again.
-                for (number, item) in items.into_iter().enumerate() {
-                    if let Err(Indigestible) = self.send(&format!("{id}{number:03}"), &item).await {
-                        tracing::warn!(
-                            appservice,
-                            id,
-                            number,
-                            "an item that it refuses is put aside"
-                        );
-                        refused.push(item);
-                    }
+                // The items are saved before any is sent, and the later transactions behind them.
+                for later in queue {
+                    batch.remove_appservice_transaction(appservice, later.id);
+                    bodies.push(later.body);
                 }
-                let refused = self.numbered(refused);
-                batch.add_appservice_transactions(self.appservice.id(), self.last_id, &refused);
+                let rest = self.numbered(bodies);
+                batch.add_appservice_transactions(self.appservice.id(), self.last_id, &rest);
+                queue = rest.into();
             }
             batch.remove_appservice_transaction(self.appservice.id(), id);
             self.store.commit(batch).await?;

@@ -453,6 +453,30 @@ async fn an_event_that_it_cannot_parse_is_put_aside_and_holds_up_no_other() {
 }
 
 #[tokio::test]
+async fn a_transaction_that_was_divided_does_not_come_whole_after_a_crash() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "First").await).await;
+    scene.bridge.set_failing(true);
+    scene.bridge.receives_event(&scene.ada.say(&room, "Held up").await).await;
+    for text in ["Before", "zq-odd", "After"] {
+        scene.ada.say(&room, text).await;
+    }
+    scene.bridge.set_unparsable(Some("zq-odd"));
+    // An empty transaction, and the first item.
+    scene.bridge.fail_from(scene.bridge.transactions().len() + 2);
+    scene.bridge.receives("events", |it| it["content"]["body"] == "Before").await;
+    scene.server.kill();
+
+    scene.bridge.set_unparsable(None);
+    scene.bridge.set_failing(false);
+    scene.server.start().await;
+
+    scene.bridge.receives("events", |it| it["content"]["body"] == "After").await;
+    assert_eq!(scene.bridge.messages(), ["First", "Held up", "Before", "zq-odd", "After"]);
+}
+
+#[tokio::test]
 async fn nothing_loses_its_place_while_it_refuses_everything() {
     let scene = Scene::new("").await;
     let (room, _) = scene.bridged_room().await;
