@@ -6,9 +6,11 @@ use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
-use ruma::{EventId, OwnedRoomId, events::TimelineEventType};
+use ruma::{EventId, OwnedRoomId, OwnedServerName, ServerName, events::TimelineEventType};
 use tokio::sync::Semaphore;
-use wade_graph::{Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, RoomVersion};
+use wade_graph::{
+    Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion, ServerAcl,
+};
 use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
 use wade_store::{
     Store,
@@ -28,11 +30,15 @@ const OVERHEAD: usize = 96;
 const SHARDS: usize = 4;
 /// Resolving the whole state of the largest room takes a core and about 250 MiB.
 const RESOLUTIONS_AT_ONCE: usize = 2;
+/// Enough for all the ACLs that may wait in a room, and 500 servers.
+const ACL_VERDICTS: usize = 16_384;
 
 /// Their contents change only when an event gains or loses its content.
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
+    /// By the ACL, the length of its content, which a redaction changes, and the server.
+    acl_verdicts: Cache<(EventHash, usize, OwnedServerName), bool>,
     purpose: Purpose,
     /// A permit for each costly state resolution that may run at once, over all rooms.
     pub(crate) resolving: Semaphore,
@@ -52,6 +58,7 @@ impl Default for Caches {
         Self {
             events: cache(EVENT_BYTES),
             nodes: cache(NODE_BYTES),
+            acl_verdicts: Cache::new(ACL_VERDICTS),
             purpose: Purpose::Serving,
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::new(PENDING_IN_ALL_ROOMS),
@@ -67,6 +74,16 @@ impl Caches {
             purpose: Purpose::Importing,
             ..Self::default()
         }
+    }
+
+    /// Whether `acl` allows `server`. To read a large one takes milliseconds.
+    pub(crate) fn acl_allows(&self, acl: &Pdu, server: &ServerName) -> bool {
+        let key = (acl.hash(), acl.content().get().len(), server.to_owned());
+        self.acl_verdicts.get(&key).unwrap_or_else(|| {
+            let allows = ServerAcl::set_by(acl).allows(server);
+            self.acl_verdicts.insert(key, allows);
+            allows
+        })
     }
 
     /// How many events' numbers and standings a writer keeps at hand. A live event's parents are

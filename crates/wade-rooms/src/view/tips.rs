@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
 use wade_graph::{
     Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, Prefix, RoomState,
-    ServerAcl, Slot, State,
+    Slot, State,
 };
 
 use crate::{
@@ -165,7 +165,7 @@ impl View {
         }
         let denies_it = |it: &Arc<Event>| {
             it.slot() == Some(Slot::of(StateEventType::RoomServerAcl))
-                && !ServerAcl::set_by(it).allows(server)
+                && !self.cache.caches.acl_allows(it, server)
         };
         if stateless.iter().any(denies_it) || self.is_put_out_by(server, &stateless)? {
             return Ok(false);

@@ -119,6 +119,7 @@ known_issues! { scripted_peers:
 
 fixed! { costs:
     a_strangers_receipts_cost_much_cpu,
+    waiting_acls_cost_cpu_for_each_message,
 }
 
 fixed! { failed_joins:
