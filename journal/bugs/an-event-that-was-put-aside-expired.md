@@ -4,8 +4,9 @@
 
 **The cause.** What is owed to a peer was read from the cursors alone, and a cursor passes what is put aside.
 
-**The fix.** A sweep also stops at the first event that some peer has refused.
+**The fix.** A sweep also keeps the events that some peer has refused. At first it stopped at the first of them, so one message that an honest peer
+could not take kept all our users' later ones in that room on the disk, for good.
 
-**The test.** `retention::so_does_one_that_a_peer_has_failed_on`.
+**The tests.** `retention::so_does_one_that_a_peer_has_failed_on`, `a_message_that_a_peer_has_failed_on_keeps_no_later_one_on_the_disk`.
 
-**The cost.** A peer that never takes it keeps our users' later events in that room on the disk, as a dead one does.
+**The cost.** A peer that never takes it keeps it on the disk, and a few bytes of the outbox for each later event. One that refuses 1,024 keeps all our users' later events in that room, as a dead one does.

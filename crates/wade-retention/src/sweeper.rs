@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use ruma::OwnedRoomId;
 use tokio::time::Instant;
 use wade_delivery::outbound::Delivery;
-use wade_rooms::{Error, LogIndex, Result, Room, Sweep, View};
+use wade_rooms::{LogIndex, Result, Room, Sweep};
 
 /// Then everything that a room has had to keep is looked at again.
 const START_OVER_EVERY: Duration = Duration::from_hours(24);
@@ -42,10 +42,6 @@ impl Sweeper {
         }
         let progress = self.rooms.entry(room.id().to_owned()).or_default();
         let undelivered = self.delivery.first_undelivered(room.id()).await;
-        // A cursor passes an event only after that has been noted as refused, so this is read second.
-        let refused = |view: &View| view.store().first_refused_event(view.id());
-        let refused = room.read(move |view| Ok::<_, Error>(refused(view)?)).await?;
-        let undelivered = refused.map_or(undelivered, |it| it.min(undelivered));
         let has_swept = room.sweep(&mut progress.events, undelivered).await?;
 
         let kept_from = status.horizon.kept_from;

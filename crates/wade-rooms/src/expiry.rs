@@ -1,6 +1,8 @@
 //! Letting a room's oldest events expire, and erasing what has been redacted. When that is to happen
 //! is for the caller to say.
 
+use std::collections::BTreeSet;
+
 use ruma::{MilliSecondsSinceUnixEpoch, api::Direction::Forward};
 use wade_graph::EventIndex;
 use wade_store::StreamPosition;
@@ -9,8 +11,11 @@ use crate::{
     Display, Error, Horizon, LogIndex, OutboxIndex, Result, Room, View, unused_nodes::UnusedNodes,
 };
 
+/// So many events that peers have refused are kept singly. After those, all of ours are.
+const MAX_REFUSED: u32 = 1024;
+
 /// How far [`Room::sweep`] has come. With a new one it looks at everything before the horizon again.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Sweep {
     horizon: Horizon,
     /// The last sweep but one ended here. What the last had to keep is most likely free by now.
@@ -18,15 +23,22 @@ pub struct Sweep {
     events_end: u32,
     /// The first row that was kept for a peer, and where delivery stood then.
     owed: Option<(LogIndex, OutboxIndex)>,
+    refused: BTreeSet<OutboxIndex>,
 }
 
 impl Sweep {
     /// The row from which there is anything to do.
-    fn start(&self, horizon: Horizon, undelivered: OutboxIndex) -> Option<LogIndex> {
+    fn start(
+        &self,
+        horizon: Horizon,
+        undelivered: OutboxIndex,
+        refused: &BTreeSet<OutboxIndex>,
+    ) -> Option<LogIndex> {
         let newly_hidden = (horizon != self.horizon).then_some(self.horizon.shown_from);
         let newly_due =
             (horizon.kept_from > self.horizon.kept_from).then_some(self.kept_from_before);
-        let delivered = self.owed.filter(|&(_, then)| then < undelivered).map(|(row, _)| row);
+        let has_moved = |then| then < undelivered || !self.refused.is_subset(refused);
+        let delivered = self.owed.filter(|&(_, then)| has_moved(then)).map(|(row, _)| row);
         [newly_hidden, newly_due, delivered].into_iter().flatten().min()
     }
 }
@@ -42,18 +54,25 @@ impl Room {
         self.writer().call(move |engine| engine.expire_before(row, received_before)).await
     }
 
-    /// Takes what has expired off the disk, except what the outbox has from `undelivered` on. Says
-    /// whether there was anything to look at.
+    /// Takes what has expired off the disk, except what the outbox has from `undelivered` on, and
+    /// what a peer has refused. Says whether there was anything to look at.
     pub async fn sweep(&self, sweep: &mut Sweep, undelivered: OutboxIndex) -> Result<bool> {
         let horizon = self.status().horizon;
-        let Some(start) = sweep.start(horizon, undelivered) else { return Ok(false) };
+        // A cursor passes an event only after that has been noted as refused, so this is read second.
+        let (refused, kept) = self.read(View::refused).await?;
+        let beyond = refused.iter().nth(MAX_REFUSED as usize - 1);
+        let undelivered = beyond.map_or(undelivered, |&it| it.min(undelivered));
+        let listed_from = refused.first().map_or(undelivered, |&it| it.min(undelivered));
+        let Some(start) = sweep.start(horizon, undelivered, &refused) else { return Ok(false) };
         let (owed_from, events_end) = self.read(move |view| view.bounds(undelivered)).await?;
         // The first time this is slow, and the room's writer would otherwise have to do it.
         self.read(|view| Ok::<_, Error>(view.store().far_parents(view.number())?)).await?;
 
         let (mut next, mut owed) = (Some(start), sweep.owed.filter(|&(row, _)| row < start));
         while let Some(from) = next {
-            let swept = self.writer().call_first(move |it| it.sweep_rows(from, owed_from)).await?;
+            let kept = kept.clone();
+            let is_owed = move |event| event >= owed_from || kept.contains(&event);
+            let swept = self.writer().call_first(move |it| it.sweep_rows(from, is_owed)).await?;
             (next, owed) = (swept.next, owed.or(swept.first_owed.map(|row| (row, undelivered))));
         }
         let mut events = EventIndex(sweep.events_end)..events_end;
@@ -63,7 +82,7 @@ impl Room {
         let trim = move |view: &View| -> Result<_> {
             let (store, room) = (view.store(), view.number());
             Ok(store.remove_marks_before(room, horizon.shown_from)?
-                | store.trim_outbox(room, undelivered, events_end)?)
+                | store.trim_outbox(room, listed_from, events_end)?)
         };
         while self.read(trim).await? {}
 
@@ -71,7 +90,7 @@ impl Room {
             true => sweep.horizon.kept_from,
             false => sweep.kept_from_before,
         };
-        *sweep = Sweep { horizon, kept_from_before, events_end: events_end.0, owed };
+        *sweep = Sweep { horizon, kept_from_before, events_end: events_end.0, owed, refused };
         Ok(true)
     }
 
@@ -99,6 +118,16 @@ impl Room {
 }
 
 impl View {
+    /// What peers have refused, by its place in the outbox and as events.
+    fn refused(&self) -> Result<(BTreeSet<OutboxIndex>, BTreeSet<EventIndex>)> {
+        let (store, mut events) = (self.store(), BTreeSet::new());
+        let places = BTreeSet::from_iter(store.first_refused_events(self.id(), MAX_REFUSED)?);
+        for &place in &places {
+            events.extend(store.outbox(self.number(), place..OutboxIndex(place.0 + 1))?);
+        }
+        Ok((places, events))
+    }
+
     /// The lowest event that the outbox has from `undelivered` on, and a number below which every
     /// event was received before the horizon.
     pub(crate) fn bounds(&self, undelivered: OutboxIndex) -> Result<(EventIndex, EventIndex)> {

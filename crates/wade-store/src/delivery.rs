@@ -34,10 +34,10 @@ impl Store {
     }
 
     /// The first of a room's events that any server has refused, and has not taken since.
-    pub fn first_refused_event(&self, room: &RoomId) -> Result<Option<OutboxIndex>> {
-        let sql = "SELECT outbox_index FROM refused_events WHERE room_id = ?1
-                   ORDER BY outbox_index LIMIT 1";
-        self.value(sql, params![room])
+    pub fn first_refused_events(&self, room: &RoomId, limit: u32) -> Result<Vec<OutboxIndex>> {
+        let sql = "SELECT DISTINCT outbox_index FROM refused_events WHERE room_id = ?1
+                   ORDER BY outbox_index LIMIT ?2";
+        self.values(sql, params![room, limit])
     }
 
     /// The least often refused first.

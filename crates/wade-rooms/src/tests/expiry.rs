@@ -27,7 +27,7 @@ impl Server {
         self.run();
         let mut next = Some(LogIndex::MIN);
         while let Some(from) = next {
-            next = self.engine.sweep_rows(from, owed_from).unwrap().next;
+            next = self.engine.sweep_rows(from, |event| event >= owed_from).unwrap().next;
         }
         let mut events = EventIndex(0)..self.view().bounds(Default::default()).unwrap().1;
         while !events.is_empty() {

@@ -129,6 +129,26 @@ async fn so_does_one_that_a_peer_has_failed_on() {
 }
 
 #[tokio::test]
+async fn a_message_that_a_peer_has_failed_on_keeps_no_later_one_on_the_disk() {
+    let world = World::new();
+    let (mut hub, peer) = (Server::new(&world), Puppet::new(&world).await);
+    hub.set("retention.messages_for", "2s").start().await;
+    let (ada, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    peer.fail_on("zq-owed", 500);
+    ada.say(&room, "zq-owed").await;
+    hub.logs("is put aside").await;
+
+    ada.say(&room, "zq-later").await;
+    peer.is_pushed(|event| event["content"]["body"] == "zq-later").await;
+    forgets(&hub, "zq-later").await;
+
+    peer.fail_on("zq-nothing", 500);
+    peer.is_pushed(|event| event["content"]["body"] == "zq-owed").await;
+    forgets(&hub, "zq-owed").await;
+}
+
+#[tokio::test]
 async fn a_disk_budget_is_met_by_the_largest_room() {
     const BUDGET_MIB: u64 = 32;
     let mut server = Server::new(&World::new());

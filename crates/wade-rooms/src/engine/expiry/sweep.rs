@@ -35,7 +35,11 @@ struct Named {
 
 impl Engine {
     /// Our own events from `owed_from` on are left as they are. Call it first in a turn.
-    pub(crate) fn sweep_rows(&mut self, from: LogIndex, owed_from: EventIndex) -> Result<Swept> {
+    pub(crate) fn sweep_rows(
+        &mut self,
+        from: LogIndex,
+        is_owed: impl Fn(EventIndex) -> bool,
+    ) -> Result<Swept> {
         let (cache, rest) = (self.cache().clone(), from..self.horizon.shown_from);
         let most = cache.tuning.sweep_rows;
         let rows = cache.store.log(cache.number, rest, Forward, Display::Hidden, most)?;
@@ -46,7 +50,7 @@ impl Engine {
         let events = cache.store.events(cache.number, &cache.id, &indexes)?;
         let (named, mut edits, mut first_owed) = (self.named()?, Edits::new(self), None);
         for (row, event) in rows.iter().zip(events) {
-            if self.is_ours(&event) && event.index >= owed_from {
+            if self.is_ours(&event) && is_owed(event.index) {
                 first_owed.get_or_insert(row.log_index);
             } else {
                 self.sweep_row(row, event, &named, &mut edits)?;
