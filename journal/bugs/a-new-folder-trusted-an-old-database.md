@@ -9,7 +9,7 @@ Its rooms are compared with their peers, as after any start. `wade migrate` and 
 
 **The tests.** `nor_though_their_folders_are_gone_too`, `a_restart_and_a_takeover_keep_the_one_time_keys`.
 
-**The cost.** After such a start, a device that stays offline can be reached only by its fallback key.
+**The cost.** After such a start, a device that stays offline can be reached only by its fallback key. The first start after an upgrade from a build that left no note is one.
 
 ## What cannot be fixed
 

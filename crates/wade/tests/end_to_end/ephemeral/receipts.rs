@@ -143,3 +143,24 @@ async fn every_receipt_of_a_large_edu_reaches_a_client() {
 async fn a_client_is_given_any_number_of_receipts() {
     assert_eq!(receipts_shown_of(PER_SYNC + 1000, 2).await, [PER_SYNC + 1000; 3]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: receipts of invented users outlast the partial state")]
+async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
+    let world = World::new();
+    let (home, (hub, gate), peer) =
+        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
+    let (ada, room) = (home.user("ada").await, hub.user("bob").await.create_public_room().await);
+    peer.join(&room, hub.name()).await;
+    gate.hold("/state_ids/");
+    ada.join(&room, hub.name()).await;
+    let receipt = json!({ "event_ids": [ada.say(&room, "Hello").await], "data": { "ts": 1 } });
+    let read = json!({ format!("@invented:{}", peer.name()): receipt });
+    send_edu(&peer, &home, "m.receipt", json!({ &room: { "m.read": read } })).await;
+
+    gate.release();
+    ada.state(&room).await;
+
+    let is_shown = ada.sync(None).await.to_string().contains("@invented:");
+    assert!(!is_shown, "known issue: receipts of invented users outlast the partial state");
+}
