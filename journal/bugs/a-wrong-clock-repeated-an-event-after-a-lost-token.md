@@ -12,3 +12,6 @@ or has come and is over a day after the loss. One that comes back just so is sho
 **The test.** `nor_if_a_fast_clock_has_dated_it`.
 
 **The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, other servers' events that it does not sync at once come in gaps.
+
+The longer token showed that `/messages` wrote its `start` anew, and so dropped what a sync had added. It now gives `from` back as it came
+(`pages_go_both_ways_between_any_two_tokens`).

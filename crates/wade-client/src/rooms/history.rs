@@ -63,7 +63,8 @@ fn is_in_state(viewer: &Viewer, event: &Pdu) -> Result<bool> {
 
 #[derive(Serialize)]
 struct Messages {
-    start: Token,
+    /// `from` exactly as it was given, with whatever a sync has added to it.
+    start: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     end: Option<Token>,
     chunk: Vec<ClientEvent>,
@@ -101,7 +102,7 @@ pub(crate) async fn messages(
     indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
-        pager.render(from.unwrap_or(Token::Place(first.anchor, now)), page, order, now)
+        pager.render(Token::Place(first.anchor, now), page, order, now)
     };
     Ok(stream(store.read(render).await?))
 }
@@ -329,7 +330,7 @@ impl Pager {
 
     fn render(
         &self,
-        start: Token,
+        first: Token,
         page: HistoryPage,
         order: Order,
         now: Moment,
@@ -348,7 +349,12 @@ impl Pager {
         let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
         let events = entries.into_iter().map(|entry| entry.event);
         Ok(Messages {
-            start,
+            start: self
+                .request
+                .from
+                .clone()
+                .filter(|it| !it.is_empty())
+                .unwrap_or(first.to_string()),
             end: end.map(|at| Token::Page(Bookmark { waits, ..self.bookmark(at, order) }, now)),
             chunk: viewer.present_bundled(events, Context::Alone)?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
