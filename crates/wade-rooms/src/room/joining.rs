@@ -97,7 +97,16 @@ impl Room {
         self.update(move |engine| engine.confirm_join(event)).await
     }
 
-    /// Records that they cannot. The next [join](Self::join) then begins a new participation.
+    /// Likewise, but it stays [in doubt](Self::doubt_join).
+    pub async fn confirm_doubted_join(&self, event: EventIndex) -> Result<()> {
+        self.update(move |engine| {
+            engine.confirm_join(event);
+            engine.doubt_join(event);
+        })
+        .await
+    }
+
+    /// Records that peers cannot count it. The next [join](Self::join) then begins a new participation.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.refute_join(event)).await
     }

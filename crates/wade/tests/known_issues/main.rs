@@ -126,6 +126,15 @@ fixed! { failed_joins:
     a_failed_join_keeps_the_only_copy,
 }
 
+fixed! { denials:
+    a_member_that_always_denied_makes_a_settled_user_leave,
+}
+
+known_issues! { kept_joins:
+    a_join_that_a_resident_kept_undoes_a_kick
+        => "a join that a resident kept undid the kick",
+}
+
 fixed! { further_joins:
     a_join_beside_a_ban_is_not_answered,
     a_second_join_waits_for_its_ancestors,

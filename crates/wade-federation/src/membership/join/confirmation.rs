@@ -107,6 +107,8 @@ impl Remote {
             } else if is_confirmed && deniers.is_empty() && !is_partial {
                 tracing::debug!(room = %room.id(), "the room's servers count our join");
                 room.confirm_join(event).await.map_err(Into::into)
+            } else if is_confirmed && !is_partial {
+                confirm_despite(&deniers, room, event).await
             } else if confirmers == 0 && deniers.is_empty() && began.elapsed() >= timeout {
                 room.turn_to_former_members().await.map_err(Into::into)
             } else {
@@ -289,6 +291,20 @@ impl Remote {
         }
         Ok(prospect)
     }
+}
+
+/// Only a witness can keep a join from being confirmed. Other `deniers` are still asked, and handed it.
+async fn confirm_despite(
+    deniers: &[OwnedServerName],
+    room: &Room,
+    event: EventIndex,
+) -> Result<()> {
+    let witnesses = Witnesses::of(room).await?;
+    if !room.status().was_confirmed && !deniers.iter().any(|it| witnesses.includes(it)) {
+        tracing::debug!(room = %room.id(), ?deniers, "our join counts, though some deny it");
+        room.confirm_doubted_join(event).await?;
+    }
+    Ok(())
 }
 
 async fn our_members(room: &Room) -> Result<Vec<Arc<Event>>> {

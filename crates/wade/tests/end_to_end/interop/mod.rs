@@ -7,6 +7,7 @@ mod acme;
 mod delegates;
 mod encryption;
 mod ephemeral;
+mod further_joins;
 mod heisenbridge;
 mod hydrogen;
 mod leaving_synapse;
