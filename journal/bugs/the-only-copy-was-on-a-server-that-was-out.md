@@ -8,7 +8,7 @@ And a room that we never got into answered no request at all.
 
 **The fix.** Once an event has been missing for 10 s, each further attempt also asks one of the servers that have gone, in turn, those that went last first. They are asked for that one event
 and nothing else. Their denials do not count towards giving it up, and an answer does not make them a source of states.
-One that gives the event is then asked for its parents, as any sender is, in a request that names some of our heads.
+One that gives the event is then asked for its parents, as any sender is, but is not told our heads.
 
 A server whose join failed gives a server back the events that it has signed itself. It cannot tell who is a member, so it gives nobody any others. Those
 [spread](../spreading-events.md) once it has joined.
