@@ -327,15 +327,14 @@ async fn a_list_cut_short_is_completed_by_a_plain_server_that_only_the_user_name
     assert!(requests.iter().all(|request| !request.contains("riverbend")), "{requests:?}");
 }
 
-#[tokio::test]
-async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_partial_state() {
+/// Returns once a member that the resident left out has heard the newcomer, whose state is still partial.
+async fn an_unlisted_server_hears_the_newcomer(is_witness_listed: bool) -> Scene {
     let scene = Scene::new(Speaks::Wade).await;
     let unlisted = Puppet::new(&scene.world).await;
     unlisted.join(&scene.room, scene.hub.name()).await;
     converge(&scene.cleo, &scene.ada, &scene.room).await;
     scene.ada.say(&scene.room, "Nothing to see").await;
-    // A witness that it left out too would look like a banned server that lists an accomplice.
-    let listed = json!([scene.honest.name()]);
+    let listed = json!(Vec::from_iter(is_witness_listed.then(|| scene.honest.name())));
     scene.liar.falsify("/send_join/", move |answer| answer["servers_in_room"] = listed.clone());
     [&scene.liar, &scene.witness].into_iter().for_each(|gate| gate.hold("/state"));
 
@@ -343,8 +342,20 @@ async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_parti
     scene.bob.say(&scene.room, "Hello").await;
 
     unlisted.is_pushed(|event| event["content"]["body"] == "Hello").await;
-    scene.newcomer.logs("a witness knows more servers").await;
     assert!(!scene.newcomer.log().contains("the room has full state"));
+    scene
+}
+
+/// By repair, after a minute: a witness that is left out too looks like a banned server that lists an accomplice.
+#[tokio::test]
+async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_partial_state() {
+    an_unlisted_server_hears_the_newcomer(false).await;
+}
+
+#[tokio::test]
+async fn a_listed_witness_tells_the_newcomer_of_that_server() {
+    let scene = an_unlisted_server_hears_the_newcomer(true).await;
+    scene.newcomer.logs("a witness knows more servers").await;
 }
 
 #[tokio::test]
