@@ -10,3 +10,13 @@
 
 **The cost.** One small write after each commit, which is neither synced nor waited for. So a crash can leave the very last commits out of the note.
 If the folder is lost too, nothing on our side knows of them, and it is an old disk like any other.
+
+## When the folder is lost too
+
+A start cannot tell this from a move to a new machine: the database and the empty folder are the same in both. Only those who were answered
+know, and they are heard already: [a peer that has our lost events, and a client with a lost token](../lost-disks.md).
+
+We tried to assume the loss, and discard the one-time keys at any start on a folder without a note. That brought no commit back. It took the keys of
+every offline device after an import from Synapse, after an upgrade, and at each start of a container whose folder does not last. Other devices then upload more,
+until they forget the private halves of keys that are in use. So it harmed those who follow the guide, for the sake of replication that the guide forbids, and we took it out.
+`nor_though_their_folders_are_gone_too` is expected to fail.

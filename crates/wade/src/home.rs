@@ -58,9 +58,6 @@ impl Home {
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
                 store.commit(batch).await?;
-                LastCommit::of(&storage)
-                    .filter(|it| it.read().is_none())
-                    .inspect(|it| it.note(&store));
             }
         }
         // Only now, so that a start with the wrong key or name leaves nothing in the database.
@@ -77,8 +74,7 @@ impl Home {
         let restored = storage.folder.path().join(RESTORED_FILE);
         let is_restored = restored.try_exists()?;
         let last_commit = LastCommit::of(storage);
-        let noted = last_commit.as_ref().and_then(LastCommit::read);
-        let has_gone_back = noted.is_some_and(|moment| !store.has_seen(moment));
+        let has_gone_back = last_commit.as_ref().is_some_and(|it| it.is_lost_from(store));
         if has_gone_back && !is_restored {
             tracing::error!("the database has lost commits, and is treated as a restored backup");
         }
@@ -96,15 +92,6 @@ impl Home {
             if is_restored {
                 fs::remove_file(restored)?;
             }
-        } else if noted.is_none() && storage.lease().is_some_and(|it| !it.follows_another()) {
-            // Rooms are compared with their peers after any such start, but nobody can be asked about keys.
-            tracing::warn!(
-                "nothing shows that the database is current, so one-time keys are renewed"
-            );
-            let mut batch = Batch::default();
-            batch.distrust_restored_keys();
-            store.commit(batch).await.with_context(|| storage.cannot_use())?;
-            last_commit.inspect(|it| it.note(store));
         }
         Ok(rooms)
     }

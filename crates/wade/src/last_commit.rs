@@ -9,7 +9,7 @@ use std::{
 
 use wade_store::{Moment, Store, StreamPosition};
 
-use crate::{data_dir::DataDir, storage::Storage};
+use crate::storage::Storage;
 
 const FILE: &str = "last-commit";
 
@@ -17,17 +17,19 @@ pub(crate) struct LastCommit(PathBuf);
 
 impl LastCommit {
     pub(crate) fn of(storage: &Storage) -> Option<Self> {
-        storage.lease().map(|_| Self::in_folder(&storage.folder))
+        storage.lease().map(|_| Self(storage.folder.path().join(FILE)))
     }
 
-    pub(crate) fn in_folder(folder: &DataDir) -> Self {
-        Self(folder.path().join(FILE))
-    }
-
-    pub(crate) fn read(&self) -> Option<Moment> {
-        let text = fs::read_to_string(&self.0).ok()?;
-        let (position, run) = text.trim().split_once(' ')?;
-        Some(Moment { position: StreamPosition(position.parse().ok()?), run: run.parse().ok()? })
+    pub(crate) fn is_lost_from(&self, store: &Store) -> bool {
+        let read = || {
+            let text = fs::read_to_string(&self.0).ok()?;
+            let (position, run) = text.trim().split_once(' ')?;
+            Some(Moment {
+                position: StreamPosition(position.parse().ok()?),
+                run: run.parse().ok()?,
+            })
+        };
+        read().is_some_and(|moment| !store.has_seen(moment))
     }
 
     /// It is not synced, and a failure is no reason to stop: an old note only misses a loss.

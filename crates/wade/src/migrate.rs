@@ -9,7 +9,6 @@ use wade_store::{
 
 use crate::{
     data_dir::{DataDir, LASTING_SECRETS, MIGRATED_FILE},
-    last_commit::LastCommit,
     settings::Settings,
     storage::open_postgres,
 };
@@ -22,10 +21,7 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
     let folder = DataDir::open(&settings.data_dir)?;
     let cannot_read = || format!("cannot use {}", path.display());
     // Opening the store brings the schema up to date, and closing it empties SQLite's log.
-    let owner = Store::open_in(folder.path()).and_then(|store| {
-        LastCommit::in_folder(&folder).note(&store);
-        store.owner()
-    });
+    let owner = Store::open_in(folder.path()).and_then(|store| store.owner());
     if let Some(owner) = owner.with_context(cannot_read)?.filter(|it| *it != settings.server_name) {
         bail!("{} belongs to {owner}", path.display());
     }

@@ -189,11 +189,6 @@ impl Lease {
         self.term
     }
 
-    /// Whether this process saw its predecessor at work, on a database that has lost nothing since.
-    pub fn follows_another(&self) -> bool {
-        self.succession.0 != self.term
-    }
-
     pub(super) fn succession(&self) -> Succession {
         self.succession
     }
