@@ -10,7 +10,11 @@ To overlook the stripped fields would have been simpler, but would let a moderat
 
 **Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_are_redacted`, `one_that_raises_or_removes_such_a_level_does_not`.
 
-**The cost.** Up to nine hashes for a change of the levels that fails. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
+**What the first fix broke.** A moderator could hash levels with `invite` at 100, send only their redacted form, which is allowed, and then "keep" that value, on Wade alone.
+So the stripped levels count only if their sender had the rank to set them (`nor_one_that_keeps_what_a_moderator_has_only_hashed`).
+A moderator who truly kept them looks the same within one event's auth events, so `a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones` is expected to fail.
+
+**The cost.** One hash for a change of the levels that fails, and up to eleven more if the earlier ones are redacted. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
 
 **What cannot be fixed.** If the change also replaces a stripped value that cannot be guessed, only its hash is left. The levels may then have had any `invite`, and the change is valid under one and not under another.
 `a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted` is expected to fail.

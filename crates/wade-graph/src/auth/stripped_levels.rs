@@ -4,12 +4,18 @@
 //! those, which its sender may lack the rank to do. But a change usually keeps them, and the content
 //! hash survives redaction. So we put the change's fields in, and the hash proves whether that is what
 //! was sent.
+//!
+//! It does not prove that this was allowed. Anybody can hash one content and send only its redacted form.
 
 use std::sync::Arc;
 
-use ruma::{CanonicalJsonObject, CanonicalJsonValue, Int, events::TimelineEventType};
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, Int,
+    events::TimelineEventType,
+    state_res::events::{RoomPowerLevelsEvent, RoomPowerLevelsIntField},
+};
 
-use super::AuthEvents;
+use super::{AuthEvents, subject::Subject};
 use crate::{Event, Pdu, RoomVersion};
 
 /// What is tried for a field that the change may have altered, beside its absence.
@@ -21,13 +27,31 @@ impl AuthEvents {
         let replaced = self.find(&TimelineEventType::RoomPowerLevels, "");
         let Some(replaced) = replaced.filter(|it| it.slot() == pdu.slot()) else { return false };
         let kept = strippable_fields(version, pdu);
-        let may_be_redacted = !kept.is_empty() && strippable_fields(version, replaced).is_empty();
-        let Some(sent) = may_be_redacted.then(|| restored(replaced, kept)).flatten() else {
+        let is_redacted = !kept.is_empty()
+            && strippable_fields(version, replaced).is_empty()
+            && replaced.intact_with(CanonicalJsonObject::new()).is_none();
+        let sent = is_redacted.then(|| restored(replaced, kept)).flatten();
+        let Some(sent) = sent.filter(|it| self.sender_outranks_stripped(version, it)) else {
             return false;
         };
         let sent = Arc::new(Event::new(replaced.index, sent, replaced.auth.clone()));
         let others = self.iter().filter(|it| it.index != replaced.index).cloned();
         Self::from_iter(others.chain([sent])).check_as_sent(version, pdu).is_ok()
+    }
+
+    /// Whether the sender of `levels` had the rank to set what a redaction strips from them. Their
+    /// own level there is no higher than it was before.
+    fn sender_outranks_stripped(&self, version: RoomVersion, levels: &Pdu) -> bool {
+        let (rules, power) =
+            (&version.rules().authorization, self.power_of(version, levels.sender()));
+        let levels = RoomPowerLevelsEvent::new(Subject::new(levels));
+        let invite = levels.get_as_int(RoomPowerLevelsIntField::Invite, rules);
+        let (Ok(invite), Ok(notifications)) = (invite, levels.notifications(rules)) else {
+            return false;
+        };
+        let stripped = invite.filter(|_| !version.rules().redaction.keep_room_power_levels_invite);
+        let notifications = notifications.into_iter().flat_map(|it| it.into_values());
+        stripped.into_iter().chain(notifications).all(|level| power >= level)
     }
 }
 

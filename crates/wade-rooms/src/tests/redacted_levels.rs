@@ -16,18 +16,38 @@ pub(super) fn change_counts(
     fields: [Value; 2],
     is_redacted: [bool; 2],
 ) -> bool {
+    change_counts_after(FOUNDER, json!({}), version, fields, is_redacted)
+}
+
+/// Before both, the founder has set the `original` fields.
+fn change_counts_after(
+    first_sender: &str,
+    original: Value,
+    version: RoomVersion,
+    fields: [Value; 2],
+    is_redacted: [bool; 2],
+) -> bool {
     let mut model = Model::new(version, 1);
     model.add(member(MALLORY, MALLORY, "join"));
     let [earlier, change] = fields;
-    let both = [(FOUNDER, earlier), (MALLORY, change)].map(|(sender, fields)| {
-        let mut levels = model.levels(sender, json!({MALLORY: 50}));
-        levels.content.extend(serde_json::from_value::<ruma::CanonicalJsonObject>(fields).unwrap());
-        model.add(levels)
-    });
+    let [_, both @ ..] = [(FOUNDER, original), (first_sender, earlier), (MALLORY, change)].map(
+        |(sender, fields)| {
+            let mut levels = model.levels(sender, json!({MALLORY: 50}));
+            levels
+                .content
+                .extend(serde_json::from_value::<ruma::CanonicalJsonObject>(fields).unwrap());
+            // The model may reject the first, so it would not cite it unasked.
+            let last = Vec::from_iter(model.order.last().cloned());
+            model.add_after(levels, &last, &last)
+        },
+    );
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
     let mut server = Server::founding(&store, "watcher", &model);
 
-    model.order[..model.number(&both[0])].iter().for_each(|id| server.push(&model, id));
+    // Or the redacted form of the next would seem to remove the original fields.
+    let (original, older) = model.order[..model.number(&both[0])].split_last().unwrap();
+    older.iter().for_each(|id| server.push(&model, id));
+    server.push_redacted(&model, original);
     for (id, is_redacted) in both.iter().zip(is_redacted) {
         if is_redacted { server.push_redacted(&model, id) } else { server.push(&model, id) }
     }
@@ -78,4 +98,33 @@ fn one_that_raises_or_removes_such_a_level_does_not() {
     ] {
         assert!(!change_counts(RoomVersion::V10, [earlier, change], is_redacted));
     }
+}
+
+/// She sends levels that she may not, but only in their redacted form, which is allowed.
+#[test]
+fn nor_one_that_keeps_what_a_moderator_has_only_hashed() {
+    for (version, fields) in [
+        (RoomVersion::V10, json!({"invite": 100})),
+        (RoomVersion::V11, json!({"notifications": {"room": 100}})),
+    ] {
+        assert!(!change_counts_after(
+            MALLORY,
+            json!({}),
+            version,
+            [fields.clone(), fields],
+            [true, false]
+        ));
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a moderator's redacted levels reject a change that keeps `invite`"
+)]
+fn a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones() {
+    let kept = || json!({"invite": 100});
+    assert!(
+        change_counts_after(MALLORY, kept(), RoomVersion::V10, [kept(), kept()], [true, false]),
+        "known issue: a moderator's redacted levels reject a change that keeps `invite`"
+    );
 }
