@@ -7,9 +7,11 @@
 **The fix.** Every token has the latest date that its holder has been shown in a timeline, so a lost one tells it to us. Events up to that date go into a gap.
 
 **What is left.** Any member can send an event from the far future, and would then keep all news out of that client's timelines. So an event counts as news if its date is within 3 s of our clock,
-or has come and is over a day after the loss. One that comes back just so is shown twice. Only a list of all that the client was shown could tell, and that fits in no token.
+or if both are over a day after the loss. One that comes back just so is shown twice. Only a list of all that the client was shown could tell, and that fits in no token.
 
-**The test.** `nor_if_a_fast_clock_has_dated_it`.
+At first the date also had to have come. One event from the far future then kept a server whose clock was 3 s fast out of that client's timelines for good.
+
+**The tests.** `nor_if_a_fast_clock_has_dated_it`, `a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline`.
 
 **The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, other servers' events that it does not sync at once come in gaps.
 

@@ -22,7 +22,7 @@ const MAX_MEMBERS: u32 = 2000;
 const MAX_SEARCHED: usize = 10_000;
 /// An event whose date is this close to our clock is taken to have just been sent.
 const FRESH_MS: u64 = 3000;
-/// So is one that is dated this long after a loss, once that date has come.
+/// So is one that is dated this long after a loss, once so much time has passed.
 const DOUBT_MS: u64 = 24 * 60 * 60 * 1000;
 /// What users see of a room, and what every client takes to be unset if its content is empty.
 const APPEARANCE: [&str; 5] = [
@@ -132,8 +132,8 @@ impl Ask {
             };
             let is_old = |Loss { time, .. }| {
                 // Or one event from the far future would keep all news out of the client's timelines.
-                let is_news =
-                    sent.abs_diff(now) <= FRESH_MS || (time + DOUBT_MS..=now).contains(&sent);
+                let is_news = sent.abs_diff(now) <= FRESH_MS
+                    || sent.min(now).saturating_sub(time) >= DOUBT_MS;
                 sent < time || sent <= latest_lost && !is_news && !was_sent_here()
             };
             caught_up.is_after_row(entry.log_index)

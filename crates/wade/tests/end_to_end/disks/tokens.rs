@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use wade_graph::{Citations, Draft, RoomVersion};
+use wade_graph::{Citations, Draft, RoomVersion, Verified};
 
 use super::{copy_disk, go_back_to};
 use crate::{
@@ -117,28 +117,37 @@ async fn what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeli
     scene.goes_on_as_usual().await;
 }
 
-/// How often Ada is shown a message that is dated so far `ahead`, and that comes back once her lost token has been answered.
-async fn times_shown(ahead: Duration) -> usize {
-    let world = World::new();
-    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
-    let ada = server.user("ada").await;
-    let room = ada.create_public_room().await;
-    peer.join(&room, server.name()).await;
-    let (state, user) = (ada.state(&room).await, peer.user());
+/// The peer joins Ada's room, and signs a message with that `date`.
+async fn dated(
+    date: SystemTime,
+    peer: &Puppet,
+    server: &Server,
+    ada: &User,
+    room: &str,
+) -> Verified {
+    peer.join(room, server.name()).await;
+    let (state, user) = (ada.state(room).await, peer.user());
     let cited = [("m.room.power_levels", ""), ("m.room.member", user.as_str())];
     let cited = cited.map(|(kind, key)| state[&(kind.into(), key.into())].parse().unwrap());
-    let date = SystemTime::now() + ahead;
     let citations = Citations {
-        prev_events: vec![ada.say(&room, "Welcome").await.parse().unwrap()],
+        prev_events: vec![ada.say(room, "Welcome").await.parse().unwrap()],
         auth_events: cited.into(),
         depth: 100,
         origin_server_ts: MilliSecondsSinceUnixEpoch::from_system_time(date).unwrap(),
     };
     let content = serde_json::from_value(json!({ "body": "Once" })).unwrap();
     let draft = Draft { sender: user, kind: "m.room.message".into(), state_key: None, content };
-    let message = draft
-        .sign(RoomVersion::V12, room.as_str().try_into().ok(), &citations, &peer.identity)
-        .unwrap();
+    draft.sign(RoomVersion::V12, room.try_into().ok(), &citations, &peer.identity).unwrap()
+}
+
+/// How often Ada is shown a message that is dated so far `ahead`, and that comes back once her lost token has been answered.
+async fn times_shown(ahead: Duration) -> usize {
+    let world = World::new();
+    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let date = SystemTime::now() + ahead;
+    let message = dated(date, &peer, &server, &ada, &room).await;
     let copy = copy_disk(&world, &mut server).await;
     let mut token = ada.token_now().await;
     let mut shown = Vec::new();
@@ -179,6 +188,26 @@ async fn nor_if_it_comes_back_just_at_that_date() {
             "known issue: an event that comes back just at its date is shown twice"
         );
     }
+}
+
+/// Her token says that she lost one two days ago, having been shown an event from the far future.
+#[tokio::test]
+async fn a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline() {
+    let world = World::new();
+    let (server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let date = SystemTime::now() + Duration::from_mins(10);
+    let message = dated(date, &peer, &server, &ada, &room).await;
+    let loss = MilliSecondsSinceUnixEpoch::from_system_time(date - Duration::from_hours(48));
+    let token = format!("{}L0_{}_{}", ada.token_now().await, loss.unwrap().get(), 1_u64 << 52);
+
+    push(&peer, &server, &[pdu(&message)]).await.ok();
+    ada.sees(&room, message.id().as_str()).await;
+
+    let sync = ada.sync(Some(&token)).await;
+    let timeline = &sync["rooms"]["join"][&room]["timeline"];
+    assert_eq!(texts(&timeline["events"], "/content/body"), ["Once"]);
 }
 
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.
