@@ -10,5 +10,8 @@ They are pending when the state is full. If anybody else's event follows one, it
 **Tests.** `full_state_waits_for_what_a_banned_user_has_backdated_only_if_a_member_follows_it`, and the story `a_backdated_event_delays_full_state`.
 
 **The cost.** One re-authorization more, at most. A member can still cause the wait, since its event may be a true one that counts.
-An event that was shown and is then passed over is withdrawn, and comes back if somebody builds on it later. That used to take a minute of denials.
-`a_partial_join_and_a_resync_equal_having_been_there_all_along` forbids it where peers answer, and meets it in one of its first 4,500 seeds, 3099.
+
+**What the first fix broke.** It also passed over events that were shown and were to stay so. A kicked user's true change of name was withdrawn, and came back when somebody built on it.
+Seed 3099 of `a_partial_join_and_a_resync_equal_having_been_there_all_along` showed that, and now always runs. Now a shown event is passed over only if it would be held back anyway.
+So a banned user can still cause the wait, with a change of name, a redaction, or a message that is dated after our join. To leave that shown without its state would keep it there for good.
+`nor_for_what_a_banned_user_has_backdated_and_followed_with_news` is expected to fail.

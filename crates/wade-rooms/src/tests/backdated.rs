@@ -194,10 +194,21 @@ fn a_lost_event_does_not_hide_the_older_history_of_a_banned_user() {
 /// Backfill walks the side branch first. More rows follow than it would fetch unasked.
 #[test]
 fn nor_does_a_long_way_from_our_join_to_where_a_side_branch_left() {
+    is_shown_after_a_long_way(message(MALLORY, "Fork"));
+}
+
+/// A redaction is not hidden, so backfill does not come to it a second time.
+#[test]
+fn nor_if_it_left_at_an_event_that_is_shown() {
+    let redaction = json!({"redacts": "$unknown"});
+    is_shown_after_a_long_way(draft(MALLORY, "m.room.redaction", None, redaction));
+}
+
+fn is_shown_after_a_long_way(fork: wade_graph::Draft) {
     let mut model = room();
     let said = Vec::from_iter((0..5).map(|_| model.add(message(MALLORY, "Hello"))));
     model.add(member(MALLORY, MALLORY, "join"));
-    let fork = [model.add(message(MALLORY, "Fork"))];
+    let fork = [model.add(fork)];
     let mut side = model.history();
     let mut trunk = vec![model.add(member(FOUNDER, MALLORY, "ban"))];
     for _ in 0..2010 {

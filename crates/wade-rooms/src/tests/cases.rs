@@ -12,7 +12,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use wade_store::{Limits, Sqlite, Store};
 
 /// Seeds that have failed in some test. They run beside the usual ones.
-const ONCE_FAILED: &[u64] = &[849, 4629, 7101, 7645, 7792, 29_733, 1_161_059, 1_349_170];
+const ONCE_FAILED: &[u64] = &[849, 3099, 4629, 7101, 7645, 7792, 29_733, 1_161_059, 1_349_170];
 
 thread_local! {
     pub(super) static LAST_FAILED_GRAPH: RefCell<String> = RefCell::default();

@@ -177,6 +177,61 @@ fn a_member_who_has_answered_vouches_for_all_before_it() {
     assert_eq!([ban, kick].map(|removal| shown_after(removal, &side)), [4, 4]);
 }
 
+/// Her last messages are deep enough to come as news, and the answer follows only those.
+#[test]
+fn so_has_one_who_answers_the_end_of_a_long_branch_while_our_state_is_partial() {
+    for removal in [kick, ban] {
+        let mut model = room();
+        let fork = model.heads();
+        removal(&mut model);
+        let Story { mut server, side, .. } =
+            joined_later(&mut model, &Vec::from_iter(spam(0..30)), &fork);
+        let news = chain(&mut model, &side[29..], spam(30..36).chain([message(FOUNDER, "Enough")]));
+        for id in &news {
+            server.push(&model, id);
+            server.fetch_all(&model);
+        }
+
+        server.resync(&model);
+        scroll_back(&mut server, &model, 0);
+
+        assert_eq!(count_shown(&server, &side), 30);
+    }
+}
+
+/// She spoke beside our first join and after it, and was kicked while we were away.
+#[test]
+fn a_second_join_vouches_through_what_came_as_news_after_the_first() {
+    for scrolls_first in [false, true] {
+        let mut model = room();
+        let fork = model.heads();
+        let Story { mut server, side, .. } =
+            joined_later(&mut model, &Vec::from_iter(spam(0..3)), &fork);
+        server.send(&mut model, member(ADA, ADA, "join")).unwrap();
+        let news = model.add(message(MALLORY, "Together"));
+        server.push(&model, &news);
+        server.fetch_all(&model);
+        scroll_back(&mut server, &model, 0);
+        server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+        assert_eq!(count_shown(&server, &side), 3);
+        chatter(&mut model);
+        kick(&mut model);
+        let join = model.add(member(ADA, ADA, "join"));
+        server.join(&model, &join);
+
+        for scrolls in [scrolls_first, true] {
+            if scrolls {
+                server.store_outliers(&model, model.order.clone());
+                server.engine.backfill(2, &model.history()).unwrap();
+                server.run();
+            }
+            server.resync(&model);
+        }
+
+        assert_eq!(count_shown(&server, &side), 3, "{scrolls_first}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a user who has left can add to the history")]
 fn a_user_who_has_left_adds_nothing_to_the_history() {
@@ -328,9 +383,10 @@ fn full_state_waits_for_what_a_banned_user_has_backdated_only_if_a_member_follow
         let fork = model.heads();
         ban(&mut model);
         let Story { mut server, side, .. } =
-            joined_later(&mut model, &Vec::from_iter(spam(0..3)), &fork);
-        let news = model.add_after(message(follower, "Later"), &side[2..], &[]);
-        for id in side[1..].iter().chain([&news]) {
+            joined_later(&mut model, &Vec::from_iter(spam(0..4)), &fork);
+        let news = (follower == FOUNDER)
+            .then(|| model.add_after(message(follower, "Later"), &side[3..], &[]));
+        for id in side[1..].iter().chain(&news) {
             server.push(&model, id);
             server.fetch_all(&model);
         }
@@ -367,6 +423,29 @@ fn full_state_does_not_wait_for_what_a_member_has_backdated() {
 
     let is_partial = server.engine.status().state.is_partial();
     assert!(!is_partial, "known issue: full state waits for a member's backdated event");
+}
+
+/// To pass over the news would withdraw it, and it may be true.
+#[test]
+#[should_panic(expected = "known issue: full state waits for news that follows a backdated event")]
+fn nor_for_what_a_banned_user_has_backdated_and_followed_with_news() {
+    let mut model = room();
+    let fork = model.heads();
+    ban(&mut model);
+    let Story { mut server, side, .. } =
+        joined_later(&mut model, &Vec::from_iter(spam(0..2)), &fork);
+    let news = model.add_after(message(MALLORY, "Later"), &side[1..], &[]);
+    for id in [&side[1], &news] {
+        server.push(&model, id);
+        server.fetch_all(&model);
+    }
+
+    for id in server.engine.status().boundary_events.keys().filter(|it| !side.contains(it)) {
+        server.supply_state(&model, id);
+    }
+
+    let is_partial = server.engine.status().state.is_partial();
+    assert!(!is_partial, "known issue: full state waits for news that follows a backdated event");
 }
 
 #[test]

@@ -7,8 +7,9 @@
 
 use std::collections::BTreeSet;
 
+use ruma::api::Direction::Forward;
 use wade_graph::{Event, EventHash, EventIndex, Graph};
-use wade_store::Batch;
+use wade_store::{Batch, rooms::Display};
 
 use super::{history::FRONTIER_LIMIT, standing::Standing};
 use crate::{
@@ -65,7 +66,7 @@ impl Part for Anchors {
 }
 
 impl Engine {
-    pub(super) fn is_unanchored(&mut self, event: EventIndex) -> Result<bool> {
+    pub(crate) fn is_unanchored(&mut self, event: EventIndex) -> Result<bool> {
         self.anchors.unanchored.has(&self.buffer.cache, event)
     }
 
@@ -119,9 +120,60 @@ impl Engine {
         for &index in citing.iter().chain(&unanchored) {
             self.anchor_if_a_members(&*self.buffer.event(index)?)?;
         }
+        self.follow_citing(&citing)?;
         unanchored
             .into_iter()
             .try_for_each(|it| self.hold_back_if_backdated(&*self.buffer.event(it)?))
+    }
+
+    /// Nothing is noted of what follows an accepted event under partial state. If one of `citing` has
+    /// proved not to be a member's, a later event may still vouch through it.
+    fn follow_citing(&mut self, citing: &[EventIndex]) -> Result<()> {
+        let (cache, mut rest) = (self.cache().clone(), self.log.end()..self.log.end());
+        for &index in citing {
+            if self.anchors.citing.has(&cache, index)?
+                && let Some(row) = self.buffer.meta(index)?.log_index
+            {
+                rest.start = rest.start.min(row);
+            }
+        }
+        while !rest.is_empty() {
+            let most = cache.tuning.reauth_rows;
+            let rows =
+                cache.store.log(cache.number, rest.clone(), Forward, Display::Hidden, most)?;
+            rest.start = rows.last().map_or(rest.end, |row| row.log_index.next());
+            cache.preload(rows.iter().map(|row| row.event))?;
+            for row in rows {
+                let event = self.buffer.event(row.event)?;
+                // One that is set aside is settled when it comes back, with what it knew.
+                let is_settled = row.log_index < self.log.start()
+                    || self.buffer.meta(row.event)?.under_full_state.is_some();
+                if is_settled && self.follows_citing(&event)? {
+                    self.anchors.citing.add(&cache, event.index)?;
+                    self.anchor_if_a_members(&event)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn follows_citing(&mut self, event: &Event) -> Result<bool> {
+        for id in event.prev_events() {
+            if let Some(parent) = self.buffer.find(id)?
+                && self.anchors.citing.has(&self.buffer.cache, parent)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// For an ancestor of our join, which may have come as news in an earlier participation.
+    pub(super) fn anchor_through(&mut self, event: EventIndex) -> Result<()> {
+        if self.anchors.citing.has(&self.buffer.cache, event)? {
+            self.anchor_ancestors(&*self.buffer.event(event)?)?;
+        }
+        Ok(())
     }
 
     /// Those of some events with rows that still have them. The others may be gone from the disk.

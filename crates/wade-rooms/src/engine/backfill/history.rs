@@ -451,8 +451,9 @@ impl Engine {
         let mut unvisited = vec![event.clone()];
         while let Some(event) = unvisited.pop() {
             for parent in gap.ancestry.pass(&event) {
+                let Some((index, meta)) = self.buffer.find_meta(parent)? else { continue };
+                self.anchor_through(index)?;
                 if !gap.frontier.contains(parent)
-                    && let Some((index, meta)) = self.buffer.find_meta(parent)?
                     && (self.anchor(index)?
                         || meta.log_index.is_some_and(|it| walked.contains(&it)))
                 {

@@ -2,12 +2,13 @@
 //!
 //! They can make one up at any time, and no peer will know it. It counts only if somebody else has
 //! built on it. So it is passed over as if it had been [set aside](Engine::set_aside), until the
-//! re-authorization comes to such a descendant.
+//! re-authorization comes to such a descendant. That withdraws it, so one that is shown is passed over
+//! only if it would be [held back](crate::engine::backfill::backdated) anyway.
 
 use std::collections::BTreeMap;
 
 use wade_graph::{Event, EventIndex, RoomState};
-use wade_store::rooms::LogIndex;
+use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
     Result,
@@ -29,7 +30,7 @@ impl Engine {
         let is_passed = !self.reauth.passed_over.is_given_up
             && self.buffer.meta(event.index)?.below_join
             && !self.is_join_parent(event)
-            && self.was_shut_out_at_join(event)?;
+            && self.may_be_passed_over(event)?;
         self.reauth.passed_over.rows.extend(is_passed.then_some((event.index, row)));
         Ok(is_passed)
     }
@@ -44,7 +45,7 @@ impl Engine {
         }
         if !follows_one {
             return Ok(false);
-        } else if self.was_shut_out_at_join(event)? {
+        } else if self.may_be_passed_over(event)? {
             self.reauth.passed_over.rows.insert(event.index, row);
             return Ok(false);
         }
@@ -54,7 +55,11 @@ impl Engine {
         Ok(true)
     }
 
-    fn was_shut_out_at_join(&mut self, event: &Event) -> Result<bool> {
+    fn may_be_passed_over(&mut self, event: &Event) -> Result<bool> {
+        let is_shown = self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden);
+        if is_shown && (event.is_redaction() || !self.is_unanchored(event.index)?) {
+            return Ok(false);
+        }
         Ok(match self.state_at_start_of(self.log.participation())? {
             Some(state @ RoomState::Full(_)) => {
                 matches!(self.standing_in(state.known(), event)?, Standing::ShutOut(_))
