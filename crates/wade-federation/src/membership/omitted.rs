@@ -175,7 +175,7 @@ impl Remote {
 }
 
 /// Under any other join rule, a template is refused to members too.
-fn lets_members_join_again(view: &View) -> wade_rooms::Result<bool> {
+pub(super) fn lets_members_join_again(view: &View) -> wade_rooms::Result<bool> {
     let rules = view.status().state.event(view, StateEventType::RoomJoinRules)?;
     let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
     let version = &view.version().rules().authorization;

@@ -22,6 +22,7 @@ use wade_tasks::{Backoff, joined, spawn, spawn_worker};
 use crate::membership::{
     Remote, content_of,
     membership_at_peer::{MembershipAtPeer, Terms},
+    omitted::lets_members_join_again,
 };
 
 /// How many servers are asked in a round, and how many of them settle the matter at once.
@@ -158,12 +159,13 @@ impl Remote {
         test: Test,
     ) -> Result<Testimony> {
         let regard = self.regard(server, room.id(), event.sender()).await;
-        // A member may always join again. To know the state at the join is then no sign of counting it,
-        // since the join may be set aside. Under partial state we may simply have yet to hear why.
+        // Most join rules let a member join again. To know the state at the join is then no sign of counting
+        // it, since the join may be set aside. Under partial state we may simply have yet to hear why.
         let is_barred =
             matches!(regard, MembershipAtPeer::Barred) && !room.status().state.is_partial() && {
                 let user = event.sender().to_owned();
                 room.read(move |view| view.is_joined(&user)).await?
+                    && room.read(lets_members_join_again).await?
             };
         match regard {
             MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {

@@ -81,3 +81,19 @@ async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
 
     is_denied(&resident, &home, &room, 20).await;
 }
+
+/// Under this join rule nobody is given a template, not even a member.
+#[tokio::test]
+async fn a_user_stays_in_a_room_that_turns_private_while_their_join_is_watched() {
+    let world = World::new();
+    let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
+    home.set("federation.rejoin_after_s", 1);
+    let (resident, home) = tokio::join!(Member::new(&world, Speaks::PlainMatrix), home.started());
+    let (home, room) = (Member::of(home, gate).await, resident.user.create_public_room().await);
+    home.user.join(&room, resident.name()).await;
+
+    resident.user.set_state(&room, "m.room.join_rules", json!({ "join_rule": "private" })).await;
+
+    home.server.logs("the room's servers count our join").await;
+    assert_eq!(home.user.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
+}
