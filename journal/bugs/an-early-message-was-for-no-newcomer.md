@@ -11,4 +11,7 @@ users as they are now come first.
 **The tests.** `it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event`, `later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it` and the story
 `a_silent_servers_key_keeps_a_newcomer_from_reading`.
 
+At first the search only went round such an event, so a user read a message that followed their ban, though that was pending here. Now the parents of a message show nothing if the search meets one
+(`but_not_if_such_a_parent_also_cites_the_readers_ban`). Its auth events still count.
+
 **The cost.** Our users' entries are compared for up to 64 ancestors of an early message, where history is not shared. A message whose every way to the join leads through an event that we lack still waits.

@@ -273,6 +273,28 @@ fn it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event() {
 }
 
 #[test]
+fn but_not_if_such_a_parent_also_cites_the_readers_ban() {
+    let (mut server, mut model) = among_members();
+    let before = model.heads();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let beside = model.add(message(FOUNDER, "beside"));
+    server.push(&model, &beside);
+    let keyless = model.add_after(member("@cy:dead", "@cy:dead", "join"), &before, &[]);
+    let new_name = member(FOUNDER, FOUNDER, "join");
+    let new_name = model.add_after(new_name, std::slice::from_ref(&beside), &[]);
+    let ban = model.add_after(member(FOUNDER, DEE, "ban"), &[new_name], &[]);
+    let stuck = model.add_after(message("@cy:dead", "stuck"), &[beside, keyless, ban.clone()], &[]);
+    [&ban, &stuck].into_iter().for_each(|id| server.push(&model, id));
+    assert!([&ban, &stuck].iter().all(|id| server.view().find(id).unwrap().is_none()));
+
+    let secret = model.add_after(message("@bo:far", "secret"), &[stuck], &[]);
+    server.push(&model, &secret);
+    server.wait_for(Duration::from_secs(5));
+
+    assert!(!may_read(&server, DEE, &secret));
+}
+
+#[test]
 fn later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it() {
     let (mut server, mut model) = among_members();
     let before = model.heads();

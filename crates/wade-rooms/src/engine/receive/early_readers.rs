@@ -172,18 +172,22 @@ impl Engine {
         Ok(latest)
     }
 
-    /// An event is not stored while it lacks an auth event, but its ID proves its parents. It is not
-    /// passed if it may change who can read.
+    /// An event is not stored while it lacks an auth event, but its ID proves its parents. If one
+    /// of them may change who can read, the way past it shows nothing.
     fn nearest_stored_ancestors(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
         let (mut found, mut ancestors) = (Vec::new(), event.prev_events().to_vec());
         for next in 0..MOST_VISITED {
             let Some(id) = ancestors.get(next) else { break };
             if let Some(index) = self.buffer.find(id)? {
                 found.push(index);
-            } else if let Some(unstored) = self.pending.get(id).map(|it| &it.event)
-                && *unstored.kind() != TimelineEventType::RoomHistoryVisibility
-                && unstored.target().is_none_or(|it| it.server_name() != self.identity.server_name)
-            {
+            } else if let Some(unstored) = self.pending.get(id).map(|it| &it.event) {
+                if *unstored.kind() == TimelineEventType::RoomHistoryVisibility
+                    || unstored
+                        .target()
+                        .is_some_and(|it| it.server_name() == self.identity.server_name)
+                {
+                    return Ok(Vec::new());
+                }
                 for parent in unstored.prev_events() {
                     ancestors.extend((!ancestors.contains(parent)).then(|| parent.clone()));
                 }
