@@ -9,3 +9,7 @@
 **The test.** `and_to_a_server_that_only_seemed_to_be_out`.
 
 **The cost.** A server of which partial state knew a user who was not joined is sent our events since the join twice. If we stop in the second in which the state turns full, it is left to repair as before.
+
+**A server that is truly out.** In `raid` (seed 9801) ten servers lacked three messages that were signed just after their last users' bans, on a branch that did not cite those. Such a message is owed. Once our state was full
+it was served to whoever asked, but not pushed. Now their cursors go back too, and what follows a removal is not pushed even redacted. The test is `a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full`.
+Repair does not visit such a server, so after a stop in that second it has to ask.

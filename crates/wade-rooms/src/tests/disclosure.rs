@@ -176,6 +176,34 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     assert!(server.serves("rogue", &said));
 }
 
+/// The ban waits for its parent while Ada speaks, so only her second message follows it.
+#[test]
+fn a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full() {
+    let (mut model, mut server) = joined_partially(room());
+    let start = model.order.len();
+    for sender in [FOUNDER, MALLORY] {
+        model.add(message(sender, "Hello"));
+    }
+    follow(&mut server, &model, start);
+    model.add(message(FOUNDER, "Slow"));
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    let beside = ada_says(&mut model, &mut server);
+    server.fetch_all(&model);
+    let after = server.send(&mut model, message(ADA, "He has gone")).unwrap();
+    assert_eq!(is_sent(&server, "rogue", &beside), [false; 2]);
+    let partial = server.engine.status().state;
+
+    server.resync(&model);
+
+    assert!(server.serves("rogue", &beside) && !server.serves("rogue", &after));
+    let (view, rogue) = (server.view(), owned_server_name!("rogue"));
+    assert_eq!(view.wrongly_taken_for_out(partial).unwrap(), std::slice::from_ref(&rogue));
+    let news = |id| view.news(view.find(id).unwrap().unwrap()).unwrap();
+    assert!(view.news_for(&rogue, &news(&beside)).unwrap().is_some());
+    assert!(view.news_or_redacted_for(&rogue, &news(&after)).unwrap().is_none());
+}
+
 #[test]
 fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
     for is_banned_before_our_join in [true, false] {

@@ -203,15 +203,19 @@ impl View {
         Ok(may_read.then(|| news.copy.clone()))
     }
 
-    /// [`Self::news_for`], or else the redacted copy that `server` may have.
+    /// [`Self::news_for`], or else the redacted copy that `server` may have. What follows its removal
+    /// it is not sent in any form.
     pub fn news_or_redacted_for(
         &self,
         server: &ServerName,
         news: &Outgoing,
     ) -> Result<Option<Disclosed>> {
-        match self.news_for(server, news)? {
-            None => self.copy_for(server, news.event.clone()),
-            readable => Ok(readable),
+        if let Some(readable) = self.news_for(server, news)? {
+            return Ok(Some(readable));
+        }
+        match self.removal(server)? {
+            Some(removal) if !self.is_from_before(&removal, server, &news.event)? => Ok(None),
+            _ => self.copy_for(server, news.event.clone()),
         }
     }
 

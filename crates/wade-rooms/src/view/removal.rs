@@ -59,11 +59,12 @@ impl View {
         Ok(members.is_some_and(|it| it.entries > 0 && it.joined + it.invited == 0))
     }
 
-    /// The servers in the room that may have seemed out until `partial`, our last partial state, gave
-    /// way to a full one. Messages were withheld from them.
+    /// The servers that may have seemed out until `partial`, our last partial state, gave way to a
+    /// full one. Messages were withheld from them. One that is truly out is still owed those that do
+    /// not follow its removal.
     pub fn wrongly_taken_for_out(&self, partial: RoomState) -> Result<Vec<OwnedServerName>> {
         let mut servers = Vec::new();
-        for server in self.status.destinations.servers() {
+        for server in self.status.destinations.ever_entitled() {
             let members = partial.known_on(self, server)?;
             servers.extend((members.entries > members.joined).then(|| server.clone()));
         }
