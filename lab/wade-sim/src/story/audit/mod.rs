@@ -3,7 +3,6 @@
 mod after_removal;
 mod disclosed;
 mod members;
-mod out_of_reach;
 mod record;
 mod saved;
 mod shown;
@@ -43,9 +42,7 @@ pub(super) fn rooms_are_full(world: &World) -> Result<Vec<&Person>> {
 
 /// `not_shown` is from [`rooms_are_full`].
 pub(super) async fn all(world: &World, not_shown: &[&Person], is_strict: bool) -> Result<()> {
-    let mut record = Record::read(world)?;
-    out_of_reach::write_off(world, &mut record).await?;
-    let record = &record;
+    let record = &Record::read(world)?;
     saved::check_receipts(world, record)?;
     let room = &Room::survey(world, record).await?;
     for Person { client: Client { id, .. }, .. } in not_shown {

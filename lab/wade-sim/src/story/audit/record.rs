@@ -35,7 +35,7 @@ pub(super) enum Fate {
     /// It must spread, but an ancestor is lost, so it need not be shown or counted (limit 1).
     CutOff,
     /// Nothing is demanded, because every copy is destroyed (limit 1), or only the hostile server
-    /// has one [to give](super::out_of_reach), or its server signed it for a handshake that was never finished.
+    /// has one, or its server signed it for a handshake that was never finished.
     Lost,
 }
 
@@ -107,10 +107,6 @@ impl Record {
 
     pub(super) fn get(&self, id: Id) -> Option<&Entry> {
         self.entries.get(&id)
-    }
-
-    pub(super) fn write_off(&mut self, id: Id) {
-        self.entries.entry(id).and_modify(|entry| entry.fate = Fate::Lost);
     }
 
     /// `events` and all that they descend from.

@@ -101,7 +101,7 @@ pub(super) async fn check_held(
     let asker = room.servers().into_iter().find(|&other| other != host);
     let is_receipt = |id| world.receipts.borrow().iter().any(|it| it.event == id);
     for Entry { pdu, fate, holders, .. } in owed_to(world, record, person)? {
-        // These were promised to nobody. Where the state depends on them, `converge` shows it.
+        // These were promised to nobody, and the state does not depend on them.
         let is_rogues = pdu.origin().is_some_and(|origin| world.is_rogue(origin));
         if is_rogues || *fate == Fate::CutOff && !is_receipt(pdu.id()) {
             continue;

@@ -9,7 +9,6 @@ use wade_lab_check::history::Id;
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     disclosed::may_read,
-    out_of_reach::out_of_reach,
     record::{Fate, Holding, Record, Surviving},
 };
 use crate::pdu::{MEMBER, MESSAGE, Pdu};
@@ -217,17 +216,6 @@ fn shared_history_closes_at_a_removal_until_the_server_joins_again_or_the_remova
     room.events.pop();
     room.member(CAROL, CAROL, "join", &[&after], &[&public, &kick, &promotion]);
     assert!(!is_closed(&room, &after), "she has joined again");
-}
-
-#[test]
-fn an_event_that_is_kept_quiet_is_out_of_reach_only_if_nothing_leads_to_it() {
-    let (mut room, join) = Room::found();
-    let [hidden, below_a_head, cited] = [(); 3].map(|()| room.message(&join, &join));
-    let head = room.message(&below_a_head, &join);
-    room.message(&cited, &join);
-    let quiet = [&hidden, &below_a_head, &cited, &head].map(Pdu::id);
-    let lost = out_of_reach(&room.record(), |it| quiet.contains(&it.pdu.id()), &[head.id()]);
-    assert_eq!(lost, [hidden.id()]);
 }
 
 #[test]
