@@ -9,6 +9,6 @@ for such keys again. The history settled every supplied state before the partiti
 
 **The fix.** While a room has forgeries, repair seeks their keys first-hand, after 15 s and then ever more rarely, down to once an hour.
 
-**The test.** `its_key_is_sought_even_if_no_state_is_being_checked`.
+**The test.** `the_key_of_a_forgery_is_sought_even_if_no_state_is_being_checked`. It marks the forgery in the database of a room's founder, which has no supplied state to check.
 
 **The cost.** In such a room, an hourly request to each server whose events are unproven. A server with `repair = false` does not look.

@@ -524,7 +524,8 @@ async fn one_question_covers_every_supplied_state_unless_the_resident_lied_about
 }
 
 /// The hub is the liar here too, and Bob joins through Cleo's server.
-async fn a_witness_denies_a_join_while_its_key_is_away(do_checks_go_on: bool) {
+#[tokio::test]
+async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key_is_back() {
     let scene = Scene::new(Speaks::Wade).await;
     let Scene { world, hub, liar, honest, witness, newcomer, room, ada, bob, cleo } = &scene;
     let (away, aways_gate) = world.gated_wade().await;
@@ -539,29 +540,10 @@ async fn a_witness_denies_a_join_while_its_key_is_away(do_checks_go_on: bool) {
 
     bob.join(room, &format!("{}&via={}", honest.name(), hub.name())).await;
     newcomer.logs("left out of the state").await;
-    if !do_checks_go_on {
-        let gates = [liar, witness, &aways_gate];
-        gates.iter().for_each(|gate| gate.hold("/state"));
-        let is_held = |gate: &&Gate| gate.waiting().iter().any(|it| it.contains("/state"));
-        eventually("the checks stand still", async || gates.iter().any(is_held).then_some(()))
-            .await;
-        aways_gate.stop_holding("/key/");
-        return newcomer.logs("its key has turned up").await;
-    }
     aways_gate.release();
 
     newcomer.logs("its key has turned up").await;
     converge(bob, ada, room).await;
-}
-
-#[tokio::test]
-async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key_is_back() {
-    a_witness_denies_a_join_while_its_key_is_away(true).await;
-}
-
-#[tokio::test]
-async fn its_key_is_sought_even_if_no_state_is_being_checked() {
-    a_witness_denies_a_join_while_its_key_is_away(false).await;
 }
 
 /// Keeps `speaker` talking until Bob's server has been corrected.

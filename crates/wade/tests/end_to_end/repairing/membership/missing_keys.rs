@@ -1,6 +1,9 @@
 //! Members whose server is gone before we have its key.
 
+use ruma::{OwnedEventId, OwnedRoomId};
 use serde_json::json;
+use tokio::{runtime::Runtime, task::spawn_blocking};
+use wade_rooms::{Authenticity, Rooms};
 use wade_store::{Batch, Store};
 
 use super::{Member, Scene};
@@ -164,4 +167,37 @@ async fn a_pushed_join_counts_though_its_key_takes_a_month_to_come() {
     hub.start().await;
 
     has_membership(&ada, room, &far.user, "join").await;
+}
+
+/// A founder is never supplied a state, so no check of one can come upon the key. The join is marked
+/// in its database, as a witness that lacked it would have had it marked.
+#[tokio::test]
+async fn the_key_of_a_forgery_is_sought_even_if_no_state_is_being_checked() {
+    let world = World::on_sqlite();
+    let (mut hub, far) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = &ada.create_public_room().await;
+    far.join(room, hub.name()).await;
+    let slot = ("m.room.member".to_owned(), far.user().to_string());
+    let join = ada.state(room).await[&slot].clone();
+    hub.stop().await;
+    let (folder, identity) = (hub.data_dir(), hub.identity());
+    let (room_id, id) =
+        (OwnedRoomId::try_from(&**room).unwrap(), join.parse::<OwnedEventId>().unwrap());
+    let mark = async move {
+        let rooms = Rooms::open(Store::open_in(&folder).unwrap(), identity.into()).await.unwrap();
+        let room = rooms.get(&room_id).unwrap();
+        let join = room.read(move |view| view.find(&id)).await.unwrap().unwrap();
+        room.authenticate(join.index, Authenticity::Forged).await.unwrap();
+        room.until(|status| status.is_steady && !status.forgeries.is_empty()).await;
+        assert!(!room.read(move |view| view.is_joined(join.sender())).await.unwrap());
+    };
+    // The room's tasks end with this runtime, and let go of the database.
+    spawn_blocking(|| Runtime::new().unwrap().block_on(mark)).await.unwrap();
+
+    hub.start().await;
+
+    hub.logs("its key has turned up").await;
+    let counts = async || (ada.state(room).await.get(&slot) == Some(&join)).then_some(());
+    eventually("the join counts again", counts).await;
 }
