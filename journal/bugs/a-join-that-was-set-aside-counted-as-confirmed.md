@@ -17,3 +17,4 @@ now shows nothing (`a_user_stays_in_a_room_that_turns_private_while_their_join_i
 **The cost.** A join that loses for longer than that, while it still counts here, does not come back by itself when it wins again.
 
 **What is left.** A join is watched only until three servers have confirmed it, or for an hour. One that is set aside later is not noticed in this way.
+`nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it` shows that, and is expected to fail.

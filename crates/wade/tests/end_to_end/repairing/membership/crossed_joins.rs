@@ -1,13 +1,15 @@
 //! Users whom the room has put out without their server's knowing.
 
+use std::time::Duration;
+
 use axum::{Router, routing::any};
 use http::StatusCode;
 use serde_json::json;
 
-use super::{Scene, has_left};
+use super::{Member, Scene, has_left};
 use crate::{
-    harness::{Puppet, Speaks, World},
-    joining::{Pen, converge, pdu, promote, push},
+    harness::{Puppet, Speaks, World, eventually},
+    joining::{Pen, converge, has_membership, pdu, promote, push},
 };
 
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.
@@ -56,8 +58,7 @@ async fn a_user_whose_join_lost_to_a_join_rule_is_told_before_the_turn_of_plain_
     other.gets(room, &rule).await;
     other.user.say(room, "This merges the two").await;
 
-    let is_told =
-        tokio::time::timeout(std::time::Duration::from_secs(15), has_left(&home.user, room));
+    let is_told = tokio::time::timeout(Duration::from_secs(15), has_left(&home.user, room));
     is_told.await.expect("the first round among plain peers is after 30 s");
 }
 
@@ -110,4 +111,47 @@ async fn a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_
     [hub, other, home].into_iter().for_each(|member| member.gate.release());
 
     has_left(&home.user, room).await;
+}
+
+/// The same, but three servers have confirmed the join before any of them hears of the ban.
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: a join that is set aside once it is confirmed stays at home"
+)]
+async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
+    let Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
+    let (third, fourth) =
+        &tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
+    for member in [third, fourth] {
+        member.user.join(room, hub.name()).await;
+    }
+    hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    promote(&hub.user, room, &other.user.id).await;
+    for member in [other, third, fourth] {
+        converge(&member.user, &hub.user, room).await;
+    }
+    [other, third, fourth, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    for _ in 0..5 {
+        hub.user.say(room, "The ban will be deeper than the join").await;
+    }
+    hub.user.act(room, "ban", &other.user).await.ok();
+    other.user.act(room, "invite", &home.user).await.ok();
+    home.user.join(room, other.name()).await;
+    home.server.logs("the room's servers count our join").await;
+
+    [hub, other, third, fourth, home].into_iter().for_each(|member| member.gate.release());
+
+    let is_joined_at = async |member: &Member| {
+        let joined = member.user.get(&format!("/rooms/{room}/joined_members")).await.ok();
+        joined["joined"].get(&home.user.id).is_some()
+    };
+    for member in [hub, third, fourth] {
+        has_membership(&member.user, room, &other.user, "ban").await;
+        let is_out = async || (!is_joined_at(member).await).then_some(());
+        eventually("the join is set aside", is_out).await;
+    }
+    // Three times as long as a join that is still watched may be denied.
+    let leaves = tokio::time::timeout(Duration::from_secs(12), has_left(&home.user, room));
+    let is_agreed = leaves.await.is_ok() || is_joined_at(hub).await;
+    assert!(is_agreed, "known issue: a join that is set aside once it is confirmed stays at home");
 }
