@@ -148,6 +148,13 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
         show_early(&mut server, &early, &early);
+        assert!(!is_given(&server, "rogue", &after) && !is_given(&server, "rogue", &early));
+        assert_eq!([&after, &early].map(|it| is_sent(&server, "rogue", it)), [[false; 2]; 2]);
+        assert!(server.serves("rogue", &before));
+        assert_eq!(
+            [is_sent(&server, "rogue", &before), is_sent(&server, "hub", &after)],
+            [[true; 2]; 2]
+        );
         server.despair_of_states();
 
         for secret in [&after, &early] {
@@ -361,6 +368,7 @@ fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_
     while let Some(id) = server.engine.status().missing.keys().find(|id| !is_lost(id)) {
         server.push(&model, id);
     }
+    assert!(!server.serves("far", &before));
     server.despair_of_states();
 
     assert!(server.serves("far", &meanwhile));
@@ -390,6 +398,7 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
     let lost = model.add_after(message(MALLORY, "Lost"), &[join], &[]);
     let secret = model.add_after(message(MALLORY, "Secret"), &[lost], &[]);
     server.push(&model, &secret);
+    assert!(!server.serves("far", &secret));
     server.despair_of_states();
     assert!(!server.serves("far", &secret));
 

@@ -38,11 +38,21 @@ fn after_any_rejoins_history_is_in_its_real_order() {
 /// each event once all the same, and from then on the order is right.
 #[test]
 fn so_it_is_whatever_the_forks_and_the_clocks() {
+    each_event_is_shown_once(Unplaced::IsAwaited);
+}
+
+/// A page waits for no old event's place beyond what we fetch unasked, so rows then move past it far more often.
+#[test]
+fn so_it_is_if_no_page_waits_for_an_events_place() {
+    each_event_is_shown_once(Unplaced::IsShown);
+}
+
+fn each_event_is_shown_once(unplaced: Unplaced) {
     for_seeds(200, |case| {
         let talk = [Talk::AtOnce, Talk::WithWrongClocks][case.seed as usize % 2];
         let (mut server, model) = comes_and_goes(case, talk);
 
-        let mut first_time = scroll_back(&mut server, &model, &mut case.rng());
+        let mut first_time = scroll_back_where(unplaced, &mut server, &model, &mut case.rng());
         let mut second_time = scroll_back(&mut server, &model, &mut case.rng());
 
         assert_in_real_order(&model, &second_time);
@@ -92,8 +102,9 @@ fn a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others(
     server.push(&model, &first);
     let mut begun = everything(&server);
     let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
-    let after_one =
-        server.view().history(&begun, all, Direction::Backward, 1).unwrap().entries[0].0;
+    let (after_one, entry) =
+        server.view().history(&begun, all, Direction::Backward, 1).unwrap().entries.remove(0);
+    assert_eq!(entry.event.id(), first);
 
     server.offer(model[&second].event.clone(), Arrival::Fetched).unwrap();
 
@@ -102,7 +113,9 @@ fn a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others(
     let rest = HistoryIndex::before(LogIndex::MIN)..after_one;
     let rest = read_within(&server, &begun, rest, Direction::Backward);
     assert!(rest.starts_with(&[&fourth, &third, &second].map(Clone::clone)));
-    assert!(!rest.contains(&first), "it was on the first page");
+    let mut others = read(&server, everything(&server), Direction::Backward);
+    others.retain(|id| *id != first);
+    assert_eq!(rest, others, "only what was on the first page is left out");
     let after = [&first, &second, &third, &fourth];
     let last =
         |scroll, count| read(&server, scroll, Direction::Backward).into_iter().take(count).rev();
@@ -128,7 +141,16 @@ fn a_row_that_moves_on_beyond_a_users_token_does_not_hold_them_to_an_old_order()
     let order_at =
         |at| view.order_from(HistoryIndex::before(at), Direction::Backward, Order::new(first));
     assert_eq!(order_at(row(4)).unwrap(), Order::new(second));
-    assert_eq!(order_at(row(2)).unwrap().overtaken[0], Some((HistoryIndex::before(row(2)), first)));
+    let passed = HistoryIndex::before(row(2));
+    let overtaken = [Some((passed, first)), None, None, None];
+    assert_eq!(order_at(row(2)).unwrap(), Order { overtaken, ..Order::new(second) });
+    // Where the token cannot note the move, the old order holds.
+    let overtaken = [Some((HistoryIndex::before(row(3)), first)); _];
+    let full = Order { overtaken, ..Order::new(first) };
+    for (direction, order) in [(Direction::Backward, full), (Direction::Forward, Order::new(first))]
+    {
+        assert_eq!(view.order_from(passed, direction, order).unwrap(), order);
+    }
 }
 
 #[test]
@@ -350,6 +372,22 @@ pub(super) fn backfill(
 
 /// Does what `/messages` does for a user who scrolls to the start. Gives the oldest event first.
 fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<OwnedEventId> {
+    scroll_back_where(Unplaced::IsAwaited, server, model, rng)
+}
+
+/// What a page does about an old event that backfill has yet to reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unplaced {
+    IsAwaited,
+    IsShown,
+}
+
+fn scroll_back_where(
+    unplaced: Unplaced,
+    server: &mut Server,
+    model: &Model,
+    rng: &mut StdRng,
+) -> Vec<OwnedEventId> {
     while let Some(&participation) = server.engine.status().to_backfill.first() {
         backfill(server, model, participation, rng);
     }
@@ -364,8 +402,8 @@ fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<Owne
                 server.view().order_from(end, Direction::Backward, scroll.order).unwrap();
             let page =
                 server.view().history(&scroll, start..end, Direction::Backward, 1000).unwrap();
-            let unplaced = server.view().first_unplaced(&page.entries, LogIndex::MIN).unwrap();
-            if let Some((_, participation)) = unplaced {
+            let first = server.view().first_unplaced(&page.entries, LogIndex::MIN).unwrap();
+            if let Some((_, participation)) = first.filter(|_| unplaced == Unplaced::IsAwaited) {
                 backfill(server, model, participation, rng);
                 continue;
             }

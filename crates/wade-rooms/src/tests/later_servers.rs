@@ -28,6 +28,7 @@ fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_s
     let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
 
     [&join, &setting, &secret].iter().for_each(|id| server.push(&model, id));
+    assert!(!server.serves("far", &secret));
     server.despair_of_states();
 
     assert!(!server.serves("far", &secret));
@@ -47,6 +48,7 @@ fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
 
     [&join, &open, &setting, &secret].iter().for_each(|id| server.push(&model, id));
     show_early(&mut server, &open, &secret);
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     server.despair_of_states();
 
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
@@ -140,6 +142,8 @@ fn a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_p
 
         [&before, &ban, &after].iter().for_each(|id| server.push(&model, id));
         show_early(&mut server, &before, &after);
+        assert_eq!(server.serves("far", &after), has_another);
+        assert_eq!(is_sent(&server, "far", &after), [has_another; 2]);
         server.despair_of_states();
 
         assert_eq!(server.serves("far", &after), has_another);
@@ -168,6 +172,7 @@ fn a_ban_or_a_stricter_setting_closes_a_pending_message_however_far_back_it_wait
 
         for restarts in [false, true] {
             restarts.then(|| server.restart());
+            assert!(!server.serves("far", &waiting[40]), "{is_ban}");
             server.despair_of_states();
             assert!(!server.serves("far", &waiting[40]), "{is_ban}");
             assert!(server.serves("rogue", &waiting[40]));

@@ -65,6 +65,7 @@ fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
     let later = model.add_after(message(MALLORY, "Welcome"), slice::from_ref(&secret), &[]);
 
     [&secret, &later].into_iter().for_each(|id| server.push(&model, id));
+    assert!(!server.serves("late", &secret));
     server.despair_of_states();
 
     assert!(server.serves("hub", &secret) && !server.serves("late", &secret));
@@ -92,6 +93,7 @@ fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_s
         follow(&mut server, &model, start);
 
         server.push(&model, &secret);
+        assert!(before == "shared" || !server.serves("late", &secret), "{after:?}");
         server.despair_of_states();
 
         assert!(server.serves("hub", &secret));

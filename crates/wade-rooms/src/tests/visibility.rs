@@ -435,6 +435,7 @@ fn a_waiting_message_is_not_for_a_later_server_if_a_stricter_setting_waits_befor
         model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
 
         model.order[start..].iter().for_each(|id| server.push(&model, id));
+        assert!(is_open || !server.serves("far", &said));
         server.despair_of_states();
 
         assert_eq!(server.serves("far", &said), is_open);

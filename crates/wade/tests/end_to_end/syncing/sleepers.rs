@@ -112,3 +112,21 @@ async fn so_it_does_in_sliding_sync_and_if_it_ignores_the_invite() {
         assert_eq!(slider.now().await["rooms"], json!({}));
     }
 }
+
+#[tokio::test]
+async fn it_is_neither_repeated_nor_lost_if_the_user_is_back_before_the_invite_is_told() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = &ada.create_public_room().await;
+    bob.join(room, hub.name()).await;
+    let since = &mut bob.token_now().await;
+    kick_and_invite(&ada, &bob, room).await;
+    assert_leaves_after_what_was_said(&bob, room, since).await;
+
+    bob.join(room, hub.name()).await;
+
+    let (section, entry) = next(&bob, room, since).await;
+    assert_eq!(section, "join");
+    assert!(!texts(&entry["timeline"]["events"], "/content/body").contains(&SAID[0].into()));
+    assert_eq!(bob.history(room).await, [SAID[0], "After the kick"]);
+}
