@@ -159,12 +159,13 @@ fixed! { restarts:
 }
 
 known_issues! { returns:
-    a_return_does_not_show_a_message_whose_senders_join_came_back
-        => "the message of the user whose join came back stays hidden",
     an_emptied_server_signs_in_a_room_that_it_was_in
         => "the message after the empty disk does not follow the last one",
-    an_older_join_puts_a_user_back
-        => "the user who has left is put back by a join that had lost",
+}
+
+fixed! { lost_joins:
+    a_return_does_not_show_a_message_whose_senders_join_came_back,
+    an_older_join_puts_a_user_back,
 }
 
 fixed! { newcomers:

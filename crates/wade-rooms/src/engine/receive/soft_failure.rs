@@ -47,6 +47,9 @@ pub(crate) struct SoftFailures {
     /// The senders who were out although nobody had removed them, each with their first such row.
     /// Their joins had lost to a change of the join rule.
     never_admitted: Saved<BTreeMap<OwnedUserId, LogIndex>>,
+    /// The senders who were out by their own leave, each with that leave. They may have come back by a join
+    /// that had lost. The number is only compared, so the event need not be kept.
+    left: Saved<BTreeMap<OwnedUserId, EventIndex>>,
 }
 
 impl SoftFailures {
@@ -54,6 +57,7 @@ impl SoftFailures {
         Ok(Self {
             last_row: Saved::load(cache, "soft failures")?,
             never_admitted: Saved::load(cache, "never admitted")?,
+            left: Saved::load(cache, "soft-failed after leaving")?,
         })
     }
 
@@ -67,12 +71,24 @@ impl SoftFailures {
         }
         self.never_admitted.insert(user, row);
     }
+
+    fn note_left(&mut self, user: OwnedUserId, leave: EventIndex) {
+        if self.left.get(&user) == Some(&leave) {
+            return;
+        }
+        self.left.insert(user, leave);
+        if self.left.len() > MAX_NEVER_ADMITTED {
+            let oldest = self.left.values().min().copied();
+            self.left.retain(|_, &mut leave| Some(leave) > oldest);
+        }
+    }
 }
 
 impl Part for SoftFailures {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.last_row.save(cache, batch);
         self.never_admitted.save(cache, batch);
+        self.left.save(cache, batch);
     }
 }
 
@@ -91,6 +107,10 @@ impl Engine {
                 None | Some(Membership::Invite | Membership::Knock)
             ) {
                 self.soft_failures.note_never_admitted(event.sender().to_owned(), self.log.end());
+            } else if let Some(exit) = member.filter(is_exit)
+                && !is_removal(&*self.buffer.event(exit.event)?)
+            {
+                self.soft_failures.note_left(event.sender().to_owned(), exit.event);
             }
         }
         Ok(fails)
@@ -165,6 +185,15 @@ impl Engine {
         for user in self.soft_failures.never_admitted.keys() {
             let member = self.current.state().get(&self.buffer, Slot::member(user))?;
             members.extend(member.map(|member| (member.event, None)));
+        }
+        // Only the joins since the leave count, or an earlier one would cover what was sent while out.
+        for (user, leave) in BTreeMap::clone(&self.soft_failures.left) {
+            let member = self.current.state().get(&self.buffer, Slot::member(&user))?;
+            let Some(member) = member.filter(|it| it.event != leave) else { continue };
+            self.soft_failures.left.remove(&user);
+            let line = self.memberships_back_from(member.event)?;
+            let leave = line.iter().find(|it| it.index == leave).and_then(|it| it.entry());
+            members.extend(leave.map(|leave| (member.event, Some(leave))));
         }
         self.reconsider_soft_failures(&members)
     }

@@ -82,7 +82,7 @@ impl Engine {
         Ok(())
     }
 
-    /// The exit in `slot`, if `state` has an event there that it has replaced.
+    /// The exit in `slot`, if `state` has an event there that it has replaced, or a join that we had before it.
     fn exit_missing_from(&mut self, state: State, slot: Slot) -> Result<Option<Arc<Event>>> {
         let (Some(&exit), Some(entry)) = (self.exits.0.get(&slot), state.get(&self.buffer, slot)?)
         else {
@@ -91,8 +91,10 @@ impl Engine {
         if entry.event == exit || self.buffer.meta(exit)?.is_rejected() {
             return Ok(None);
         }
+        // Events are numbered as we store them, and we store our users' joins from the start.
+        let is_older_join = entry.membership == Some(Membership::Join) && entry.event < exit;
         let exit = self.buffer.event(exit)?;
-        if self.is_or_replaces(exit.clone(), entry.event)? {
+        if is_older_join || self.is_or_replaces(exit.clone(), entry.event)? {
             return Ok(Some(exit));
         }
         self.exits.0.remove(&slot);
