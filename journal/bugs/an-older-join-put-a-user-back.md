@@ -11,3 +11,5 @@ A join that lost is on a side branch, so no later member event cites it.
 **The test.** The story `an_older_join_puts_a_user_back`.
 
 **The cost.** If that join does win over the exit, its user is out until the state is full.
+
+**What is left.** A join that we stored after the exit, and that lost to it, still puts its user back (`a_later_join_that_lost_puts_a_user_back`). No cure has been tried.
