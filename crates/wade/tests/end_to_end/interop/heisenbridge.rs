@@ -88,6 +88,8 @@ async fn messages_pass_both_ways_and_none_is_missed_across_a_crash() {
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let control = enter_new_room(&ada, &[]).await;
+    // The bridge drops what is said in a new room before it has saved that, and it greets afterwards.
+    reads(&ada, &control, "Howdy, stranger!").await;
     ada.say(&control, "ADDNETWORK lab").await;
     reads(&ada, &control, "Network added").await;
     let irc_port = listener.local_addr().unwrap().port();
@@ -95,6 +97,7 @@ async fn messages_pass_both_ways_and_none_is_missed_across_a_crash() {
     reads(&ada, &control, "Server added").await;
     ada.say(&control, "OPEN lab").await;
     let network = enter_new_room(&ada, &[&control]).await;
+    reads(&ada, &network, "Welcome to the network room").await;
     ada.say(&network, "CONNECT").await;
 
     let mut irc = Irc(BufReader::new(in_time("it connects", listener.accept()).await.unwrap().0));
