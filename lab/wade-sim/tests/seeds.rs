@@ -1,6 +1,36 @@
 //! The simulator's usual seeds, and whether its word can be taken.
 
-use std::process::Command;
+use std::{collections::BTreeMap, process::Command};
+
+/// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
+const KNOWN_FAILURES: &[KnownFailure] = &[];
+
+struct KnownFailure {
+    seed: u64,
+    /// Some of what follows "failed:" in the report.
+    words: &'static str,
+    /// Some of the cause's sentence among the README's known issues.
+    issue: &'static str,
+}
+
+/// The ways in which `report` differs from one in which exactly the `known` seeds fail.
+fn surprises(report: &str, known: &[KnownFailure]) -> Vec<String> {
+    let mut failures = BTreeMap::from_iter(report.lines().filter_map(|line| {
+        let (seed, why) = line.strip_prefix("seed ")?.split_once(" failed: ")?;
+        Some((seed.parse::<u64>().ok()?, why))
+    }));
+    let mut surprises = Vec::new();
+    for KnownFailure { seed, words, issue } in known {
+        if !failures.remove(seed).is_some_and(|why| why.contains(words)) {
+            surprises.push(format!("seed {seed} does not fail with '{words}'"));
+        }
+        if !include_str!("../../../README.md").contains(issue) {
+            surprises.push(format!("the README does not say '{issue}'"));
+        }
+    }
+    surprises.extend(failures.keys().map(|seed| format!("seed {seed} fails")));
+    surprises
+}
 
 /// What the simulator printed, and whether every seed passed.
 fn simulate(arguments: &[&str]) -> (String, bool) {
@@ -9,12 +39,15 @@ fn simulate(arguments: &[&str]) -> (String, bool) {
     (String::from_utf8_lossy(&output.stdout).into_owned(), output.status.success())
 }
 
-/// `WADE_SEEDS=1000..2000` chooses others.
+/// `WADE_SEEDS=1000..2000` chooses others, of which none may fail.
 #[test]
 fn no_seed_breaks_a_promise() {
     let (report, has_passed) = simulate(&[]);
-    assert!(has_passed, "{report}");
-    if std::env::var_os("WADE_SEEDS").is_none() {
+    let are_usual = std::env::var_os("WADE_SEEDS").is_none();
+    let known = if are_usual { KNOWN_FAILURES } else { &[] };
+    assert_eq!(surprises(&report, known), [""; 0], "{report}");
+    assert_eq!(has_passed, known.is_empty(), "{report}");
+    if are_usual {
         let ordeals = [
             "syncs with partial state",
             "refused for partial state",
@@ -28,6 +61,16 @@ fn no_seed_breaks_a_promise() {
             assert!(report.contains(ordeal), "there were no {ordeal}:\n{report}");
         }
     }
+}
+
+#[test]
+fn a_known_failure_excuses_nothing_else() {
+    let known = [KnownFailure { seed: 7, words: "s1 lacks", issue: "Known issues" }];
+    let count = |report| surprises(report, &known).len();
+    assert_eq!(count("seed 7 failed: saved: s1 lacks a topic"), 0);
+    assert_eq!(count("200 seeds passed"), 1);
+    assert_eq!(count("seed 7 failed: privacy: s1 was given a message"), 1);
+    assert_eq!(count("seed 7 failed: saved: s1 lacks a topic\nseed 8 failed: s1 lacks a topic"), 1);
 }
 
 #[test]
@@ -51,4 +94,5 @@ fn disks_that_lie_about_syncing_are_found_out() {
     let (report, has_passed) = simulate(&["0..8", "--sabotage", "lying-disks"]);
     assert!(!has_passed);
     assert!(report.contains("failed: saved:"), "{report}");
+    assert!(!surprises(&report, &[]).is_empty(), "{report}");
 }
