@@ -32,6 +32,8 @@ pub(super) struct Ask {
     /// As in [`Since`].
     pub latest_date: u64,
     pub unsent: Unsent,
+    /// Where a sliding sync stood when we forgot what it had been sent. It may have the room from then.
+    pub forgotten_at: Option<StreamPosition>,
     pub filter: FilterDefinition,
     pub format: Format,
     /// Only sliding sync narrows the state in this way.
@@ -95,6 +97,7 @@ impl Ask {
             after_loss: token.filter(|it| it.loss.is_some()),
             latest_date: token.map_or(0, |it| it.latest_date),
             unsent,
+            forgotten_at: None,
             required_state: None,
             style,
             timeout,
@@ -124,6 +127,7 @@ impl Ask {
             after_loss: None,
             latest_date: 0,
             unsent: Unsent::default(),
+            forgotten_at: None,
             style: Style::StateAfter,
             timeout: Duration::ZERO,
         }
@@ -132,6 +136,11 @@ impl Ask {
     /// The part of `since` that concerns what is on disk.
     pub(super) fn position(&self) -> Option<StreamPosition> {
         self.since.map(|since| since.position)
+    }
+
+    /// The client has yet to hear of what was withdrawn after this.
+    pub(super) fn withdrawals_after(&self) -> Option<StreamPosition> {
+        self.position().or(self.forgotten_at)
     }
 
     pub(super) fn is_lazy(&self) -> bool {

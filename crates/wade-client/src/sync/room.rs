@@ -136,7 +136,7 @@ impl<'a> Joined<'a> {
         let has_state = !state.events.is_empty();
 
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
-        let withdrawn_since = ask.position().filter(|_| has_withdrawals);
+        let withdrawn_since = ask.withdrawals_after().filter(|_| has_withdrawals);
         let mut withdrawn = window.withdrawn(withdrawn_since, now)?;
         if let (Some(since), Some(at_since), true) = (ask.position(), at_since, is_return) {
             // No notice reaches a client while the room is an invite, a knock or held back. That
@@ -217,7 +217,7 @@ pub(super) fn left(
         timeline.entries.extend(entry);
     }
     let mut withdrawn = Vec::new();
-    for id in window.withdrawn(ask.position(), now)? {
+    for id in window.withdrawn(ask.withdrawals_after(), now)? {
         if came_before(view, &id, record.departure)? {
             withdrawn.push(id);
         }

@@ -2,7 +2,7 @@
 //!
 //! This is only in memory. `pos` carries an ordinary sync token as well, so when a connection is
 //! forgotten its rooms are sent afresh, marked `initial`, and everything else goes on from the token:
-//! no device list change is missed, and no room that the user has left.
+//! no device list change is missed, no withdrawal, and no room that the user has left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -50,6 +50,8 @@ pub(super) struct Connection {
     pub id: u64,
     /// The fingerprint of the request that it answered, if it did so in full.
     pub asked: Option<u64>,
+    /// The `pos` from which it was resumed without its rooms.
+    pub forgotten_at: Option<StreamPosition>,
     pub counts: Vec<usize>,
     pub rooms: Arc<BTreeMap<OwnedRoomId, SentRoom>>,
     pub members: SentMembers,
@@ -66,7 +68,7 @@ pub(super) type Followed = Arc<BTreeSet<OwnedRoomId>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct SentRoom {
-    /// Where the room dropped out of the window. `None` while it is in it, and so up to date.
+    /// Where the room dropped out of the window, or began to be held back. `None` while it is up to date.
     pub until: Option<StreamPosition>,
     /// Where it was before an answer that ended at a departure, and kept the user's membership back.
     pub owed_after: Option<StreamPosition>,
@@ -89,9 +91,10 @@ impl Default for Connections {
 
 impl Connections {
     pub(super) fn recall(&self, request: &Request) -> Connection {
-        let Some((id, _)) = request.pos else { return Connection::default() };
+        let Some((id, since)) = request.pos else { return Connection::default() };
         let mut known = self.0.get(&key(request)).into_iter().flatten();
-        known.find(|connection| connection.id == id).unwrap_or_default()
+        let forgotten = || Connection { forgotten_at: Some(since.position), ..<_>::default() };
+        known.find(|connection| connection.id == id).unwrap_or_else(forgotten)
     }
 
     pub(super) fn keep(&self, request: &Request, before: Connection, after: Connection) {

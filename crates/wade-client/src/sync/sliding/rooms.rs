@@ -122,6 +122,8 @@ struct Visit<'v> {
     selected: &'v Selected<'v>,
     ask: Ask,
     has_new_counts: bool,
+    /// Whether the client may lack messages from before the position that is asked about.
+    may_be_behind: bool,
     sent: SentInRoom,
 }
 
@@ -133,7 +135,8 @@ pub(super) fn results(
     let read = newly_read(context)?;
     let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &read));
     let visited = context.store.map_in_parallel(visits, |visit| visit.result(context))?;
-    record(context, selected, connection);
+    let told = BTreeSet::from_iter(visited.iter().flatten().map(|room| &*room.id));
+    record(context, selected, &told, connection);
 
     let mut results = BTreeMap::new();
     context.sources.notifications.of(&context.request.session.user_id, |recipient| {
@@ -163,24 +166,35 @@ fn newly_read(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
     Ok(receipts.into_iter().flatten().map(|receipt| receipt.room_id).collect())
 }
 
-/// Notes that the selected rooms are up to date, and where the others dropped out of the window.
-fn record(context: &Context, selected: &BTreeMap<&RoomId, Selected>, connection: &mut Connection) {
+/// Notes which rooms are up to date, and where the others stopped being so.
+fn record(
+    context: &Context,
+    selected: &BTreeMap<&RoomId, Selected>,
+    told: &BTreeSet<&RoomId>,
+    connection: &mut Connection,
+) {
     let mut changes = Vec::new();
-    for (&id, room) in selected {
-        if !connection.rooms.contains_key(id) && is_held_back(room) {
-            continue;
-        }
-        let required_state = room.wanted.state.fingerprint;
-        let sent = SentRoom { until: None, owed_after: None, required_state };
-        changes.extend((connection.rooms.get(id) != Some(&sent)).then(|| (id.to_owned(), sent)));
-    }
     for (id, sent) in connection.rooms.iter().filter(|(_, sent)| sent.until.is_none()) {
         let until = context.since.map(|since| since.position);
-        let has_dropped_out = !selected.contains_key(&**id);
-        changes.extend(has_dropped_out.then(|| (id.clone(), SentRoom { until, ..*sent })));
+        let has_stopped = selected.get(&**id).is_none_or(is_held_back);
+        changes.extend(has_stopped.then(|| (id.clone(), Some(SentRoom { until, ..*sent }))));
     }
-    if !changes.is_empty() {
-        Arc::make_mut(&mut connection.rooms).extend(changes);
+    for (&id, room) in selected {
+        let required_state = room.wanted.state.fingerprint;
+        let sent = SentRoom { until: None, owed_after: None, required_state };
+        if is_held_back(room) {
+            // All that is told of such a room is the end of an earlier stay, so it comes afresh.
+            changes.extend(told.contains(id).then(|| (id.to_owned(), None)));
+        } else if connection.rooms.get(id) != Some(&sent) {
+            changes.push((id.to_owned(), Some(sent)));
+        }
+    }
+    for (id, sent) in changes {
+        let rooms = Arc::make_mut(&mut connection.rooms);
+        match sent {
+            Some(sent) => rooms.insert(id, sent),
+            None => rooms.remove(&id),
+        };
     }
 }
 
@@ -225,12 +239,16 @@ impl<'v> Visit<'v> {
             let session = context.request.session.clone();
             let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
             (ask.full_state, ask.unsent.memberships_after) = (wants_other_state, owed_after);
-            Self { selected, ask, has_new_counts, sent: connection.members.in_room(id) }
+            ask.forgotten_at = connection.forgotten_at;
+            let may_be_behind = sent.is_none() && since.is_some();
+            let sent = connection.members.in_room(id);
+            Self { selected, ask, has_new_counts, may_be_behind, sent }
         })
     }
 
     fn result(self, context: &Context) -> Result<Option<Visited>> {
-        let Self { selected: Selected { room, .. }, ask, has_new_counts, mut sent } = self;
+        let Self { selected: Selected { room, .. }, ask, has_new_counts, may_be_behind, mut sent } =
+            self;
         let extras = |_| Ok(Extras { has_new_counts, ..Extras::default() });
         let (id, now) = (room.record.room_id.clone(), context.snapshot.now);
         let Some(update) = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?
@@ -245,7 +263,8 @@ impl<'v> Visit<'v> {
                 (result.initial, result.invite_state) = (true, Some(state));
                 result.bump_stamp = Some(MilliSecondsSinceUnixEpoch::now());
             }
-            RoomUpdate::Left(entry) | RoomUpdate::LeftMeanwhile(entry) => {
+            RoomUpdate::Left(mut entry) | RoomUpdate::LeftMeanwhile(mut entry) => {
+                entry.timeline.limited |= may_be_behind && entry.timeline.prev_batch.is_some();
                 let live = entry.timeline.events.len().min(usize::from(context.since.is_some()));
                 (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
             }

@@ -264,6 +264,39 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 }
 
 #[tokio::test]
+async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_between() {
+    let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    let dan = newcomer.user("dan").await;
+    bob.join(&room, hub.name()).await;
+    dan.join(&room, hub.name()).await;
+    let parent = bob.say(&room, "Hello").await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &parent).await;
+    until_held(&bob, &room, &topic).await;
+    let mut sliders = [Slider::new(&bob, 1), Slider::new(&dan, 1)];
+    for slider in &mut sliders {
+        let entry = &slider.now().await["rooms"][&room];
+        assert!(texts(&entry["timeline"], "/event_id").contains(&topic));
+    }
+
+    dan.leave(&room).await;
+    gate.release();
+    bob.state(&room).await;
+    let own = bob.create_public_room().await;
+    newcomer.crash_and_restart().await;
+
+    // Bob's other room fills his window at first.
+    assert!(sliders[0].now().await["rooms"].get(&own).is_some());
+    bob.say(&room, "Up you come").await;
+    for slider in &mut sliders {
+        let entry = &slider.now().await["rooms"][&room];
+        assert_eq!(texts(&entry["timeline"], "/content/redacts"), [&*topic], "{entry}");
+    }
+}
+
+#[tokio::test]
 async fn a_client_gets_back_what_it_redacted_on_the_word_of_a_withdrawn_event() {
     let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;

@@ -222,3 +222,43 @@ async fn a_partial_room_is_flagged_and_kept_from_whoever_asks_for_all_its_member
         (&json!(true), 3)
     );
 }
+
+#[tokio::test]
+async fn what_is_said_while_a_subscription_keeps_a_partial_room_back_is_not_missed() {
+    let Scene { hub, gate: _held, newcomer: _running, room, cat, bob, .. } = Scene::new(600).await;
+    let mut slider = Slider::new(&bob, 9);
+    bob.join(&room, hub.name()).await;
+    slider.now().await;
+
+    let members = json!({ "required_state": [["m.room.member", "*"]], "timeline_limit": 5 });
+    slider.body["room_subscriptions"] = json!({ &room: members });
+    bob.sees(&room, &cat.say(&room, "Meanwhile").await).await;
+    assert!(rooms(&slider.now().await).is_empty());
+    assert!(rooms(&slider.now().await).is_empty());
+    slider.body["room_subscriptions"] = json!({});
+
+    let entry = &slider.now().await["rooms"][&room];
+    assert_eq!((bodies(entry), entry.get("initial")), (vec!["Meanwhile".to_owned()], None));
+    assert!(rooms(&slider.now().await).is_empty());
+}
+
+#[tokio::test]
+async fn a_room_that_was_left_behind_the_window_has_a_gap_after_a_restart() {
+    let mut server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let (room, own) = (ada.create_public_room().await, bob.create_public_room().await);
+    bob.join(&room, server.name()).await;
+    let mut slider = Slider::new(&bob, 1);
+    slider.now().await;
+    ada.say(&room, "Unseen").await;
+    bob.say(&own, "On top").await;
+    assert_eq!(rooms(&slider.now().await), [&own]);
+
+    ada.act(&room, "kick", &bob).await.ok();
+    ada.act(&room, "invite", &bob).await.ok();
+    server.crash_and_restart().await;
+
+    let entry = &slider.now().await["rooms"][&room];
+    assert_eq!(texts(&entry["timeline"], "/content/membership"), ["leave"]);
+    assert!(entry["limited"] == true || bodies(entry) == ["Unseen"], "{entry}");
+}
