@@ -56,7 +56,7 @@ pub(crate) struct Holding {
     pub(crate) stretches: Vec<Range<LogIndex>>,
     /// The rows before this are old enough to go.
     pub(crate) old_until: LogIndex,
-    /// Ours that are in it.
+    /// Ours that are in it, or else those that have been.
     pub(crate) users: Vec<OwnedUserId>,
 }
 
@@ -86,7 +86,8 @@ impl Holding {
 /// Those are all the rooms', with their indexes.
 pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize, LogIndex)> {
     let (target, all) = (used.saturating_sub(excess), rooms.iter().map(|it| it.bytes).sum::<u64>());
-    let space = all.saturating_sub(excess);
+    // A room's bytes are without its indexes and the slack in pages, which go when its rows do.
+    let space = (u128::from(all) * u128::from(target) / u128::from(used.max(1))) as u64;
     let floors = floors(rooms, space);
     let need = |share: u64, at: usize| rooms[at].bytes.min(share.max(floors[at]));
     // Rooms that can give nothing, however many they are, have half of the budget at most at the cost
@@ -185,15 +186,26 @@ mod tests {
         assert_eq!(choose(&rooms, u64::MAX, 1), Some((2, LogIndex(952))));
     }
 
-    /// Whether Ada's room of 20 MB pays when `flooder` has 180 MB in so many rooms, and 100 MB must go.
-    fn pays_for_a_flood(flooder: &str, flooded_rooms: u64) -> bool {
+    /// Ada's room of 20 MB, and then 180 MB of `flooder`'s in so many rooms.
+    fn flood(flooder: &str, flooded_rooms: u64) -> Vec<Holding> {
         let of = |user: &str, rows| Holding {
             users: vec![user.try_into().unwrap()],
             ..room(&[(0, rows)], rows)
         };
         let mut rooms = vec![of("@ada:home", 20_000)];
         rooms.extend((0..flooded_rooms).map(|_| of(flooder, 180_000 / flooded_rooms)));
-        choose(&rooms, 100_000_000, 200_000_000).unwrap().0 == 0
+        rooms
+    }
+
+    /// Whether Ada's room pays when half of it all must go.
+    fn pays_for_a_flood(flooder: &str, flooded_rooms: u64) -> bool {
+        choose(&flood(flooder, flooded_rooms), 100_000_000, 200_000_000).unwrap().0 == 0
+    }
+
+    #[test]
+    fn a_users_share_holds_though_pages_and_indexes_take_as_much_as_the_events() {
+        let (chosen, _) = choose(&flood("@mallory:home", 20), 200_000_000, 400_000_000).unwrap();
+        assert_ne!(chosen, 0);
     }
 
     #[test]

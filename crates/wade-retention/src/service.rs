@@ -183,13 +183,14 @@ impl Service {
         clock::note_time(&self.store, &mut self.noted).await?;
         let cutoff = Cutoff::at(&self.store, budget.messages_at_least).await?;
         let Some(cutoff) = cutoff else { return Ok(false) };
-        let mut users = HashMap::<_, Vec<_>>::new();
-        for (user, room) in self.store.read(Store::all_joined).await? {
+        let [mut joined, mut gone] = <[HashMap<_, Vec<_>>; 2]>::default();
+        for (user, room, is_joined) in self.store.read(Store::all_ever_joined).await? {
+            let users = if is_joined { &mut joined } else { &mut gone };
             users.entry(room).or_default().push(user);
         }
         let (rooms, mut holdings) = (self.rooms.all(), Vec::new());
         for room in &rooms {
-            let users = users.remove(room.id()).unwrap_or_default();
+            let users = joined.remove(room.id()).or(gone.remove(room.id())).unwrap_or_default();
             holdings.push(room.read(move |view| holding(view, cutoff, users)).await?);
         }
         let Some((chosen, row)) = budget::choose(&holdings, budget.excess(used), used) else {

@@ -134,10 +134,17 @@ impl Store {
         Ok(self.value(sql, params![since, limit - 1])?.map_or(until, |last| until.min(last)))
     }
 
-    /// Each of our users with each room that they are in. It reads the whole table.
-    pub fn all_joined(&self) -> Result<Vec<(OwnedUserId, OwnedRoomId)>> {
-        let sql = "SELECT user_id, room_id FROM memberships WHERE membership = ?1";
-        self.rows(sql, params![Packed(Membership::Join)])
+    /// Each of our users with each room that they have been in, and whether they still are. It reads
+    /// the whole table.
+    pub fn all_ever_joined(&self) -> Result<Vec<(OwnedUserId, OwnedRoomId, bool)>> {
+        let sql = "SELECT user_id, room_id, membership FROM memberships
+                   WHERE membership = ?1 OR departure IS NOT NULL";
+        let rows: Vec<(_, _, Packed<Membership>)> =
+            self.rows(sql, params![Packed(Membership::Join)])?;
+        Ok(rows
+            .into_iter()
+            .map(|(user, room, it)| (user, room, it.0 == Membership::Join))
+            .collect())
     }
 
     /// Those of our users who have had to do with a room. No index serves this.

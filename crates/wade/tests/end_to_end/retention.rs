@@ -252,6 +252,49 @@ async fn the_cache_of_media_goes_before_any_message() {
     ada.event(&quiet, &oldest).await.ok();
 }
 
+/// A room of the user's alone, which begins with so many megabytes, and the oldest message in it.
+async fn room_of(user: &User, megabytes: usize) -> (String, String) {
+    let room = user.create_public_room().await;
+    let oldest = escape(&user.say(&room, "The oldest of all").await);
+    for _ in 0..megabytes * 16 {
+        user.say(&room, &long_text()).await;
+    }
+    chat(user, &room, 2500, "A short entry").await;
+    (room, oldest)
+}
+
+/// It leaves the rooms 17 MB, and comes after every message has become old enough to go.
+async fn meets_a_budget(server: &mut Server) {
+    server.stop().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    server.set("retention.disk_budget_mib", 32).start().await;
+    server.logs("old messages have expired for the disk budget").await;
+}
+
+#[tokio::test]
+async fn a_room_that_our_users_have_left_does_not_pay_for_a_larger_one() {
+    let mut server = Server::new(&World::new());
+    server.set("retention.messages_at_least", "1s").start().await;
+    let ada = server.user("ada").await;
+    let ((left, oldest), _) = tokio::join!(room_of(&ada, 6), room_of(&ada, 13));
+    ada.leave(&left).await;
+
+    meets_a_budget(&mut server).await;
+    ada.event(&left, &oldest).await.ok();
+}
+
+#[tokio::test]
+async fn the_largest_room_does_not_pay_for_a_user_who_fills_many() {
+    let mut server = Server::new(&World::new());
+    server.set("retention.messages_at_least", "1s").start().await;
+    let (ada, mallory) = (server.user("ada").await, server.user("mallory").await);
+    let flood = || room_of(&mallory, 4);
+    let ((room, oldest), ..) = tokio::join!(room_of(&ada, 6), flood(), flood(), flood());
+
+    meets_a_budget(&mut server).await;
+    ada.event(&room, &oldest).await.ok();
+}
+
 /// A budget that is over for good, after every message has become old enough to go.
 async fn outgrows_a_budget(server: &mut Server) {
     server.stop().await;
