@@ -88,6 +88,7 @@ pub(super) struct Driver {
 enum Done {
     Asked(missing_events::Request, Result<Answer, Failure>),
     StateRequest(state::Request, state::Outcome),
+    Called(state::Input),
     /// The room has been given something, and took this long.
     Changed(wade_rooms::Result<()>, Duration),
     Derived(wade_rooms::Result<()>),
@@ -274,6 +275,13 @@ impl Driver {
                     self.state_requests.retain(|(_, task)| !task.is_finished());
                     self.state_requests.push((event, task));
                 }
+                state::Effect::Call(server) => {
+                    let peer = self.peer_clients.source(&self.room, server.clone());
+                    self.tasks.spawn(async move {
+                        let has_answered = peer.is_up(state::roll_call::TIME_TO_ANSWER).await;
+                        Done::Called(state::Input::Called { server, has_answered })
+                    });
+                }
                 state::Effect::Cancel(event) => {
                     let about_it = self.state_requests.iter().filter(|(about, _)| *about == event);
                     about_it.for_each(|(_, task)| task.abort());
@@ -353,6 +361,7 @@ impl Driver {
                 }
                 self.step_states(state::Input::Ended(request, outcome));
             }
+            Done::Called(input) => self.step_states(input),
             // The room goes on lacking it, so the machines will ask again.
             Done::Changed(Err(error), _) | Done::Derived(Err(error)) => {
                 tracing::warn!(room = %self.room.id(), "{error}")

@@ -6,6 +6,7 @@
 //! only when Wade servers do not help, and Wade servers go on being asked meanwhile: whichever lane
 //! answers first ends the search.
 
+pub(super) mod roll_call;
 pub(super) mod search;
 
 use std::{
@@ -16,7 +17,7 @@ use std::{
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_rooms::Resync;
 
-use self::search::Search;
+use self::{roll_call::RollCall, search::Search};
 use super::{agenda::Agenda, sources::Sources};
 
 /// An event needs no state if its parents arrive, which costs far less than a plain server's answer.
@@ -55,6 +56,11 @@ pub(super) enum Input {
     /// The room no longer needs the state before this event.
     Closed(OwnedEventId),
     Ended(Request, Outcome),
+    /// The end of an [`Effect::Call`].
+    Called {
+        server: OwnedServerName,
+        has_answered: bool,
+    },
     Woke,
 }
 
@@ -74,6 +80,8 @@ pub(super) enum Outcome {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
     Ask(Request),
+    /// Find out whether this server is up, for a [roll call](roll_call).
+    Call(OwnedServerName),
     /// Stop all requests about this event: the room no longer needs the answer.
     Cancel(OwnedEventId),
     SetAside(OwnedEventId),
@@ -91,9 +99,10 @@ pub(super) struct Request {
 pub(super) struct StateSearches {
     speaks_wade: Box<dyn Fn(&ServerName) -> bool + Send + Sync>,
     searches: HashMap<OwnedEventId, Search>,
-    /// Both are by [`Lane`].
+    /// These three are by [`Lane`].
     agendas: [Agenda; 2],
     in_flight: [BTreeSet<OwnedEventId>; 2],
+    roll_calls: [RollCall; 2],
     /// When a request to a Wade server last came to nothing.
     last_wade_failure: Option<Instant>,
     resync: Option<Resync>,
@@ -111,6 +120,7 @@ impl StateSearches {
             searches: HashMap::new(),
             agendas: Default::default(),
             in_flight: Default::default(),
+            roll_calls: Default::default(),
             last_wade_failure: None,
             resync: None,
             unseen: Vec::new(),
@@ -144,6 +154,9 @@ impl StateSearches {
             Input::Ended(request, outcome) => {
                 effects.extend(self.end(now, request, outcome, sources))
             }
+            Input::Called { server, has_answered } => {
+                self.roll_calls.iter_mut().for_each(|it| it.record(&server, has_answered));
+            }
             Input::Woke => {}
         }
         // The first state's events are needed whichever event it was asked for.
@@ -151,8 +164,11 @@ impl StateSearches {
             let is_closed = |event: &OwnedEventId| !self.searches.contains_key(event);
             let closed = self.in_flight.iter_mut().flat_map(|lane| lane.extract_if(.., is_closed));
             effects.extend(closed.map(Effect::Cancel));
+            self.roll_calls = Default::default();
         }
         for lane in Self::LANES {
+            let calls = std::iter::from_fn(|| self.roll_calls[lane as usize].next());
+            effects.extend(calls.map(Effect::Call));
             while self.has_room(lane)
                 && let Some(event) = self.agendas[lane as usize].pop_due(now)
             {
@@ -252,13 +268,24 @@ impl StateSearches {
             self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
             return None;
         }
-        let search = self.searches.get_mut(&event)?;
+        let (search, call) = (self.searches.get_mut(&event)?, &mut self.roll_calls[lane as usize]);
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
         let is_in_lane = |server: &ServerName| (self.speaks_wade)(server) == (lane == Lane::Wade);
-        let Some(server) = search.choose(lane, is_in_lane, resident, sources) else {
+        let is_present = |server: &ServerName| call.present.contains(server);
+        let present = (!call.present.is_empty())
+            .then(|| search.choose(lane, is_present, resident, sources))
+            .flatten();
+        if present.is_none() && call.is_under_way() {
+            self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
+            return None;
+        }
+        // One that has missed the roll call may only be slow.
+        let Some(server) = present.or_else(|| search.choose(lane, is_in_lane, resident, sources))
+        else {
             self.pause(now, lane, &event, 1);
             return None;
         };
+        call.present.remove(&server);
         let timeout = search.timeout(lane);
         self.in_flight[lane as usize].insert(event.clone());
         Some(Request { event, server, lane, timeout })
@@ -302,7 +329,10 @@ impl StateSearches {
         let is_cheap = matches!(outcome, Outcome::Denied | Outcome::Failed);
         let in_lane =
             sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
-        let servers = if self.awaits_first_state && is_cheap { in_lane.count() } else { 1 };
+        let servers = if self.awaits_first_state && is_cheap { in_lane.clone().count() } else { 1 };
+        if self.awaits_first_state && outcome == Outcome::TimedOut {
+            self.roll_calls[lane as usize].record_timeout(in_lane.cloned());
+        }
         self.pause(now, lane, &event, servers);
         let search = self.searches.get_mut(&event)?;
         search.record(now, lane, server, outcome);

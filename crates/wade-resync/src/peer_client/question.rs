@@ -6,6 +6,7 @@ use ruma::{
     EventId, OwnedEventId, UInt,
     api::federation::{
         authorization::get_event_authorization,
+        discovery::get_server_version,
         event::{get_event, get_missing_events},
     },
 };
@@ -172,6 +173,15 @@ impl PeerClient {
                 answer => return answer,
             }
         }
+    }
+
+    /// Whether the server answers at all. A proxy whose server is down answers with a server error.
+    pub(crate) async fn is_up(&self, timeout: Duration) -> bool {
+        let (transport, request) =
+            (self.clients.transport.in_passing(), get_server_version::v1::Request::new());
+        let answer = transport.send_raw(&self.server, request, Limits { timeout, max_bytes: 4096 });
+        let error = answer.await.err();
+        error.is_none_or(|it| it.refusal().is_some_and(|it| it.status.is_client_error()))
     }
 
     pub(super) async fn send<R: FederationRequest>(

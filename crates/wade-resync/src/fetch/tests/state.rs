@@ -1,9 +1,10 @@
 use std::time::{Duration, Instant};
 
+use ruma::ServerName;
 use wade_rooms::Resync;
 
 use super::{Sources, event, server, sources};
-use crate::fetch::state::{search::*, *};
+use crate::fetch::state::{roll_call::TIME_TO_ANSWER, search::*, *};
 
 struct Story {
     searches: StateSearches,
@@ -133,32 +134,98 @@ fn each_of_many_servers_is_asked_for_the_first_state_within_minutes_even_after_a
     }
 }
 
-/// Whichever is left out may be the one server that knows the state.
-#[test]
-#[should_panic(expected = "known issue: silent servers are waited for one after another")]
-fn each_of_many_servers_is_asked_for_the_first_state_within_ten_minutes_though_they_are_silent() {
-    let names = Vec::from_iter((0..100).map(|number| format!("s{number}")));
-    let mut unasked = Vec::from_iter(names.iter().map(String::as_str));
-    let mut story = Story::joined_through(&["resident"], &unasked);
-    let (end, mut open) = (story.now + Duration::from_mins(10), Vec::new());
+/// What a server does when it is asked for the state, and whether it answers a roll call.
+type Conduct = (Outcome, bool);
+const SILENT: Conduct = (Outcome::TimedOut, false);
 
+/// How long after `outage` one of `count` servers of a `kind` supplies the first state, if within
+/// ten minutes. Only `knower` has it. The resident is silent, and the rest behave as `others` says.
+fn time_to_first_state(
+    (kind, count): (&str, usize),
+    knower: usize,
+    outage: Duration,
+    others: impl Fn(usize) -> Conduct,
+) -> Option<Duration> {
+    let names = Vec::from_iter((0..count).map(|number| format!("{kind}{number}")));
+    let mut story =
+        Story::joined_through(&["resident"], &Vec::from_iter(names.iter().map(String::as_str)));
+    let (connected, mut under_way) = (story.now + outage, Vec::new());
     let mut effects = story.boundary_event("parent", "resident");
-    while story.now < end {
+    while story.now < connected + Duration::from_mins(10) {
+        let conduct = |server: &ServerName| match server.as_str().strip_prefix(kind) {
+            Some(number) if story.now >= connected => match number.parse().unwrap() {
+                number if number == knower => (Outcome::Supplied, true),
+                number => others(number),
+            },
+            _ => SILENT,
+        };
         for effect in effects {
-            if let Effect::Ask(request) = effect {
-                unasked.retain(|name| request.server != *name);
-                open.push((story.now + request.timeout, request));
-            }
+            let (is_silent, timeout, end) = match effect {
+                Effect::Ask(request) => match conduct(&request.server).0 {
+                    Outcome::Supplied => return Some(story.now - connected),
+                    it => (it == Outcome::TimedOut, request.timeout, Input::Ended(request, it)),
+                },
+                Effect::Call(server) => {
+                    let has_answered = conduct(&server).1;
+                    (!has_answered, TIME_TO_ANSWER, Input::Called { server, has_answered })
+                }
+                Effect::Cancel(_) | Effect::SetAside(_) => continue,
+            };
+            under_way.push((story.now + timeout * u32::from(is_silent), end));
         }
         story.now += Duration::from_millis(250);
-        effects = story.step(Input::Woke);
-        for (_, request) in open.extract_if(.., |(due, _)| *due <= story.now).collect::<Vec<_>>() {
-            effects.extend(story.step(Input::Ended(request, Outcome::TimedOut)));
-        }
+        let ended = Vec::from_iter(under_way.extract_if(.., |(due, _)| *due <= story.now));
+        let inputs = ended.into_iter().map(|(_, end)| end).chain([Input::Woke]);
+        effects = inputs.flat_map(|input| story.step(input)).collect();
     }
+    None
+}
 
-    assert!(unasked.len() < names.len());
-    assert!(unasked.is_empty(), "known issue: silent servers are waited for one after another");
+#[test]
+fn the_one_server_that_is_not_silent_is_asked_for_the_first_state_within_ten_minutes() {
+    let among_a_hundred = (0..100).map(|knower| (("s", 100), knower));
+    let among_thousands = ["s", "wade"].map(|kind| [0, 5, 999].map(|it| ((kind, 2400), it)));
+    for (servers, knower) in among_a_hundred.chain(among_thousands.concat()) {
+        let time = time_to_first_state(servers, knower, Duration::ZERO, |_| SILENT);
+        assert!(time.is_some(), "{knower} of {servers:?}");
+    }
+}
+
+#[test]
+fn so_it_is_after_an_outage_and_among_servers_that_deny_the_state() {
+    let others = |number| if number % 20 == 1 { (Outcome::Denied, true) } else { SILENT };
+    for minutes in [0, 3, 7, 20, 22, 24, 26, 28] {
+        let time = time_to_first_state(("s", 2400), 0, Duration::from_mins(minutes), others);
+        assert!(time.is_some(), "after {minutes} minutes");
+    }
+}
+
+#[test]
+fn a_server_that_misses_the_roll_call_is_still_asked_for_the_state() {
+    let mut story = Story::joined_through(&["resident"], &[]);
+    let mut effects = story.boundary_event("parent", "resident");
+    for _ in 0..2 {
+        let [Effect::Ask(request)] = &effects[..] else { panic!("{effects:?}") };
+        for call in story.step(Input::Ended(request.clone(), Outcome::TimedOut)) {
+            let Effect::Call(server) = call else { panic!("{call:?}") };
+            story.step(Input::Called { server, has_answered: false });
+        }
+        effects = story.wait();
+    }
+    let timeout = 3 * FIRST_TIMEOUT;
+    assert_eq!(effects, [Effect::Ask(Request { timeout, ..request("parent", "resident") })]);
+}
+
+/// Nothing tells such a server from a Synapse that is building its answer.
+#[test]
+#[should_panic(expected = "known issue: servers that stall are waited for one after another")]
+fn servers_that_are_up_and_never_tell_the_state_do_not_delay_it_by_ten_minutes() {
+    let stalls = |_| (Outcome::TimedOut, true);
+    let is_in_time = |it| time_to_first_state(("s", 100), it, Duration::ZERO, stalls).is_some();
+    assert!(
+        (0..100).all(is_in_time),
+        "known issue: servers that stall are waited for one after another"
+    );
 }
 
 #[test]
