@@ -10,3 +10,6 @@
 
 **The cost.** An honest long gap in which moderators' servers have hardly any part is bridged after two reviews, and then filled behind the bridge.
 A member can still hold up changes of state for those two reviews, as it can by withholding a parent.
+
+**What is left.** A moderator's server can hold them up for all eight, since an honest gap that it wrote and serves looks the same
+(`a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_two_minutes`, which is expected to fail).

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use ruma::server_name;
-use serde_json::json;
-use wade_graph::RoomVersion;
-use wade_limits::strangers;
 
 use crate::{
     Arrival, Display, History,
     tests::{
         latecomers::{MALLORY, ada_joins, room},
-        model::{FOUNDER, member, message, reissued},
+        model::{FOUNDER, message, topic},
         returns::under_full_state,
     },
 };
@@ -53,25 +50,26 @@ fn a_backlog_whose_states_have_expired_gives_its_senders_quota_back() {
     assert!(pending == 0, "known issue: a backlog whose states have expired stays pending");
 }
 
+/// An honest long gap that a moderator wrote and serves looks the same.
 #[test]
-#[should_panic(expected = "known issue: an outsider keeps the strangers' pool full for good")]
-fn an_outsiders_junk_makes_way_for_a_newcomer_whose_message_overtakes_its_join() {
-    let (mut server, mut model, heads) = under_full_state();
-    let junk = model.sign_after(message("@eve:outside", "Junk"), &heads, &[]);
-    for number in 0..strangers::PENDING.each {
-        let invented = json!([format!("${number:042}A")]);
-        let junk = reissued(RoomVersion::V11, &junk, "auth_events", invented);
-        server.engine.receive(vec![junk], server_name!("outside"), Arrival::Pushed).ok();
+#[should_panic(expected = "known issue: endless ancestors hold up changes of state for minutes")]
+fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_two_minutes() {
+    let (mut server, mut model, _) = under_full_state();
+    let mut endless = Vec::from_iter((0..301).map(|_| model.add(message(MALLORY, "And so on"))));
+    let change = model.add(topic(FOUNDER, "Soldering"));
+    server.push(&model, &change);
+
+    for _minute in 0..2 {
+        let page = endless.drain(endless.len() - 150..).map(|id| model[&id].event.clone());
+        server.engine.receive(page.collect(), server_name!("rogue"), Arrival::Fetched).unwrap();
+        server.engine.review_waiting().unwrap();
+        server.run();
     }
-    server.run();
-    server.restart();
-    (0..60).for_each(|_| server.engine.review_waiting().unwrap());
-    model.add(member("@bob:far", "@bob:far", "join"));
-    let hello = model.add(message("@bob:far", "Hello"));
 
-    let outcome = server.offer(model[&hello].event.clone(), Arrival::Pushed);
-
-    assert!(outcome.is_ok(), "known issue: an outsider keeps the strangers' pool full for good");
+    assert!(
+        server.engine.status().boundary_events.contains_key(&change),
+        "known issue: endless ancestors hold up changes of state for minutes"
+    );
 }
 
 /// Mallory's server has been in the room all along, but we have no state that says so for this message.

@@ -172,16 +172,6 @@ async fn no_server_is_let_in_while_a_witness_is_silent_though_we_restart() {
     assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
 }
 
-/// On a busy machine the first try can end before the witnesses are heard.
-async fn joins_soon(user: &User, room: &str, through: &Server) {
-    for _ in 0..4 {
-        if user.try_join(room, through.name()).await.status == 200 {
-            return;
-        }
-    }
-    panic!("the room stays closed");
-}
-
 #[tokio::test]
 async fn a_silent_member_does_not_keep_the_witness_from_being_heard() {
     let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
@@ -203,7 +193,7 @@ async fn a_silent_member_does_not_keep_the_witness_from_being_heard() {
     silence.is_asked("/state_ids/").await;
     scene.witness.release();
 
-    joins_soon(&outside.user("gus").await, room, newcomer).await;
+    outside.user("gus").await.try_join(room, newcomer.name()).await.ok();
 
     assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
 }
@@ -216,7 +206,7 @@ async fn a_short_history_stands_in_for_a_silent_witness() {
     bob.join(room, hub.name()).await;
     newcomer.logs("the room has full state").await;
 
-    joins_soon(&outside.user("gus").await, room, newcomer).await;
+    outside.user("gus").await.try_join(room, newcomer.name()).await.ok();
 
     eve.try_join(room, newcomer.name()).await.refused(403, "M_FORBIDDEN");
 }

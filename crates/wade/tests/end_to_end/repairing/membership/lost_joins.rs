@@ -1,5 +1,7 @@
 //! Joins that the room's other servers cannot add to their graphs, since the resident is lost.
 
+use std::time::Duration;
+
 use ruma::api::federation::event::get_event;
 use serde_json::json;
 
@@ -170,7 +172,8 @@ async fn so_is_a_user_whose_resident_lived_long_enough_to_give_us_the_state() {
         &with_only_a_member_left_to_deny_our_join(get_the_state).await;
     home.server.logs("no witness is among those that deny our join").await;
 
-    has_left(&home.user, room).await;
+    let is_out = tokio::time::timeout(Duration::from_secs(11), has_left(&home.user, room));
+    is_out.await.expect("the user stays joined only at home");
     assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
 
     home.user.join(room, stranger.name()).await;
@@ -193,7 +196,7 @@ async fn in_a_closed_room_the_witnesses_are_awaited_for_much_longer() {
     home.server.logs("no witness is among those that deny our join").await;
 
     // In a public room they would have left by now.
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
 
     assert!(stranger.gate.requests().iter().any(|request| request.contains("/state_ids/")));
     assert_eq!(home.user.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
