@@ -130,7 +130,7 @@ A join waits 400 ms for the keys of its answer, which only their owners may now 
 Yes, with these gaps.
 
 - Nothing acknowledged is dropped, so junk that was acknowledged stays. Outsiders can keep a room's pool for strangers full for good. Then
-  a server that is not in the room, and whose event lacks a parent that nobody else has, is refused for as long as that lasts, and with
+  a server that is not in the room, and whose event lacks [more than it can give us at once](bugs/an-outsiders-junk-kept-newcomers-out.md), is refused for as long as that lasts, and with
   it the rest of that transaction. Likewise three members can keep half of a room's total, even after a ban, which leaves the
   others 128 units each.
 - The total of pending events over all rooms lets hostile members of some rooms slow down another, which ruling 11 would forbid. Without it

@@ -4,8 +4,8 @@
 
 **The cause.** Strangers had a part in the same overdraft, by name. An event that fails its own auth events lacks nothing and stays pending all the same, if nobody else needs the merge of its parents. A few hundred names filled the total.
 
-**The fix.** Strangers have a smaller overdraft of their own.
+**The fix.** Strangers got a smaller overdraft of their own.
 
 **The test.** `outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for`.
 
-**The cost.** None for members. Strangers can keep their own overdraft full, as they can their pool.
+**The cost.** None for members. Strangers could keep their own overdraft full, so [it has since been removed](an-outsiders-junk-kept-newcomers-out.md).

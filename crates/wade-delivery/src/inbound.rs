@@ -4,6 +4,7 @@
 //! whole fails only when its sender should try again: when a quota is used up, or the disk fails.
 
 mod admission;
+mod ancestors;
 pub mod joins;
 mod key_queue;
 mod receipts;
@@ -153,7 +154,8 @@ impl Inbox {
     }
 
     /// Charges what a stranger pushes to its address. If the strangers' share is used up, an honest
-    /// newcomer is still not refused, since its join is about to arrive by another way.
+    /// newcomer is still not refused, since it [has its join](ancestors), or that is about to arrive
+    /// by another way.
     async fn take_pushed(
         &self,
         id: OwnedRoomId,
@@ -174,7 +176,12 @@ impl Inbox {
         match (outcome, second_try) {
             (Err(Error::Busy), Some(pdus)) => {
                 let joins = time::timeout(strangers::WAIT_FOR_JOIN, room.until(is_in));
-                joins.await.or(Err(Error::Busy))?;
+                let completed = self.take_after_ancestors(&room, pdus.clone(), origin, address);
+                tokio::select! {
+                    biased;
+                    joined = joins => joined.or(Err(Error::Busy))?,
+                    Some(report) = completed => return Ok(report),
+                };
                 self.take(Route::Transaction, id, pdus, origin).await
             }
             (outcome, _) => outcome,

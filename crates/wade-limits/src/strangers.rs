@@ -38,10 +38,6 @@ pub const FETCHED_BYTES: Rate =
 /// share, which has room for a storm of newcomers, and what we fetch for them may fill the total.
 pub const PENDING: Quota = Quota { name: "stranger_pending", each: 1024, light: 1024, total: 4096 };
 
-/// As [for members](crate::members::PENDING_OVERDRAFT), whose own nothing from outside can use up.
-pub const PENDING_OVERDRAFT: Quota =
-    Quota { name: "stranger_pending_overdraft", each: 1024, light: 64, total: 4096 };
-
 /// Events from strangers that wait on disk for a key, and likewise for their content. All strangers
 /// count as one holder, with room for two transactions.
 pub const AWAITING_KEYS: Quota =
@@ -52,6 +48,8 @@ pub const AWAITING_CONTENT: Quota = Quota { name: "stranger_awaiting_content", .
 /// join to reach us, and is then taken as a member's.
 pub const WAIT_FOR_JOIN: Duration = Duration::from_secs(2);
 pub const WAITING_TRANSACTION_BYTES: usize = 16 * KIB;
+/// Meanwhile its sender may give us this much of its ancestors, which counts as [`PUSHED_BYTES`].
+pub const ANCESTORS_BYTES: usize = 32 * KIB;
 
 /// Profiles and aliases that we are looking up on other servers for anonymous clients.
 pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16);

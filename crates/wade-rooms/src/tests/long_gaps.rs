@@ -573,19 +573,40 @@ fn an_outsiders_backdated_joins_and_messages_are_not_taken_for_a_backlog() {
 }
 
 /// Their events lack nothing, and stay pending since no merge is worked out for them.
-#[test]
-fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
-    let (mut server, mut model, _folder) = room();
+fn flood_from_outside(server: &mut Server, model: &mut Model) {
     let fork = model.heads();
     let sides = ["Left", "Right"].map(|it| model.add_after(topic(FOUNDER, it), &fork, &[]));
     let more = model.add_after(topic(FOUNDER, "More"), &sides[1..], &[]);
-    [&sides[1], &more, &sides[0]].iter().for_each(|id| server.push(&model, id));
-    fill_quota(&mut server, &mut model, BOB);
-    for number in 0..800 {
-        let junk = message(&format!("@eve:s{number}.outside"), &"x".repeat(14_000));
+    [&sides[1], &more, &sides[0]].iter().for_each(|id| server.push(model, id));
+    fill_quota(server, model, BOB);
+    for number in 0..900 {
+        let body = "x".repeat(if number < 800 { 14_000 } else { 0 });
+        let junk = message(&format!("@eve:s{number}.outside"), &body);
         server.offer(model.sign_after(junk, &sides, &[]), Arrival::Pushed).ok();
     }
+}
+
+#[test]
+fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
+    let (mut server, mut model, _folder) = room();
+    flood_from_outside(&mut server, &mut model);
 
     let complete = model.add(message(BOB, &large()));
     server.offer(model[&complete].event.clone(), Arrival::Pushed).unwrap();
+}
+
+#[test]
+fn nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing() {
+    let (mut server, mut model, _folder) = room();
+    flood_from_outside(&mut server, &mut model);
+    let pending = server.engine.status().pending;
+    let news = model.add(message(FOUNDER, "Welcome"));
+    server.push(&model, &news);
+
+    let join = model.add(member("@nina:new", "@nina:new", "join"));
+    server.offer(model[&join].event.clone(), Arrival::Pushed).unwrap();
+
+    assert!(server.shown(Display::Live).ends_with(&[join]));
+    server.restart();
+    assert_eq!(server.engine.status().pending, pending);
 }

@@ -13,7 +13,7 @@ use super::{
     quotas::{MISSING_WEIGHT, weight},
 };
 use crate::{
-    MissingEvent, NeededAs, Result,
+    Error, MissingEvent, NeededAs, Result,
     engine::{Demand, Engine, backfill::history::MOST_UNASKED, display::Finding},
 };
 
@@ -71,6 +71,9 @@ impl Engine {
         // Events that need nothing more are welcome beyond the quota, since the others may be
         // waiting for just these.
         let is_overdraft = missing == 0 && !fits(self, 0);
+        if is_overdraft && !self.outbox.destinations().contains(origin) {
+            return self.take_without_waiting(events, origin);
+        }
         let checked = match is_overdraft {
             true => self.pending.quotas.check_overdraft(origin, own),
             false => self.pending.quotas.check_pushed(origin, own + MISSING_WEIGHT * missing),
@@ -85,6 +88,27 @@ impl Engine {
                 self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
             }
             new.inspect(|id| self.pending.overdraw(id));
+        }
+        Ok(())
+    }
+
+    /// Strangers have no overdraft, since they could fill that for good too. An event that does not
+    /// go straight into the graph is refused. If it needs a costly merge, that is ready for its next try.
+    fn take_without_waiting(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        for event in events {
+            let (id, hash) = (event.id().to_owned(), event.hash());
+            let known = self.pending.get(&id).map(Waiting::is_acknowledged);
+            if known == Some(false) {
+                return Err(Error::Busy);
+            } else if known.is_none() && self.is_to_be_added(&event)? {
+                self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
+                self.advance(&id)?;
+                if self.pending.get(&id).is_some() {
+                    self.pending.drop_refused(&id);
+                    self.tips.remove_waiting(hash);
+                    return Err(Error::Busy);
+                }
+            }
         }
         Ok(())
     }

@@ -203,14 +203,19 @@ impl Pending {
         kept.retain(|id| self.events.get(id).is_some_and(may_go));
         kept.push_back(id.clone());
         if let Some(oldest) = (kept.len() > REFUSED_KEPT).then(|| kept.pop_front()).flatten() {
-            self.remove(&oldest);
-            self.boundary_events.remove(&oldest);
-            self.release_waiters(&oldest);
+            self.drop_refused(&oldest);
         }
         let is_wanted = self.needed_as(&id) == Some(NeededAs::Parent);
         let charge = self.quotas.open(origin, Arrival::Fetched);
         self.add_at_cost_of(charge, event, origin, NeededAs::Parent, Arrival::Fetched);
         self.events.entry(id).and_modify(|waiting| waiting.is_needed = is_wanted);
+    }
+
+    /// For an event that nobody was told we have. Whatever waits for it says anew what it needs.
+    pub(super) fn drop_refused(&mut self, id: &EventId) {
+        self.remove(id);
+        self.boundary_events.remove(id);
+        self.release_waiters(id);
     }
 
     fn add_at_cost_of(

@@ -35,12 +35,11 @@ impl Charge {
 
     /// The payer, unless it is one of the strangers, who share a quota.
     pub(super) fn member(&self) -> Option<OwnedServerName> {
-        (!matches!(self.account, Account::Strangers | Account::StrangersOverdraft))
-            .then(|| self.payer.clone())
+        (self.account != Account::Strangers).then(|| self.payer.clone())
     }
 
     pub(super) fn is_overdraft(&self) -> bool {
-        matches!(self.account, Account::Overdraft | Account::StrangersOverdraft)
+        self.account == Account::Overdraft
     }
 }
 
@@ -59,7 +58,6 @@ enum Account {
     Fetched,
     Strangers,
     Overdraft,
-    StrangersOverdraft,
 }
 
 pub(crate) struct Quotas {
@@ -69,8 +67,7 @@ pub(crate) struct Quotas {
     fetched: Usage<OwnedServerName>,
     strangers: Usage<()>,
     overdraft: Usage<OwnedServerName>,
-    strangers_overdraft: Usage<OwnedServerName>,
-    /// The sum of the five above, as this room's part of the total for all rooms.
+    /// The sum of the four above, as this room's part of the total for all rooms.
     of_room: Claim<RoomNumber>,
     rejected_bytes: RateLimiter<Bearer>,
     refused_and_sought: RateLimiter<OwnedServerName>,
@@ -86,7 +83,6 @@ impl Quotas {
             fetched: Usage::new(members::FETCHED),
             strangers: Usage::new(strangers::PENDING),
             overdraft: Usage::new(members::PENDING_OVERDRAFT),
-            strangers_overdraft: Usage::new(strangers::PENDING_OVERDRAFT),
             of_room: cache.caches.pending.restore(cache.number, 0),
             rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
             refused_and_sought: RateLimiter::new(members::REFUSED_AND_SOUGHT, RateLimits::Enforced),
@@ -130,9 +126,7 @@ impl Quotas {
     }
 
     pub(super) fn check_overdraft(&self, origin: &ServerName, weight: usize) -> Result<()> {
-        let is_member = self.in_room.contains(origin);
-        let overdraft = if is_member { &self.overdraft } else { &self.strangers_overdraft };
-        overdraft.check(origin, weight).or(Err(Error::Busy))
+        self.overdraft.check(origin, weight).or(Err(Error::Busy))
     }
 
     /// What a member gives us is not refused for want of memory: see [`super::shelf`].
@@ -210,9 +204,6 @@ impl Quotas {
             Account::Fetched => self.fetched.add(charge.payer.clone(), weight),
             Account::Strangers => self.strangers.add((), weight),
             Account::Overdraft => self.overdraft.add(charge.payer.clone(), weight),
-            Account::StrangersOverdraft => {
-                self.strangers_overdraft.add(charge.payer.clone(), weight)
-            }
         }
         self.update_total();
     }
@@ -236,14 +227,12 @@ impl Quotas {
             Account::Fetched => self.fetched.remove(&charge.payer, weight),
             Account::Strangers => self.strangers.remove(&(), weight),
             Account::Overdraft => self.overdraft.remove(&charge.payer, weight),
-            Account::StrangersOverdraft => self.strangers_overdraft.remove(&charge.payer, weight),
         }
         self.update_total();
     }
 
     fn update_total(&mut self) {
-        let all = self.members.in_all() + self.fetched() + self.overdraft.in_all();
-        self.of_room.resize(all + self.strangers_overdraft.in_all());
+        self.of_room.resize(self.members.in_all() + self.fetched() + self.overdraft.in_all());
     }
 
     /// For an event that is saved from now on, and so can no longer make way.
@@ -254,11 +243,7 @@ impl Quotas {
     }
 
     pub(super) fn move_to_overdraft(&mut self, charge: &mut Charge) {
-        let is_member = self.in_room.contains(&charge.payer);
-        self.move_to(
-            if is_member { Account::Overdraft } else { Account::StrangersOverdraft },
-            charge,
-        );
+        self.move_to(Account::Overdraft, charge);
     }
 
     fn move_to(&mut self, account: Account, charge: &mut Charge) {

@@ -1,7 +1,11 @@
 //! Events that are pushed only to be kept waiting, sought or stored.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use axum::{Json, Router, extract::State, routing::post};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use wade_limits::{Quota, members, strangers};
@@ -136,15 +140,20 @@ async fn members_of_many_rooms_share_one_total_and_leave_room_for_a_quiet_room()
     an_early_message_is_taken(&victim, &honest).await;
 }
 
+async fn use_up_the_strangers_share(victim: &Victim) {
+    let outsider = Puppet::new(&victim.world).await;
+    let junk = || event(&outsider, &victim.room, json!({ "auth_events": invented_ids(1) }));
+    for batch in [50, 1] {
+        assert!(until_refused(&outsider, victim, (batch, 5000), junk).await < 5000);
+    }
+}
+
 #[tokio::test]
 async fn a_newcomers_first_message_waits_for_its_join_while_strangers_have_used_up_their_share() {
     let victim = Victim::new().await;
     let Victim { world, server, room, ada, .. } = &victim;
-    let (outsider, newcomer) = tokio::join!(Puppet::new(world), Puppet::new(world));
-    let junk = || event(&outsider, room, json!({ "auth_events": invented_ids(1) }));
-    for batch in [50, 1] {
-        assert!(until_refused(&outsider, &victim, (batch, 5000), junk).await < 5000);
-    }
+    let newcomer = Puppet::new(world).await;
+    use_up_the_strangers_share(&victim).await;
 
     let template = newcomer.make_join(room, server.name()).await.ok();
     let send_join = newcomer.send_join(room, &template);
@@ -158,6 +167,48 @@ async fn a_newcomers_first_message_waits_for_its_join_while_strangers_have_used_
     };
     tokio::join!(push(&newcomer, server.name(), [words.clone()]), joining).0.ok();
     ada.sees(room, &words.0).await;
+}
+
+/// Only the newcomer has its join, and the `unheard` messages between that and the one that it pushes.
+async fn a_newcomer_speaks_after_the_flood(unheard: usize) {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, ada, .. } = &victim;
+    use_up_the_strangers_share(&victim).await;
+    let said = Arc::new(OnceLock::<Vec<Signed>>::new());
+    let ancestors = async |State(said): State<Arc<OnceLock<Vec<Signed>>>>, ask: Json<Value>| {
+        let nearest = said.wait().iter().rev().take(ask["limit"].as_u64().unwrap_or(10) as usize);
+        Json(json!({ "events": Vec::from_iter(nearest.map(|(_, json)| json)) }))
+    };
+    let path = "/_matrix/federation/v1/get_missing_events/{room}";
+    let router = Router::new().route(path, post(ancestors).with_state(said.clone()));
+    let newcomer = Puppet::serving(world, router).await;
+    let (join, json) = newcomer.sign(&newcomer.make_join(room, server.name()).await.ok());
+    let levels = &ada.state(room).await[&("m.room.power_levels".into(), String::new())];
+    let mut chain = vec![(join.to_string(), json)];
+    for n in 0..=unheard {
+        let (auth, parents) = (json!([join, levels]), [&chain[n].0]);
+        let fields = json!({ "auth_events": auth, "prev_events": parents, "depth": 1000 + n });
+        chain.push(event(&newcomer, room, fields));
+    }
+    let words = chain.pop().unwrap();
+    said.set(chain).unwrap();
+
+    let answer = push(&newcomer, server.name(), [words.clone()]).await;
+
+    assert!(answer.status == 200, "known issue: an outsider's junk keeps a newcomer out");
+    ada.sees(room, &words.0).await;
+}
+
+#[tokio::test]
+async fn it_is_taken_with_its_ancestors_if_its_join_comes_by_no_other_way() {
+    a_newcomer_speaks_after_the_flood(0).await;
+    a_newcomer_speaks_after_the_flood(10).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an outsider's junk keeps a newcomer out")]
+async fn so_is_one_whose_join_lies_far_back() {
+    a_newcomer_speaks_after_the_flood(20).await;
 }
 
 #[tokio::test]
