@@ -51,6 +51,10 @@ comes, and goes only into `/messages` (limit 7 of [the design](../docs/design.md
 | Pass it after the 700 ms that a state gets | Tried before, and [given up](showing-messages-early.md#what-failed): a short backlog is still on its way by then. |
 | Pass it after 1.5 s, but not while all that waits came from one server | Chosen. A few hundred events can be fetched in that time, and a conversation between two servers keeps every message. |
 
+To pass a lone server's backlog too was tried again once a gap made a sync `limited`. It is one condition, and it does show the live message. But that message's sender
+wrote the backlog, so whenever a parent is 1.5 s late their earlier messages leave the timeline, and a bridge gets them after the later one. Limit 7 allows that, and it is a worse
+wrong than the wait. Nor would it help while the live message is still behind the backlog in its sender's queue. So it was taken out.
+
 While other servers' messages are being shown, the gap is most likely closing, and the wait is up to 2.4 s. In `raid` a newcomer's
 join feed takes about two seconds, and with 1.5 s both runs lost some messages from a sync.
 
