@@ -147,7 +147,8 @@ impl<'a> Joined<'a> {
             withdrawn.extend(untold);
         }
         let mut entry = window.entry(timeline, state, withdrawn, now)?;
-        let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
+        // In a time that was lost with a disk, any room may have been.
+        let was_partial = at_since.is_some_and(|mark| mark.state.is_partial()) || ask.is_lost();
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
         (entry.summary, entry.extras) = (summary, extras);
         let is_news = has_state

@@ -10,8 +10,10 @@ use wade_graph::{Citations, Draft, RoomVersion, Verified};
 use super::{copy_disk, go_back_to};
 use crate::{
     harness::{Gate, Puppet, Server, User, World, escape, eventually, texts},
-    joining::{pdu, push},
+    joining::{converge, pdu, push},
 };
+
+const PARTIAL: &str = "org.riverbendcommons.partial_state";
 
 /// Bob's server has gone back to before "One", "Two" and a topic, which he was shown, and "Unseen".
 /// The hub has them all, and is out of reach.
@@ -208,6 +210,34 @@ async fn a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline() {
     let sync = ada.sync(Some(&token)).await;
     let timeline = &sync["rooms"]["join"][&room]["timeline"];
     assert_eq!(texts(&timeline["events"], "/content/body"), ["Once"]);
+}
+
+#[tokio::test]
+async fn a_client_that_was_told_of_partial_state_in_the_lost_time_is_told_that_it_is_over() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
+    let sync = async |since: &str| bob.get(&format!("/sync?filter={lazy}{since}")).await.ok();
+    let flag = |sync: &Value| sync["rooms"]["join"][&room][PARTIAL].clone();
+    let copy = copy_disk(&world, &mut home).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    let in_the_lost_time = sync("").await;
+    assert_eq!(flag(&in_the_lost_time), true);
+
+    go_back_to(&copy, &mut home).await;
+    gate.release();
+    bob.join(&room, hub.name()).await;
+    bob.sees(&room, &ada.say(&room, "Welcome back").await).await;
+    converge(&ada, &bob, &room).await;
+
+    let since = format!("&since={}", in_the_lost_time["next_batch"].as_str().unwrap());
+    let has_room =
+        async || Some(sync(&since).await).filter(|it| it["rooms"]["join"][&room].is_object());
+    let sync = eventually("Bob is given the room", has_room).await;
+    assert_eq!(flag(&sync), false);
 }
 
 /// Whether Ada is told that a slot is empty, which she filled only in the lost time.
