@@ -265,6 +265,18 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 
 #[tokio::test]
 async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_between() {
+    assert!(is_slid_a_redaction_after_a_restart(0).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart loses a withdrawal behind the window")]
+async fn so_it_is_if_it_has_synced_with_the_room_behind_its_window() {
+    let is_told = is_slid_a_redaction_after_a_restart(1).await;
+    assert!(is_told, "known issue: a restart loses a withdrawal behind the window");
+}
+
+/// Bob syncs so many times between the withdrawal and the restart. Dan, who has left, never does.
+async fn is_slid_a_redaction_after_a_restart(syncs: usize) -> bool {
     let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
     ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
@@ -284,16 +296,19 @@ async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_betwee
     dan.leave(&room).await;
     gate.release();
     bob.state(&room).await;
-    let own = bob.create_public_room().await;
+    let ([bobs, dans], own) = (&mut sliders, bob.create_public_room().await);
+    for _ in 0..syncs {
+        bobs.now().await;
+    }
     newcomer.crash_and_restart().await;
 
-    // Bob's other room fills his window at first.
-    assert!(sliders[0].now().await["rooms"].get(&own).is_some());
+    let redacted = |sync: Value| texts(&sync["rooms"][&room]["timeline"], "/content/redacts");
+    assert_eq!(redacted(dans.now().await), [&*topic]);
+    bob.say(&room, "Caught up").await;
+    bob.say(&own, "This fills the window at first").await;
+    assert!(bobs.now().await["rooms"].get(&own).is_some());
     bob.say(&room, "Up you come").await;
-    for slider in &mut sliders {
-        let entry = &slider.now().await["rooms"][&room];
-        assert_eq!(texts(&entry["timeline"], "/content/redacts"), [&*topic], "{entry}");
-    }
+    redacted(bobs.now().await) == [&*topic]
 }
 
 #[tokio::test]

@@ -4,7 +4,10 @@ use serde_json::{Value, json};
 use wade_http::SLIDING_SYNC_PATH;
 
 use super::{follower::PARTIAL, partial::Scene};
-use crate::harness::{Answer, User, World, in_time, texts};
+use crate::{
+    harness::{Answer, User, World, in_time, texts},
+    joining::has_membership,
+};
 
 /// One connection, which repeats `body` with each request.
 pub(super) struct Slider<'u> {
@@ -261,4 +264,30 @@ async fn a_room_that_was_left_behind_the_window_has_a_gap_after_a_restart() {
     let entry = &slider.now().await["rooms"][&room];
     assert_eq!(texts(&entry["timeline"], "/content/membership"), ["leave"]);
     assert!(entry["limited"] == true || bodies(entry) == ["Unseen"], "{entry}");
+}
+
+#[tokio::test]
+async fn the_end_of_a_stay_is_told_once_while_the_next_is_kept_back() {
+    let Scene { hub, gate, newcomer: _running, room, ada, bob, .. } = Scene::new(600).await;
+    let mut eager = Slider::new(&bob, 9);
+    eager.body["lists"]["all"]["required_state"] = json!([["m.room.member", "*"]]);
+    gate.release();
+    bob.join(&room, hub.name()).await;
+    eager.until(&room, |_| true).await;
+
+    bob.leave(&room).await;
+    has_membership(&ada, &room, &bob, "leave").await;
+    hub.user("dan").await.join(&room, hub.name()).await;
+    // More than a joiner fetches, so that the state at the join must be asked for.
+    for _ in 0..130 {
+        ada.say(&room, "Meanwhile").await;
+    }
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    let entry = &eager.now().await["rooms"][&room];
+    assert_eq!(texts(&entry["timeline"], "/content/membership"), ["leave"]);
+    assert!(rooms(&eager.now().await).is_empty());
+
+    gate.release();
+    assert_eq!(eager.until(&room, |_| true).await["initial"], true);
 }
