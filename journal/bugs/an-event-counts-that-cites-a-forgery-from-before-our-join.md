@@ -15,3 +15,5 @@ So an event is also spared if the present state rests on it by an event of anoth
 
 **The cost.** An event that cites a true one which has lost in resolution, and whose sender has since lost the right to it, is withdrawn for as long as no peer tells the state there.
 A member with a second server name can still have a forgery spared.
+
+**Later.** That made [servers differ on true events](servers-differed-on-levels-whose-parent-was-lost.md), so the parents are now followed first.

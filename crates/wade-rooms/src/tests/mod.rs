@@ -10,6 +10,7 @@ mod backfill_auth;
 mod cases;
 mod copy;
 mod disclosure;
+mod disowned_auth;
 mod display;
 mod early_messages;
 mod expiry;

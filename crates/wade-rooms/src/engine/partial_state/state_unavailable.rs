@@ -22,8 +22,7 @@ impl Engine {
             && self.pending.get(id).is_some()
         {
             // An unconfirmed auth event may have no children, but its parents give its state too.
-            self.request_parents(&boundary_event, &origin)?;
-            self.disown_forgeries_behind(&boundary_event, &origin)?;
+            self.look_behind(&boundary_event, &origin)?;
         }
         self.add_auth_events_to_graph(&boundary_event)?;
         if self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some() {

@@ -49,11 +49,21 @@ impl Engine {
                 && !self.unconfirmed_auth.0.contains_key(&cited)
                 && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?
             {
-                let origin = citer.sender().server_name();
-                self.unconfirmed_auth.0.insert(cited, origin.to_owned());
-                self.reject_unlisted_behind(cited)?;
-                self.check_unconfirmed_auth(cited, origin)?;
+                self.add_unconfirmed_auth(cited, citer.sender().server_name())?;
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_unconfirmed_auth(
+        &mut self,
+        cited: EventIndex,
+        citer: &ServerName,
+    ) -> Result<()> {
+        if self.unconfirmed_auth.cited_by(cited).is_none() {
+            self.unconfirmed_auth.0.insert(cited, citer.to_owned());
+            self.reject_unlisted_behind(cited)?;
+            self.check_unconfirmed_auth(cited, citer)?;
         }
         Ok(())
     }

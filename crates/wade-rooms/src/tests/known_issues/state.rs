@@ -8,8 +8,8 @@ use wade_store::{Sqlite, Store};
 use crate::{
     Arrival, Credence,
     tests::{
-        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
-        model::{FOUNDER, member, message, topic},
+        latecomers::{MALLORY, ada_joins, chatter, follow, room},
+        model::{FOUNDER, member, topic},
         redacted_levels::change_counts,
         server::Server,
     },
@@ -104,50 +104,4 @@ fn a_change_that_cites_levels_made_up_for_an_unreachable_moderator_does_not_coun
         server.whole(&model, server.engine.status().state.known()) == state,
         "known issue: levels that are made up for a dead moderator get a stand-in"
     );
-}
-
-/// Mallory's levels were valid, and lose to the founder's. Nobody knows the state before them, so a
-/// server that joined later takes them for a forgery, and rejects the join that cites them.
-#[test]
-#[should_panic(expected = "known issue: servers differ on power levels whose parent is lost")]
-fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
-    let mut model = room();
-    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
-    let mut earlier = Server::founding(&store, "watcher", &model);
-    let mut trunk = model.heads();
-    model.add(message(MALLORY, "Lost"));
-    let levels = model.add(model.levels(MALLORY, json!({MALLORY: 50, "@dov:far": 10})));
-    model.add(message(MALLORY, "Lost too"));
-    model.add(message(MALLORY, "Lost as well"));
-    let join = model.add(member("@bob:far", "@bob:far", "join"));
-    let start = model.order.len();
-    let founders = model.levels(FOUNDER, json!({MALLORY: 50, "@cleo:far": 70}));
-    // Ada's join is deeper than Mallory's levels, and shallower than Bob's join.
-    let talk = (0..2).map(|_| message(FOUNDER, "Meanwhile"));
-    for draft in [founders].into_iter().chain(talk).chain([member(ADA, ADA, "join")]) {
-        trunk = vec![model.add_after(draft, &trunk, &[])];
-    }
-    follow(&mut earlier, &model, start);
-    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
-    let mut later = Server::new(&store, "newcomer", &model);
-    later.join(&model, &trunk[0]);
-    later.resync(&model);
-    let merge = model.add(message(FOUNDER, "Welcome, Bob"));
-
-    let [earlier, later] = [earlier, later].map(|mut server| {
-        let state = |server: &Server| {
-            server.whole(&model, server.engine.status().state.full().unwrap().state())
-        };
-        [&join, &merge].iter().for_each(|id| server.push(&model, id));
-        server.offer(model[&levels].event.clone(), Arrival::Fetched).unwrap();
-        assert!(server.is_told_state(&model, &join, &model[&join].before, "far"));
-        assert_eq!(state(&server), model.current());
-
-        server.engine.set_aside(&levels).unwrap();
-        server.run();
-        state(&server)
-    });
-
-    assert_eq!(earlier, model.current());
-    assert!(earlier == later, "known issue: servers differ on power levels whose parent is lost");
 }

@@ -1,0 +1,190 @@
+//! An auth event from before our join, whose state nobody tells, gets the verdict that it has on the
+//! servers that joined earlier.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_store::{Sqlite, Store};
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, member, message},
+    server::Server,
+};
+use crate::{Arrival, Display};
+
+const PUPPET: &str = "@puppet:rogue";
+
+/// The peers serve every event that is not `lost`, and tell the state before those that are `known`.
+fn ask_peers(
+    server: &mut Server,
+    model: &Model,
+    rounds: usize,
+    lost: &[OwnedEventId],
+    known: impl Fn(&OwnedEventId) -> bool,
+) {
+    for _ in 0..rounds {
+        for id in server.engine.status().boundary_events.keys() {
+            match known(id) {
+                true => server.supply_state(model, id),
+                false => server.engine.set_aside(id).unwrap(),
+            }
+            server.run();
+            while let Some(id) = server.engine.status().missing.keys().find(|it| !lost.contains(it))
+            {
+                server.offer(model[id].event.clone(), Arrival::Fetched).unwrap();
+            }
+        }
+    }
+}
+
+/// Mallory's levels were valid, and lose to the founder's. Nobody knows the state before them.
+#[test]
+fn two_servers_agree_on_a_join_that_cites_power_levels_whose_parent_is_lost() {
+    let mut model = room();
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut earlier = Server::founding(&store, "watcher", &model);
+    let mut trunk = model.heads();
+    model.add(message(MALLORY, "Lost"));
+    let levels = model.add(model.levels(MALLORY, json!({MALLORY: 50, "@dov:far": 10})));
+    model.add(message(MALLORY, "Lost too"));
+    model.add(message(MALLORY, "Lost as well"));
+    let join = model.add(member("@bob:far", "@bob:far", "join"));
+    let start = model.order.len();
+    let founders = model.levels(FOUNDER, json!({MALLORY: 50, "@cleo:far": 70}));
+    // Ada's join is deeper than Mallory's levels, and shallower than Bob's join.
+    let talk = (0..2).map(|_| message(FOUNDER, "Meanwhile"));
+    for draft in [founders].into_iter().chain(talk).chain([member(ADA, ADA, "join")]) {
+        trunk = vec![model.add_after(draft, &trunk, &[])];
+    }
+    follow(&mut earlier, &model, start);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut later = Server::new(&store, "newcomer", &model);
+    later.join(&model, &trunk[0]);
+    later.resync(&model);
+    let merge = model.add(message(FOUNDER, "Welcome, Bob"));
+
+    for mut server in [earlier, later] {
+        [&join, &merge].iter().for_each(|id| server.push(&model, id));
+        server.offer(model[&levels].event.clone(), Arrival::Fetched).unwrap();
+        assert!(server.is_told_state(&model, &join, &model[&join].before, "far"));
+
+        for _ in 0..20 {
+            server.engine.set_aside(&levels).unwrap();
+            server.run();
+            let state = server.engine.status().state.full().unwrap().state();
+            assert_eq!(server.whole(&model, state), model.current());
+        }
+    }
+}
+
+/// Mallory says so many things, and sets levels that lose to her demotion. Gives the first of her
+/// messages, and news that cites those levels.
+fn true_levels_after(messages: usize) -> (Server, Model, OwnedEventId, OwnedEventId) {
+    let mut model = room();
+    let fork = [model.add(member(PUPPET, PUPPET, "join"))];
+    let said = Vec::from_iter((0..messages).map(|_| model.add(message(MALLORY, "Hello"))));
+    let levels = [model.add(model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1})))];
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let news = model.add_after(message(PUPPET, "Hello"), &model.heads(), &levels);
+    follow(&mut server, &model, model.number(&news));
+    (server, model, said[0].clone(), news)
+}
+
+#[test]
+fn news_that_cites_true_levels_is_shown_if_an_earlier_ancestor_of_those_is_lost() {
+    for messages in [2, 5, 20] {
+        let (mut server, model, lost, news) = true_levels_after(messages);
+
+        for _ in 0..2 {
+            ask_peers(&mut server, &model, 25, std::slice::from_ref(&lost), |_| false);
+            assert!(server.shown(Display::Quiet).contains(&news), "{messages}");
+            server.restart();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: true levels with a long past and no state are rejected")]
+fn news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is() {
+    let (mut server, model, lost, news) = true_levels_after(70);
+
+    ask_peers(&mut server, &model, 80, &[lost], |_| false);
+
+    let is_shown = server.shown(Display::Quiet).contains(&news);
+    assert!(is_shown, "known issue: true levels with a long past and no state are rejected");
+}
+
+#[test]
+fn disowned_levels_count_again_once_a_peer_tells_the_state_there() {
+    let (mut server, model, _, news) = true_levels_after(20);
+    ask_peers(&mut server, &model, 10, &[], |_| false);
+    assert!(!server.shown(Display::Quiet).contains(&news));
+    server.restart();
+
+    server.resync(&model);
+
+    assert!(server.shown(Display::Quiet).contains(&news));
+    server.assert_agrees(&model);
+}
+
+/// Mallory leaves, says so many things all the same, and forges levels on top. Gives those.
+fn forgery_after(model: &mut Model, messages: usize) -> [OwnedEventId; 1] {
+    let membership = [model.add(member(MALLORY, MALLORY, "join"))];
+    model.add(member(PUPPET, PUPPET, "join"));
+    let mut last = [model.add(member(MALLORY, MALLORY, "leave"))];
+    for _ in 0..messages {
+        last = [model.add_after(message(MALLORY, "Still here"), &last, &membership)];
+    }
+    let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1}));
+    let forgery = [model.add_after(levels, &last, &membership)];
+    model.add_after(message(FOUNDER, "Who said that?"), &forgery, &[]);
+    forgery
+}
+
+/// Like Synapse, the peers tell no state before an event that they have rejected.
+fn shows_news_that_cites(mut model: Model, cited: &[OwnedEventId], lost: &[OwnedEventId]) -> bool {
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let news = model.add_after(message(PUPPET, "Obey"), &model.heads(), cited);
+    assert!(!model[&news].accepted);
+    follow(&mut server, &model, model.number(&news));
+
+    ask_peers(&mut server, &model, 10, lost, |id| model[id].accepted);
+
+    server.shown(Display::Quiet).contains(&news)
+}
+
+#[test]
+fn news_that_cites_a_forgery_is_withdrawn_however_many_forged_ancestors_that_has() {
+    for messages in [3, 8, 100] {
+        let mut model = room();
+        let forgery = forgery_after(&mut model, messages);
+        assert!(!shows_news_that_cites(model, &forgery, &[]), "{messages}");
+    }
+}
+
+#[test]
+fn so_it_is_if_the_forger_has_come_back_and_could_now_send_such_an_event() {
+    let mut model = room();
+    let forgery = forgery_after(&mut model, 3);
+    model.add(member(MALLORY, MALLORY, "join"));
+
+    assert!(!shows_news_that_cites(model, &forgery, &[]));
+}
+
+#[test]
+fn so_it_is_if_the_forgery_is_behind_another_whose_parent_is_invented() {
+    let mut model = room();
+    let [first] = forgery_after(&mut model, 3);
+    let cited = [model[&first].event.auth_events(), std::slice::from_ref(&first)].concat();
+    let cited = Vec::from_iter(cited.into_iter().filter(|id| model[id].event.sender() == MALLORY));
+    let invented = [model.add_after(message(MALLORY, "Never sent"), &[first], &cited)];
+    let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 2}));
+    let second = [model.add_after(levels, &invented, &cited)];
+
+    assert!(!shows_news_that_cites(model, &second, &invented));
+}
