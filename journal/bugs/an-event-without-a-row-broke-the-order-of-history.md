@@ -4,8 +4,8 @@
 
 **The cause.** Rows were moved from child to parent, and that stopped at an event with no row.
 
-**The fix.** The search passes pending events, in both directions: from a late event to a descendant that is awaited, and from an awaited one to the ancestors that have rows.
+**The fix.** A pending event remembers the first place that any of its descendants has, and hands it on to its parents. At first we searched through the pending events instead, which had to stop at 32.
 
 **The test.** `a_late_message_comes_before_a_descendant_beyond_an_event_that_is_never_shown`.
 
-**The cost.** An event that waits, or that has pending children, costs a search of up to 32 pending events in memory. Across more than that which never get rows, the order can still be wrong.
+**The cost.** One place in memory for each pending event, and a look-up for each of its parents. A turn does 2,048 of those, so across a longer chain a row takes several turns to move.

@@ -10,7 +10,6 @@ use std::{
     mem::take,
 };
 
-use ruma::{EventId, OwnedEventId};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Pdu};
 use wade_store::{
@@ -26,8 +25,8 @@ use crate::{Result, cache::ReadCache};
 
 /// Parents that never come would otherwise pile up. Those of the oldest rows are forgotten first.
 const MOST_AWAITED: usize = 1024;
-/// How many pending events a search for the rows beyond them passes. A backlog is placed when it gets rows.
-const MOST_PASSED: usize = 32;
+/// A place is handed on through so many pending events in a turn, for each row that may be moved.
+const PASSED_FOR_EACH_MOVE: usize = 16;
 
 pub(crate) struct HistoryOrder {
     /// Events that have no row yet, each with the place that it must come before.
@@ -35,6 +34,8 @@ pub(crate) struct HistoryOrder {
     /// Events that must come before a place, and have not been looked at. The earliest goes first, so
     /// that an event with several such descendants moves only once.
     unchecked: Saved<BTreeSet<(HistoryIndex, EventHash)>>,
+    /// The parents of pending events that must come before a place. A restart finds them again.
+    behind_pending: BTreeSet<(HistoryIndex, EventHash)>,
     /// The places of the rows that were moved since the last commit.
     uncommitted: BTreeMap<LogIndex, HistoryIndex>,
     earlier: Earlier,
@@ -76,11 +77,12 @@ impl HistoryOrder {
             unchecked.extend(rows.map(|(row, event)| (HistoryIndex::of(row), event)));
         }
         let awaited = Saved::load(cache, "awaited places")?;
-        Ok(Self { awaited, unchecked, uncommitted: BTreeMap::new(), earlier })
+        let (behind_pending, uncommitted) = Default::default();
+        Ok(Self { awaited, unchecked, behind_pending, uncommitted, earlier })
     }
 
     pub(crate) fn has_work(&self) -> bool {
-        !self.unchecked.is_empty()
+        !self.unchecked.is_empty() || !self.behind_pending.is_empty()
     }
 
     /// An import has no rows to move, and the events that it leaves out do not come later.
@@ -90,9 +92,16 @@ impl HistoryOrder {
 
     /// The parents of `child` may lack rows, or come after its `place`.
     pub(crate) fn put_parents_before(&mut self, child: &Pdu, place: HistoryIndex) {
-        let parents = child.prev_events().iter().filter_map(|id| EventHash::of(id));
-        self.unchecked.extend(parents.map(|parent| (place, parent)));
+        self.unchecked.extend(parents_of(child).map(|parent| (place, parent)));
     }
+
+    fn put_behind_pending(&mut self, child: &Pdu, place: HistoryIndex) {
+        self.behind_pending.extend(parents_of(child).map(|parent| (place, parent)));
+    }
+}
+
+fn parents_of(child: &Pdu) -> impl Iterator<Item = EventHash> {
+    child.prev_events().iter().filter_map(|id| EventHash::of(id))
 }
 
 impl Part for HistoryOrder {
@@ -103,23 +112,6 @@ impl Part for HistoryOrder {
         self.earlier.unchecked.save(cache, batch);
         self.uncommitted.clear();
     }
-}
-
-/// `from`, and the first events that steps of `next` lead to.
-fn nearest<I: IntoIterator<Item = OwnedEventId>>(
-    from: &EventId,
-    next: impl Fn(&EventId) -> I,
-) -> Vec<OwnedEventId> {
-    let mut found = vec![from.to_owned()];
-    for nth in 0..MOST_PASSED {
-        let Some(id) = found.get(nth) else { break };
-        for id in next(id).into_iter().take(MOST_PASSED) {
-            if !found.contains(&id) {
-                found.push(id);
-            }
-        }
-    }
-    found
 }
 
 impl Engine {
@@ -138,47 +130,54 @@ impl Engine {
     }
 
     /// `event` is pending, and may never have a row. It links its ancestors with its descendants all the same.
-    pub(crate) fn order_across(&mut self, event: &Pdu) -> Result<()> {
+    pub(crate) fn order_across(&mut self, event: &Pdu) {
         if let Some(before) = self.awaited_before(event) {
-            self.put_ancestors_before(event.hash(), before)?;
+            self.pending.put_before(event.id(), before);
+            self.history_order.put_behind_pending(event, before);
         }
-        Ok(())
     }
 
     /// The first place before which `event` is awaited, or one of its pending descendants.
     fn awaited_before(&self, event: &Pdu) -> Option<HistoryIndex> {
         let awaited = Some(&self.history_order.awaited.0).filter(|it| !it.is_empty())?;
-        let children = |id: &EventId| self.pending.children_of(id).into_iter().map(|it| it.0);
-        let found = nearest(event.id(), children);
-        found.iter().filter_map(|id| awaited.get(&EventHash::of(id)?)).min().copied()
+        let children = self.pending.children_of(event.id());
+        let ids = children.iter().map(|(child, _)| &**child).chain([event.id()]);
+        let places = ids.filter_map(|id| self.pending.get(id)?.before);
+        places.chain(awaited.get(&event.hash()).copied()).min()
     }
 
-    /// For the ancestors of a pending event that are not still on their way.
-    fn put_ancestors_before(&mut self, event: EventHash, before: HistoryIndex) -> Result<()> {
-        let parents = |id: &EventId| {
-            self.pending.get(id).map(|it| it.event.prev_events().to_vec()).unwrap_or_default()
-        };
-        for id in nearest(&event.event_id(), parents).iter().skip(1) {
-            // The others are looked at when they come, and would crowd out those that must be awaited.
-            let is_coming = self.pending.get(id).is_some() || self.pending.missing.contains_key(id);
-            if let Some(hash) = EventHash::of(id)
-                && (!is_coming || self.row_by_hash(hash)?.is_some())
-            {
+    /// Does nothing unless `event` is pending, and was not known to come so early.
+    fn hand_on_to_parents(&mut self, event: EventHash, before: HistoryIndex) {
+        if let Some(event) = self.pending.put_before(&event.event_id(), before) {
+            self.history_order.put_behind_pending(&event, before);
+        }
+    }
+
+    fn pass_pending_events(&mut self, most: usize) -> Result<()> {
+        for _ in 0..most {
+            let Some((before, hash)) = self.history_order.behind_pending.pop_first() else { break };
+            // These are looked at when they come, and would crowd out those that must be awaited.
+            let id = hash.event_id();
+            let is_coming =
+                self.pending.get(&id).is_some() || self.pending.missing.contains_key(&id);
+            if !is_coming || self.row_by_hash(hash)?.is_some() {
                 self.history_order.unchecked.insert((before, hash));
             }
+            self.hand_on_to_parents(hash, before);
         }
         Ok(())
     }
 
     /// Moves up to `most` rows, and leaves the rest to the next turn.
     pub(crate) fn move_rows(&mut self, mut most: usize) -> Result<()> {
+        self.pass_pending_events(PASSED_FOR_EACH_MOVE * most)?;
         while most > 0
-            && self.history_order.has_work()
+            && !self.history_order.unchecked.is_empty()
             && let Some((before, hash)) = self.history_order.unchecked.pop_first()
         {
             let Some(row) = self.row_by_hash(hash)? else {
                 self.history_order.awaited.add(hash, before);
-                self.put_ancestors_before(hash, before)?;
+                self.hand_on_to_parents(hash, before);
                 continue;
             };
             if row.log_index >= before.anchor.max(self.horizon.shown_from)
@@ -243,10 +242,9 @@ impl Engine {
 
     /// `None` for each that has no row.
     fn places_of_parents(&mut self, event: &Pdu) -> Result<Vec<Option<HistoryIndex>>> {
-        let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
         let place =
             |hash| self.row_by_hash(hash)?.map(|it| self.place_of(it.log_index)).transpose();
-        parents.map(place).collect()
+        parents_of(event).map(place).collect()
     }
 
     /// Where `row` is in the order of `/messages`.

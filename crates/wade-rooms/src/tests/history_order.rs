@@ -207,18 +207,9 @@ fn is_in_order_across(links: usize, is_late_last: bool) -> bool {
 
 #[test]
 fn a_late_message_comes_before_a_descendant_beyond_an_event_that_is_never_shown() {
-    for links in [1, 10] {
+    for links in [1, 10, 100, 300] {
         assert!(is_in_order_across(links, true) && is_in_order_across(links, false), "{links}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: many events that are never shown break the order")]
-fn so_it_does_however_many_there_are() {
-    assert!(
-        is_in_order_across(100, true),
-        "known issue: many events that are never shown break the order"
-    );
 }
 
 #[test]

@@ -299,7 +299,6 @@ impl Engine {
                 self.add_or_request_parents(&event, &origin, arrival)?;
                 if self.pending.get(id).is_some() {
                     self.record_unshown(&event);
-                    self.order_across(&event)?;
                     self.record_waiting_restriction(&event)?;
                 }
             }
@@ -313,6 +312,7 @@ impl Engine {
             None => {}
         }
         if self.pending.get(id).is_some() {
+            self.order_across(&copy);
             let (is_stored, missing) = (index.is_some(), self.pending.missing.len());
             tracing::debug!(%id, ?needed_as, is_stored, missing, "an event waits");
         }

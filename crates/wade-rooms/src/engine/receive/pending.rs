@@ -4,7 +4,10 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, EventHash, Pdu, Verified};
-use wade_store::{Batch, rooms::PendingRecord};
+use wade_store::{
+    Batch,
+    rooms::{HistoryIndex, PendingRecord},
+};
 
 use super::{
     holes::Holes,
@@ -63,6 +66,8 @@ pub(crate) struct Waiting {
     pub(crate) needed_as: NeededAs,
     pub(crate) arrival: Arrival,
     pub(super) charge: Charge,
+    /// The first place in [history](crate::engine::history_order) that a descendant is known to have.
+    pub(crate) before: Option<HistoryIndex>,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -242,6 +247,7 @@ impl Pending {
                 needed_as,
                 arrival,
                 charge,
+                before: None,
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
@@ -480,6 +486,17 @@ impl Pending {
             self.children_of(id).iter().for_each(|(child, _)| self.wake_unless_held_up(child));
         }
         is_news
+    }
+
+    /// Gives the event if that is news.
+    pub(crate) fn put_before(
+        &mut self,
+        id: &EventId,
+        place: HistoryIndex,
+    ) -> Option<std::sync::Arc<Verified>> {
+        let waiting = self.events.get_mut(id).filter(|it| it.before.is_none_or(|it| place < it))?;
+        waiting.before = Some(place);
+        Some(waiting.event.clone())
     }
 
     /// Says whether that is news.
