@@ -42,7 +42,7 @@ use self::{
         current_state::CurrentState,
         early_messages::EarlyMessages,
         filled_gaps::FilledGaps,
-        heads::RoomHeads,
+        heads::{Bound, RoomHeads},
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
         outsiders::Outsiders,
@@ -277,9 +277,9 @@ impl Engine {
 
     /// Whether there is more to do without any new input.
     pub(crate) fn has_work(&self) -> bool {
-        let may_resume = self.pending.has_deferred() && self.heads.vacancies() > 0;
+        let may_resume = |it| self.pending.has_deferred(it) && self.heads.room_below(it) > 0;
         self.pending.ready() > 0
-            || may_resume
+            || Bound::BOTH.into_iter().any(may_resume)
             || self.payer_to_resume().is_some()
             || self.reauth.has_work()
             || !self.redacted_levels.is_empty()

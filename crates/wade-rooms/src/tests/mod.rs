@@ -9,6 +9,7 @@ mod backdated;
 mod backfill_auth;
 mod cases;
 mod copy;
+mod crowds;
 mod disclosure;
 mod disowned_auth;
 mod display;

@@ -37,6 +37,17 @@ const CROWD: usize = 128;
 /// With this many, no more heads of any kind are taken in unasked.
 const MAX_HEADS: usize = 1024;
 
+/// Which of the two an event waits for the heads to fall below.
+#[derive(Clone, Copy)]
+pub(crate) enum Bound {
+    Crowd,
+    MaxHeads,
+}
+
+impl Bound {
+    pub(crate) const BOTH: [Self; 2] = [Self::Crowd, Self::MaxHeads];
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Heads {
     states: BTreeMap<EventIndex, (State, Provenance)>,
@@ -187,7 +198,15 @@ impl Heads {
 
     /// How many more there may be before they are a crowd.
     pub(crate) fn vacancies(&self) -> usize {
-        CROWD.saturating_sub(self.states.len())
+        self.room_below(Bound::Crowd)
+    }
+
+    pub(crate) fn room_below(&self, bound: Bound) -> usize {
+        let most = match bound {
+            Bound::Crowd => CROWD,
+            Bound::MaxHeads => MAX_HEADS,
+        };
+        most.saturating_sub(self.states.len())
     }
 
     pub(crate) fn is_full(&self) -> bool {

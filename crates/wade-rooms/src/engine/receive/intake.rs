@@ -8,6 +8,7 @@ use wade_store::rooms::{EventMeta, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
+    heads::Bound,
     merge_queue::{Payer, Waiter},
     pending::{KeySearch, Waiting},
     quotas::{MISSING_WEIGHT, weight},
@@ -255,7 +256,9 @@ impl Engine {
     /// stall, so it stops when time is up, but not before it has done enough that senders, who wait
     /// for the turn's end, cannot outrun us.
     pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
-        self.pending.resume_deferred(self.heads.vacancies());
+        for bound in Bound::BOTH {
+            self.pending.resume_deferred(bound, self.heads.room_below(bound));
+        }
         let mut owed = 0..(STEPS_FOR_EACH_READY * self.pending.ready()).min(MOST_OWED_STEPS);
         while owed.next().is_some() || has_time() {
             if let Some(id) = self.pending.next_ready() {
@@ -398,8 +401,10 @@ impl Engine {
             || self.awaits_a_verdict(event.index)
             || self.pending.is_cited(event.id())
             || self.is_bridged(event.hash());
-        if meta.supplied_state.is_none() && self.would_crowd_the_heads(event)? {
-            self.pending.defer(event.id());
+        if meta.supplied_state.is_none()
+            && let Some(bound) = self.bound_on_heads_for(event)?
+        {
+            self.pending.defer(event.id(), bound);
             if self.lacks_only_state(event)? {
                 self.wait_for_state(event);
             }
@@ -491,21 +496,21 @@ impl Engine {
             && event.target().is_none_or(|user| user.server_name() != us)
     }
 
-    /// Whether `event` must wait until something cites it, or until the heads are fewer.
+    /// `Some` if `event` must wait until something cites it, or until the heads are fewer than that.
     ///
     /// A banned user can make new heads on old parents for ever, and no plain peer merges them
     /// away. So in a crowd, an event that the current state would hide is not taken in. And since
     /// resolving the heads takes memory in proportion to the square of their number, there is a
     /// limit even for valid events.
-    fn would_crowd_the_heads(&mut self, event: &Event) -> Result<bool> {
+    fn bound_on_heads_for(&mut self, event: &Event) -> Result<Option<Bound>> {
         if self.heads.vacancies() > 0 || self.pending.is_needed(event.id()) {
-            return Ok(false);
+            return Ok(None);
         }
         let (mode, current) = (self.mode(), self.current.state());
         if mode == AuthMode::Full && self.check_at(mode, event, &event.auth, current)?.is_err() {
-            return Ok(true);
+            return Ok(Some(Bound::Crowd));
         }
-        Ok(self.heads.is_full() && self.would_add_a_head(event)?)
+        Ok((self.heads.is_full() && self.would_add_a_head(event)?).then_some(Bound::MaxHeads))
     }
 
     /// Whether all the parents of `event` are in the graph, and none of them is a head.

@@ -10,6 +10,7 @@ use wade_store::{
 };
 
 use super::{
+    heads::Bound,
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
@@ -26,8 +27,8 @@ pub(crate) struct Pending {
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
     ready: VecDeque<OwnedEventId>,
-    /// Those that wait for the heads to be fewer.
-    deferred: BTreeSet<OwnedEventId>,
+    /// Those that wait for the heads to be fewer, by [`Bound`].
+    deferred: [BTreeSet<OwnedEventId>; 2],
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
@@ -285,7 +286,7 @@ impl Pending {
         let Some(mut waiting) = self.events.remove(id) else { return };
         self.quotas.release(&mut waiting.charge);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
-        self.deferred.remove(id);
+        self.deferred.iter_mut().for_each(|deferred| _ = deferred.remove(id));
         self.stop_waiting(&waiting.event);
     }
 
@@ -572,17 +573,17 @@ impl Pending {
         overdue.collect()
     }
 
-    pub(crate) fn defer(&mut self, id: &EventId) {
-        self.deferred.insert(id.to_owned());
+    pub(crate) fn defer(&mut self, id: &EventId, bound: Bound) {
+        self.deferred[bound as usize].insert(id.to_owned());
     }
 
-    pub(crate) fn has_deferred(&self) -> bool {
-        !self.deferred.is_empty()
+    pub(crate) fn has_deferred(&self, bound: Bound) -> bool {
+        !self.deferred[bound as usize].is_empty()
     }
 
-    pub(crate) fn resume_deferred(&mut self, at_most: usize) {
+    pub(crate) fn resume_deferred(&mut self, bound: Bound, at_most: usize) {
         for _ in 0..at_most {
-            let Some(id) = self.deferred.pop_first() else { break };
+            let Some(id) = self.deferred[bound as usize].pop_first() else { break };
             self.look_again(&id);
         }
     }
