@@ -116,7 +116,8 @@ impl PeerClient {
         }
     }
 
-    /// For a resident's state. Members are too many, and lose no more than their names.
+    /// For a resident's state, even what it has sent itself, since the other servers may have that
+    /// whole. Members are too many, and lose no more than their names.
     pub async fn recover_settings(self) {
         let redacted = |view: &View| -> Result<_> {
             let mut found = Vec::new();
@@ -129,9 +130,7 @@ impl PeerClient {
             Ok(found)
         };
         for event in usable(self.room.read(redacted).await).unwrap_or_default() {
-            if self.is_third_party_to(event.sender().server_name()) {
-                self.note_redacted_copy(event.hash()).await;
-            }
+            self.note_redacted_copy(event.hash()).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! A change of the power levels gets the same verdict on a server that has the earlier ones only redacted.
 
+use ruma::OwnedEventId;
 use serde_json::{Value, json};
 use wade_graph::RoomVersion;
 use wade_store::{Sqlite, Store};
@@ -19,7 +20,6 @@ pub(super) fn change_counts(
     change_counts_after(FOUNDER, json!({}), version, fields, is_redacted)
 }
 
-/// Before both, the founder has set the `original` fields.
 fn change_counts_after(
     first_sender: &str,
     original: Value,
@@ -27,6 +27,22 @@ fn change_counts_after(
     fields: [Value; 2],
     is_redacted: [bool; 2],
 ) -> bool {
+    let (server, model, [_, change]) = given(first_sender, original, version, fields, is_redacted);
+    counts(&server, &model, &change)
+}
+
+fn counts(server: &Server, model: &Model, change: &OwnedEventId) -> bool {
+    server.whole(model, server.engine.status().state.known()).values().any(|id| id == change)
+}
+
+/// Before both, the founder has set the `original` fields.
+fn given(
+    first_sender: &str,
+    original: Value,
+    version: RoomVersion,
+    fields: [Value; 2],
+    is_redacted: [bool; 2],
+) -> (Server, Model, [OwnedEventId; 2]) {
     let mut model = Model::new(version, 1);
     model.add(member(MALLORY, MALLORY, "join"));
     let [earlier, change] = fields;
@@ -51,8 +67,21 @@ fn change_counts_after(
     for (id, is_redacted) in both.iter().zip(is_redacted) {
         if is_redacted { server.push_redacted(&model, id) } else { server.push(&model, id) }
     }
+    (server, model, both)
+}
 
-    server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == both[1])
+#[test]
+fn a_change_that_was_rejected_for_a_redacted_copy_counts_once_the_intact_one_has_come() {
+    let fields = [json!({"invite": 100, "note": "Old"}), json!({"invite": 100, "note": "New"})];
+    for (redacted, is_redacted) in [(0, [true, false]), (1, [false, true])] {
+        let (mut server, model, both) =
+            given(FOUNDER, json!({}), RoomVersion::V10, fields.clone(), is_redacted);
+        assert!(!counts(&server, &model, &both[1]));
+
+        server.store_outliers(&model, [both[redacted].clone()]);
+
+        assert!(counts(&server, &model, &both[1]));
+    }
 }
 
 #[test]

@@ -169,6 +169,40 @@ async fn a_resident_cannot_leave_a_newcomer_with_a_setting_redacted() {
     eventually("the topic is there", async || (topic().await == "Soldering").then_some(())).await;
 }
 
+/// Without `invite`, a moderator's next change would seem to set that above their own level.
+#[tokio::test]
+async fn nor_with_power_levels_that_it_has_sent_itself() {
+    let world = World::new();
+    let ((resident, gate), other, newcomer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let (ada, cleo, bob) =
+        tokio::join!(resident.user("ada"), other.user("cleo"), newcomer.user("bob"));
+    let room = ada.create_room(json!({ "preset": "public_chat", "room_version": "10" })).await;
+    cleo.join(&room, resident.name()).await;
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["invite"] = 100.into();
+    ada.set_state(&room, "m.room.power_levels", levels).await;
+    for _ in 0..30 {
+        ada.say(&room, "Time passes").await;
+    }
+    converge(&cleo, &ada, &room).await;
+    for route in ["/send_join/", "/state/", "/event_auth/", "/backfill/", "/v1/event/"] {
+        gate.falsify(route, |answer| {
+            let lists = answer.as_object_mut().into_iter().flat_map(|it| it.values_mut());
+            for event in lists.filter_map(Value::as_array_mut).flatten() {
+                if event["content"]["invite"] == 100 {
+                    event["content"].as_object_mut().unwrap().remove("invite");
+                }
+            }
+        });
+    }
+
+    bob.join(&room, resident.name()).await;
+
+    let invite = async || bob.content(&room, "m.room.power_levels").await.body["invite"].take();
+    eventually("the levels are whole", async || (invite().await == 100).then_some(())).await;
+}
+
 /// In a large room a plain resident is asked for the events beside the join by the hundred.
 #[tokio::test]
 async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_redacted_it() {
