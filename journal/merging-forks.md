@@ -57,6 +57,14 @@ replayed the old join rule. The lab's usual room has no such past, so it took a 
 six minutes, a server goes back from its tips and its heads together. If it holds all the events down to where they meet, it knows that the tip is
 no ancestor of its join, and merges it on nobody's word.
 
+## What no rule can tell
+
+Suppose that nobody names a shallow event as a head, and that we lack some event between its depth and our join. Then two histories fit all that we hold. In one the
+missing event descends from it. Its change has since been replaced, or has lost a resolution, and to count it would resolve the room with its own past. In the other it is a head, and
+must count. The right states differ and what we hold does not, so every rule is wrong in one of the two. Not even an empty slot decides, since a change that loses a resolution leaves one.
+
+A server that lacks that event does not have the same events as one that can tell. We leave the branch out, since otherwise any member could have the room reset by replaying an old event.
+
 ## Whether it still stands
 
 Yes. A silent room in which no Wade server with full state may send is not merged until somebody speaks. Each such server

@@ -51,9 +51,23 @@ no other. That made 7 of 6,000 honest histories in the model end in disagreement
 ## Whether it still stands
 
 Yes, with one defect. If two servers put each other out during a partition, and no third that is in both states counts both sides, each sets the other's events aside for good.
-`servers_agree_after_each_has_put_the_other_out_during_a_partition` shows it. No rule can mend that and keep outsiders out, since each of the two is given just the events
-that an attacker would give it.
+`servers_agree_after_each_has_put_the_other_out_during_a_partition` shows it.
 
 We tried letting the lower user give way: a server was not outside if it had a moderator who had neither left nor been removed, and was not below whoever set the join rule. The two servers then agreed.
 But anybody whom the levels merely name could enter a closed room by old parents, and an upgrade copies the levels with every name in them. A banned user could reset the state too, if their server had such a name.
 Both are now among the attacks in `tests/outsiders/attacks.rs`. That was worse than the defect, so we took it out.
+
+### Why no rule mends that
+
+In that story Bob closes the room. Ada, whom the power levels name above him, joins through a resident that then dies, and bans him. On real servers each then holds the closing, the join and the ban,
+so this does break `converge`. Take three worlds.
+
+1. Both are honest, and a partition heals.
+2. Bob is honest. Ada has never been in the room, and learns of the closing. She signs the join and the ban on older parents, with older times, and sends them when the partition would have healed.
+3. Ada is honest. Bob has been banned, and then signs the closing in the same way.
+
+A join needs no resident's signature, a time is a claim, and a partition can last any time. So a liar can run an honest server on its side of the first world, and send just what that would. Then Bob's server
+has the same input in the first two worlds, with every answer that it might ask for, and Ada's has the same in the first and the third. No other server answers in any of them.
+
+If an outsider cannot change the state, then in the second world Bob stays joined, and in the third he stays banned. The second is among the attacks in the tests. So in the first he is joined on his server and banned on hers. That holds for any
+rule and any extension of the protocol, and it does not help if one of them leaves, since a liar could then make an honest user leave. Only a third server can break the tie, and it does when it builds on one side.

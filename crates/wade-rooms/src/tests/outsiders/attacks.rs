@@ -244,6 +244,12 @@ pub(super) const ATTACKS: &[Attack] = &[
         s.then([join(CAROL), rule(BOB, "invite")]);
         s.fork(&[&old], [join(OUT)]);
     }),
+    ("an admin who is only named in the levels joins and bans the closer", |s| {
+        s.levels(json!({OUT: 75, BOB: 50}));
+        let old = s.then([join(BOB)]);
+        s.then([rule(BOB, "invite")]);
+        s.fork(&[&old], [join(OUT), ban(OUT, BOB)]);
+    }),
     ("a banned user speaks whose server has a moderator who never joined", |s| {
         s.levels(json!({"@spare:rogue": 50, BOB: 50}));
         let old = s.then([join(BOB), join(MAL)]);

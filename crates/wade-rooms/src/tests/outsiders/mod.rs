@@ -150,6 +150,7 @@ fn nor_through_a_server_that_lags_behind_if_it_catches_up_before_it_speaks() {
         "a moderator who has left bans and leaves again",
         "a banned user would put out the banner",
         "a departed admin writes a second history",
+        "an admin who is only named in the levels joins and bans the closer",
     ];
     assert_withstood_except(&by_a_member, |story| {
         let (mut server, model) = (adas(story), &story.model);
