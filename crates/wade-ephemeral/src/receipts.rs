@@ -1,5 +1,7 @@
 //! Read receipts: public or private, and for a whole room or one thread.
 
+mod unconfirmed;
+
 use std::collections::BTreeMap;
 
 use ruma::{
@@ -10,10 +12,12 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{json, value::RawValue};
 use wade_edus::EduHandlers;
+use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
 use wade_store::{Batch, Store, receipts::Receipt};
 
+use self::unconfirmed::Unconfirmed;
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
@@ -30,6 +34,7 @@ const MAX_BYTES: usize = 64 << 10;
 pub struct Receipts {
     store: Store,
     sharing: Sharing,
+    unconfirmed: Unconfirmed,
 }
 
 /// One receipt of an EDU: its user, the event that it names, and the rest.
@@ -47,7 +52,8 @@ struct ReceiptData {
 
 impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
-        let receipts = Self { store, sharing };
+        let unconfirmed = Unconfirmed::start(store.clone(), sharing.all_rooms());
+        let receipts = Self { store, sharing, unconfirmed };
         let receiver = receipts.clone();
         handlers.register_raw(EDU_TYPE, move |origin, content| {
             let claimed = receiver.claimed_in(&origin, content)?;
@@ -123,9 +129,18 @@ impl Receipts {
             let Some(room) = self.sharing.room(&room) else { continue };
             while !claimed.is_empty() {
                 let some = claimed.split_off(claimed.len().saturating_sub(PER_COMMIT));
-                let batch = room.read(move |view| checked(view, some)).await?;
+                let unconfirmed = self.unconfirmed.clone();
+                let check = move |view: &View| -> Result<_> {
+                    let (mut batch, omitted) = checked(view, some)?;
+                    unconfirmed.admit(view, &omitted, &mut batch)?;
+                    Ok((batch, !omitted.is_empty()))
+                };
+                let (batch, has_omitted) = room.read(check).await?;
                 if !batch.is_empty() {
                     self.store.commit(batch).await?;
+                }
+                if has_omitted {
+                    self.unconfirmed.watch(room.clone());
                 }
             }
             // It may have lost its ban with a disk, and this is all that a reader shows.
@@ -144,12 +159,18 @@ fn parse(origin: &ServerName, user: &str, json: &str) -> Option<Claimed> {
 }
 
 /// Saves those whose users are in the room. The event need not be here: a receipt may overtake it.
-fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<Batch> {
-    let mut batch = Batch::default();
+/// Also gives those of the users whom a partial state omits.
+fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<(Batch, Vec<OwnedUserId>)> {
+    let (mut batch, mut omitted) = (Batch::default(), Vec::new());
     for (user_id, event_id, data) in claimed {
         let Ok(thread) = thread_name(&data.thread) else { continue };
         if !is_remote_member(view, &user_id)? {
             continue;
+        } else if matches!(
+            view.lookup(view.status().state, Slot::member(&user_id))?,
+            Lookup::Unknown
+        ) {
+            omitted.push(user_id.clone());
         }
         let receipt = Receipt {
             room_id: view.id().to_owned(),
@@ -165,7 +186,7 @@ fn checked(view: &View, claimed: Vec<Claimed>) -> wade_rooms::Result<Batch> {
         };
         batch.set_receipt(&receipt, MAX_REMOTE_THREADS);
     }
-    Ok(batch)
+    Ok((batch, omitted))
 }
 
 fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {

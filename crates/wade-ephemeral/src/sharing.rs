@@ -27,6 +27,10 @@ impl Sharing {
         self.rooms.get(id)
     }
 
+    pub(crate) fn all_rooms(&self) -> Vec<Room> {
+        self.rooms.all()
+    }
+
     /// The room, if one of our users is in it.
     pub(crate) async fn joined_room(&self, id: &RoomId, user: &UserId) -> Result<Room> {
         let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());

@@ -47,6 +47,11 @@ impl Store {
         Ok(self.rows(sql, params![user, room])?.into_iter().map(receipt).collect())
     }
 
+    pub fn users_with_public_receipts(&self, room: &RoomId) -> Result<Vec<OwnedUserId>> {
+        let sql = "SELECT DISTINCT user_id FROM receipts WHERE room_id = ?1 AND is_private = 0";
+        Ok(self.rows(sql, params![room])?.into_iter().map(|(user,)| user).collect())
+    }
+
     /// For each room, the oldest `limit` public receipts that came after `since`, and the others of
     /// the last one's commit. Also gives the earliest position after which a room may have more.
     pub fn page_of_public_receipts<'r>(
@@ -73,6 +78,10 @@ impl Store {
 }
 
 impl Batch {
+    pub fn remove_receipts(&mut self, user: &UserId, room: &RoomId) {
+        self.push("DELETE FROM receipts WHERE user_id = ?1 AND room_id = ?2", params![user, room]);
+    }
+
     /// A receipt never moves backwards. The user keeps those of at most `max_threads` threads in
     /// the room, and loses the oldest.
     pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: u32) {

@@ -10,7 +10,7 @@ use ruma::{
 };
 use serde_json::{Value, json};
 
-use crate::harness::{Puppet, Server, User, World, content};
+use crate::harness::{Answer, Puppet, Server, User, World, content};
 
 /// Ada's room on the hub, which Bob has joined from another server.
 struct Scene {
@@ -45,9 +45,13 @@ pub(crate) fn ephemeral<'s>(sync: &'s Value, room: &str, event_type: &str) -> &'
 }
 
 async fn send_edu(from: &Puppet, to: &Server, edu_type: &str, content: Value) {
+    offer_edu(from, to, edu_type, &content).await.ok();
+}
+
+async fn offer_edu(from: &Puppet, to: &Server, edu_type: &str, content: &Value) -> Answer {
     let (origin, now) = (from.identity.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
     let mut request = send::Request::new(TransactionId::new(), origin, now);
     let edu = json!({ "edu_type": edu_type, "content": content });
     request.edus = vec![Raw::from_json_string(edu.to_string()).unwrap()];
-    from.ask(to.name(), request).await.ok();
+    from.ask(to.name(), request).await
 }

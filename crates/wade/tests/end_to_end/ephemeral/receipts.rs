@@ -1,11 +1,46 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use wade_limits::members::UNCONFIRMED_READERS;
 
-use super::{Scene, ephemeral, send_edu};
-use crate::harness::{Puppet, World, content};
+use super::{Scene, ephemeral, offer_edu, send_edu};
+use crate::harness::{Gate, Puppet, Server, User, World, content, eventually};
 
 const PER_SYNC: usize = wade_limits::reading::RECEIPTS_PER_ROOM as usize;
+
+/// Ada has joined a room and spoken. Her server's state is partial, and omits the peer's user.
+struct Partial {
+    home: Server,
+    _hub: Server,
+    gate: Gate,
+    peer: Puppet,
+    ada: User,
+    room: String,
+    said: String,
+    _world: World,
+}
+
+impl Partial {
+    async fn new() -> Self {
+        let world = World::new();
+        let (home, (hub, gate), peer) =
+            tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
+        let (ada, room) =
+            (home.user("ada").await, hub.user("bob").await.create_public_room().await);
+        peer.join(&room, hub.name()).await;
+        gate.hold("/state_ids/");
+        ada.join(&room, hub.name()).await;
+        let said = ada.say(&room, "Hello").await;
+        Self { home, _hub: hub, gate, peer, ada, room, said, _world: world }
+    }
+
+    /// The content of an EDU in which these users of the peer have read Ada's message.
+    fn read_by(&self, names: impl IntoIterator<Item = String>) -> Value {
+        let receipt = json!({ "event_ids": [self.said], "data": { "ts": 1 } });
+        let entry = |name| (format!("@{name}:{}", self.peer.name()), receipt.clone());
+        json!({ &self.room: { "m.read": Value::from_iter(names.into_iter().map(entry)) } })
+    }
+}
 
 #[tokio::test]
 async fn public_receipts_cross_servers_and_private_ones_reach_only_their_user() {
@@ -87,14 +122,7 @@ async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
 /// a new one, and one with sliding sync. The room has partial state, in which any user of a member may
 /// have one.
 async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
-    let world = World::new();
-    let (home, (hub, gate), peer) =
-        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
-    let (ada, room) = (home.user("ada").await, hub.user("bob").await.create_public_room().await);
-    peer.join(&room, hub.name()).await;
-    gate.hold("/state_ids/");
-    ada.join(&room, hub.name()).await;
-    let said = ada.say(&room, "Hello").await;
+    let Partial { home, peer, ada, room, said, .. } = &Partial::new().await;
     let since = ada.sync(None).await["next_batch"].as_str().unwrap().to_owned();
 
     let receipt = json!({ "event_ids": [said], "data": { "ts": 1 } });
@@ -102,7 +130,7 @@ async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
         (0..count).map(|number| (format!("@reader{number}:{}", peer.name()), receipt.clone()));
     let mut read = Value::from_iter(read);
     read[peer.user().as_str()] = "malformed".into();
-    send_edu(&peer, &home, "m.receipt", json!({ &room: { "m.read": read } })).await;
+    send_edu(peer, home, "m.receipt", json!({ room: { "m.read": read } })).await;
 
     let readers = |content: &Value| {
         let read = content[&said]["m.read"].as_object();
@@ -113,7 +141,7 @@ async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
     for (shown, mut since) in shown.iter_mut().zip([Some(since), None]) {
         for _ in 0..syncs {
             let sync = ada.sync(since.as_deref()).await;
-            shown.extend(readers(ephemeral(&sync, &room, "m.receipt")));
+            shown.extend(readers(ephemeral(&sync, room, "m.receipt")));
             since = sync["next_batch"].as_str().map(String::from);
             ada.get(&format!(
                 "/rooms/{room}/messages?dir=b&limit=1&from={}",
@@ -125,7 +153,7 @@ async fn receipts_shown_of(count: usize, syncs: usize) -> [usize; 3] {
     }
     let mut query = String::new();
     for _ in 0..syncs {
-        let body = json!({ "room_subscriptions": { &room: {} }, "extensions": { "receipts": { "enabled": true } } });
+        let body = json!({ "room_subscriptions": { room: {} }, "extensions": { "receipts": { "enabled": true } } });
         let path = format!("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync{query}");
         let sync = ada.post(&path, body).await.ok();
         shown[2].extend(readers(&sync["extensions"]["receipts"]["rooms"][&room]["content"]));
@@ -145,22 +173,39 @@ async fn a_client_is_given_any_number_of_receipts() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: receipts of invented users outlast the partial state")]
 async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
-    let world = World::new();
-    let (home, (hub, gate), peer) =
-        tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
-    let (ada, room) = (home.user("ada").await, hub.user("bob").await.create_public_room().await);
-    peer.join(&room, hub.name()).await;
-    gate.hold("/state_ids/");
-    ada.join(&room, hub.name()).await;
-    let receipt = json!({ "event_ids": [ada.say(&room, "Hello").await], "data": { "ts": 1 } });
-    let read = json!({ format!("@invented:{}", peer.name()): receipt });
-    send_edu(&peer, &home, "m.receipt", json!({ &room: { "m.read": read } })).await;
+    for restarts in [false, true] {
+        let mut scene = Partial::new().await;
+        let read = scene.read_by(["invented", "puppet"].map(String::from));
+        send_edu(&scene.peer, &scene.home, "m.receipt", read).await;
+        if restarts {
+            scene.home.kill();
+            scene.home.start().await;
+        }
+        let Partial { ada, room, gate, .. } = &scene;
+        let is_shown = async |user| {
+            ephemeral(&ada.sync(None).await, room, "m.receipt").to_string().contains(user)
+        };
+        assert!(is_shown("@invented:").await);
 
-    gate.release();
-    ada.state(&room).await;
+        gate.release();
+        ada.state(room).await;
 
-    let is_shown = ada.sync(None).await.to_string().contains("@invented:");
-    assert!(!is_shown, "known issue: receipts of invented users outlast the partial state");
+        let is_gone = async || (!is_shown("@invented:").await).then_some(());
+        eventually("the invented user's receipt is gone", is_gone).await;
+        assert!(is_shown("@puppet:").await);
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_invents_too_many_readers_is_refused_until_the_state_is_full() {
+    let scene = Partial::new().await;
+    let read = scene.read_by((0..=UNCONFIRMED_READERS).map(|number| number.to_string()));
+    let send = async || offer_edu(&scene.peer, &scene.home, "m.receipt", &read).await.status;
+
+    assert_eq!(send().await, 429);
+
+    scene.gate.release();
+    scene.ada.state(&scene.room).await;
+    assert_eq!(send().await, 200);
 }
