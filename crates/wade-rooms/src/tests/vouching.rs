@@ -12,6 +12,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
+use crate::Display;
 
 const EVE: &str = "@eve:outside";
 
@@ -359,21 +360,40 @@ fn it_does_so_through_an_event_that_is_rejected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a banned user's change of name stays in the timeline")]
 fn a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn() {
+    for is_banned in [true, false] {
+        let mut model = room();
+        let fork = model.heads();
+        is_banned.then(|| ban(&mut model));
+        let Story { mut server, side, .. } =
+            joined_later(&mut model, &[member(MALLORY, MALLORY, "join")], &fork);
+        server.push(&model, &side[0]);
+        server.fetch_all(&model);
+        assert!(!server.shown(Display::Live).contains(&side[0]));
+        server.supply_state(&model, &side[0]);
+
+        server.resync(&model);
+
+        assert_eq!(count_shown(&server, &side), usize::from(!is_banned));
+    }
+}
+
+/// It would have to come back if the ban then lost in resolution, which no client takes well.
+#[test]
+#[should_panic(expected = "known issue: a banned user's news stays in the timeline")]
+fn so_is_what_she_dates_after_our_join() {
     let mut model = room();
     let fork = model.heads();
     ban(&mut model);
-    let Story { mut server, side, .. } =
-        joined_later(&mut model, &[member(MALLORY, MALLORY, "join")], &fork);
-    server.push(&model, &side[0]);
+    let Story { mut server, .. } = joined_later(&mut model, &[], &fork);
+    let news = chain(&mut model, &fork, spam(0..1));
+    server.push(&model, &news[0]);
     server.fetch_all(&model);
-    server.supply_state(&model, &side[0]);
 
     server.resync(&model);
 
-    let shown = count_shown(&server, &side);
-    assert_eq!(shown, 0, "known issue: a banned user's change of name stays in the timeline");
+    let shown = count_shown(&server, &news);
+    assert_eq!(shown, 0, "known issue: a banned user's news stays in the timeline");
 }
 
 #[test]

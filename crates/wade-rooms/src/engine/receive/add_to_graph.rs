@@ -197,7 +197,10 @@ impl Engine {
         {
             return Ok(Display::Hidden);
         }
-        let is_history = self.log.join_boundary().is_after(event) && arrival == Arrival::Fetched;
+        // A client takes a change of state in its timeline for state, and this one may prove to be backdated.
+        let is_doubtful = event.state_key().is_some() && self.join.is_partial();
+        let is_history = self.log.join_boundary().is_after(event)
+            && (arrival == Arrival::Fetched || is_doubtful);
         // Our own join is always shown, even if it is shallower than the user's earlier events.
         let is_late = is_history
             || self.heads.behind().contains(&event.hash())

@@ -1,0 +1,16 @@
+# A banned user's change of name stayed in the timeline
+
+**How it showed.** A user was banned before our join. While our state was partial, their server pushed a change of name on parents from before the ban. It never counted, but clients had it in their timelines, and took it for state.
+
+**The cause.** An old event that was pushed went into the sync timeline, and a change of state that had been there [was never held back](../which-old-events-are-history.md#what-failed).
+
+**The fix.** Under partial state, a change of state that is both shallower and older than our join is history, whether it was pushed or fetched. It goes to `/messages` and not into the timeline, and the usual rule holds it back.
+
+**The test.** `a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn`.
+
+**The cost.** An honest change that crossed our join reaches a running client as state, and not in its timeline.
+
+## What is left
+
+An event that is dated after our join is news, and stays (`so_is_what_she_dates_after_our_join`), as on Synapse. To keep all such news out of the timeline would hide the messages that cross our join, which a newcomer must see at once.
+To withdraw it at full state has not been built: it would have to come back whenever the ban loses in resolution.
