@@ -62,6 +62,11 @@ fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
     server.view().find_copy_for(to.try_into().unwrap(), id).unwrap().is_some()
 }
 
+fn is_ever_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
+    let to = to.try_into().unwrap();
+    server.views_now_and_later().iter().any(|view| view.find_copy_for(to, id).unwrap().is_some())
+}
+
 #[test]
 fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
     for is_listed_by_a_witness in [false, true] {
@@ -78,9 +83,9 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
         server.restart();
 
         assert!(server.serves("rogue", &secret));
-        assert!(!is_given(&server, "later", &secret));
+        assert!(!is_ever_given(&server, "later", &secret));
         server.resync(&model);
-        assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
+        assert!(is_given(&server, "later", &secret) && !server.ever_serves("later", &secret));
     }
 }
 
@@ -99,14 +104,14 @@ fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
         let view = server.view();
         let news = view.news(view.find(&secret).unwrap().unwrap()).unwrap();
         assert!(view.news_for(server_name!("rogue"), &news).unwrap().is_none());
-        assert!(!server.serves("rogue", &secret) && server.serves("rogue", &ban));
+        assert!(!server.ever_serves("rogue", &secret) && server.serves("rogue", &ban));
         assert!(server.serves("hub", &secret));
         let beside =
             model.add_after(message(FOUNDER, "Beside"), &[model.order[start - 1].clone()], &[]);
         server.push(&model, &beside);
-        assert!(!server.serves("rogue", &beside));
+        assert!(!server.ever_serves("rogue", &beside));
         server.resync(&model);
-        assert!(!server.serves("rogue", &secret));
+        assert!(!server.ever_serves("rogue", &secret));
     }
 }
 
@@ -120,7 +125,17 @@ pub(super) fn show_early(server: &mut Server, first: &OwnedEventId, last: &Owned
 
 /// Whether `to` would get the content of `id` by a push, and by gossip.
 pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    let (view, to) = (server.view(), to.try_into().unwrap());
+    is_sent_by(&server.view(), to, id)
+}
+
+/// The same, now or after the wait for its state.
+pub(super) fn is_ever_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
+    let [now, later] = server.views_now_and_later().map(|view| is_sent_by(&view, to, id));
+    [now[0] || later[0], now[1] || later[1]]
+}
+
+fn is_sent_by(view: &crate::View, to: &str, id: &OwnedEventId) -> [bool; 2] {
+    let to = to.try_into().unwrap();
     let pushed = view.news(view.find(id).unwrap().unwrap()).unwrap();
     let end = view.status().log_end;
     let gossiped = view.to_pass_on(LogIndex::start_of(1)..end, |it| it.id() == id).unwrap();
@@ -176,7 +191,7 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     model.add(member(FOUNDER, MALLORY, "ban"));
     follow(&mut server, &model, start);
     let said = ada_says(&mut model, &mut server);
-    assert!(!is_given(&server, "rogue", &said));
+    assert!(!is_ever_given(&server, "rogue", &said));
 
     server.resync(&model);
 
@@ -198,12 +213,12 @@ fn a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full() {
     let beside = ada_says(&mut model, &mut server);
     server.fetch_all(&model);
     let after = server.send(&mut model, message(ADA, "He has gone")).unwrap();
-    assert_eq!(is_sent(&server, "rogue", &beside), [false; 2]);
+    assert_eq!(is_ever_sent(&server, "rogue", &beside), [false; 2]);
     let partial = server.engine.status().state;
 
     server.resync(&model);
 
-    assert!(server.serves("rogue", &beside) && !server.serves("rogue", &after));
+    assert!(server.serves("rogue", &beside) && !server.ever_serves("rogue", &after));
     let (view, rogue) = (server.view(), owned_server_name!("rogue"));
     assert_eq!(view.wrongly_taken_for_out(partial).unwrap(), std::slice::from_ref(&rogue));
     let news = |id| view.news(view.find(id).unwrap().unwrap()).unwrap();
@@ -231,7 +246,9 @@ fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
         let list = [owned_server_name!("rogue"), owned_server_name!("accomplice")];
         server.engine.add_listed_servers(server_name!("rogue"), &list).unwrap();
 
-        assert!(!is_given(&server, "rogue", &said) && !is_given(&server, "accomplice", &said));
+        assert!(
+            !is_ever_given(&server, "rogue", &said) && !is_ever_given(&server, "accomplice", &said)
+        );
     }
 }
 
@@ -273,7 +290,7 @@ fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
     server.push(&model, &said);
     server.push(&model, &set);
 
-    assert!(!is_given(&server, "rogue", &said));
+    assert!(!is_ever_given(&server, "rogue", &said));
     assert!(server.serves("rogue", &set));
     server.resync(&model);
     assert!(server.serves("rogue", &said));

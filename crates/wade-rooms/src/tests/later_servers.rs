@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_sent, partial_room, show_early},
+    disclosure::{ada_says, is_ever_sent, is_sent, partial_room, show_early},
     history_states::visibility,
     latecomers::{ADA, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
@@ -88,7 +88,7 @@ fn under_partial_state_a_message_from_below_our_join_is_not_given_to_a_later_ser
 
     server.push(&model, &secret);
 
-    assert!(!server.serves("far", &secret));
+    assert!(!server.ever_serves("far", &secret));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile()
     server.engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
     server.run();
 
-    assert!(!server.serves("far", &secret));
+    assert!(!server.ever_serves("far", &secret));
 }
 
 /// The resident may have hidden a stricter setting.
@@ -120,7 +120,7 @@ fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
     server.restart();
 
     assert!(server.view().find_copy_for("far".try_into().unwrap(), &before).unwrap().is_none());
-    assert_eq!(is_sent(&server, "far", &before), [false; 2]);
+    assert_eq!(is_ever_sent(&server, "far", &before), [false; 2]);
     assert_eq!(is_sent(&server, "far", &after), [true; 2]);
     server.engine.stop_awaiting_witnesses();
     assert!(server.serves("far", &before));
@@ -270,7 +270,7 @@ fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
         waiting.iter().for_each(|id| server.push(&model, id));
 
         let secret = waiting.last().unwrap();
-        assert!(!server.serves("far", secret), "{distance}");
+        assert!(!server.ever_serves("far", secret), "{distance}");
         assert!(server.serves("far", &waiting[0]) && server.serves("rogue", secret));
     }
 }

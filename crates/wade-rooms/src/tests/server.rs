@@ -362,6 +362,13 @@ impl Server {
         View::new(Arc::new(self.engine.cache().clone()), self.engine.status(), Default::default())
     }
 
+    /// The room as it is, and as it will be once no message is expected to get a state any more.
+    /// What a server may not have, it may have in neither.
+    pub(super) fn views_now_and_later(&self) -> [View; 2] {
+        let later = crate::Status { unjudged: Default::default(), ..self.engine.status() };
+        [self.view(), View::new(Arc::new(self.engine.cache().clone()), later, Default::default())]
+    }
+
     /// The tips that would be pushed to a plain `server`, oldest first.
     pub(super) fn tips_for(&self, server: &str) -> Vec<OwnedEventId> {
         let (view, mut cursor) = (self.view(), crate::TipCursor::default());
@@ -381,8 +388,12 @@ impl Server {
 
     /// Whether `server` would be given the event with its content.
     pub(super) fn serves(&self, server: &str, id: &EventId) -> bool {
-        let copy = self.view().find_copy_for(server.try_into().unwrap(), id).unwrap();
-        copy.is_some_and(|copy| copy.content().get() != "{}")
+        serves(&self.view(), server, id)
+    }
+
+    /// The same, now or after the wait for its state.
+    pub(super) fn ever_serves(&self, server: &str, id: &EventId) -> bool {
+        self.views_now_and_later().iter().any(|view| serves(view, server, id))
     }
 
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {
@@ -430,4 +441,9 @@ impl Server {
             Vec::from_iter(expected.iter().map(|head| model.number(head))),
         );
     }
+}
+
+fn serves(view: &View, server: &str, id: &EventId) -> bool {
+    let copy = view.find_copy_for(server.try_into().unwrap(), id).unwrap();
+    copy.is_some_and(|copy| copy.content().get() != "{}")
 }

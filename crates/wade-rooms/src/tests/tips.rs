@@ -44,7 +44,7 @@ fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
 
     assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
     assert!(server.serves("hub", &survivor));
-    assert!(!server.serves("outside", &survivor));
+    assert!(!server.ever_serves("outside", &survivor));
 }
 
 #[test]

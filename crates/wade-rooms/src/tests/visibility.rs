@@ -114,7 +114,7 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
     assert!(seen.contains(&reply) && !seen.contains(&secret));
     let latecomer = model.add(member("@bo:far", "@bo:far", "join"));
     server.push(&model, &latecomer);
-    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
+    assert!(server.serves("far", &reply) && !server.ever_serves("far", &secret));
     server.wait_for(Duration::from_secs(10));
     let since = server.engine.status().position;
 
@@ -123,7 +123,7 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
 
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&beside) && !seen.contains(&secret));
-    assert!(server.serves("far", &beside) && !server.serves("far", &secret));
+    assert!(server.serves("far", &beside) && !server.ever_serves("far", &secret));
     assert!(server.view().noticed_from(since).unwrap().is_some());
 }
 
@@ -462,7 +462,7 @@ fn an_assumed_state_gives_no_older_message_to_a_server_that_joined_after_it() {
     server.push(&model, &reply);
     server.fetch_all(&model);
 
-    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
+    assert!(server.serves("far", &reply) && !server.ever_serves("far", &secret));
 }
 
 #[test]
@@ -513,7 +513,7 @@ fn nor_for_a_server_whose_join_has_lost() {
     let ban = model.add(member(FOUNDER, "@bo:far", "ban"));
     server.push(&model, &ban);
 
-    assert!(!server.serves("far", &secret));
+    assert!(!server.ever_serves("far", &secret));
 }
 
 /// A stale list names it, so we see it go only when our state turns full.
@@ -533,7 +533,7 @@ fn nor_is_history_without_a_state_for_a_server_that_had_left() {
 
     server.resync(&model);
 
-    assert!(server.serves("far", &said) && !server.serves("far", &secret));
+    assert!(server.serves("far", &said) && !server.ever_serves("far", &secret));
 }
 
 #[test]
