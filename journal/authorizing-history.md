@@ -46,7 +46,7 @@ a small room that covers all history with no request for a state. For an event t
 
 - If history has been shared since the room was created, or for 2,000 generations before the event, the estimate
   above decides. That is every event of a large public room, so scrolling there costs what it did.
-  "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. A short history is therefore [fetched ahead](bugs/a-stricter-setting-that-lost-was-not-noticed.md).
+  "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. A short history is therefore [fetched ahead](bugs/a-stricter-setting-that-lost-was-not-noticed.md), and in a long one [the peer may be asked](bugs/a-long-history-hid-a-setting-that-lost.md).
 - Otherwise a peer is asked for the state where the branch breaks off. If it joined too late to know, we read up to ten
   pages further back, [seek where its states begin](bugs/one-unknown-state-hid-all-history.md), and then try another peer. The event is not shown until its state is known.
 

@@ -11,6 +11,4 @@ In a longer one we still rely on the peer, which withholds the content of such a
 
 **The cost.** The first page of a short history waits for up to ten more, and each is fetched twice.
 
-**What is left.** A long history, in two cases. If the peer breaks the rules, no request helps short of the whole history: it would tell a false state as readily, and it could publish the message itself.
-If another of our users was in the room then, an honest peer gives us the content, and the state before each branch of the page would show the setting. That is not built. It matters only where we lack that user's stay,
-as after an empty disk, and there each page would wait for those states.
+**Since then.** In a long history [the peer is asked](a-long-history-hid-a-setting-that-lost.md) for the setting where each branch of a page begins.

@@ -5,8 +5,8 @@
 
 use std::{collections::HashSet, io::Write, sync::Arc};
 
-use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Event, EventIndex, Graph};
+use ruma::{EventId, OwnedEventId, ServerName, api::Direction, events::StateEventType};
+use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
 use wade_http::{JsonStream, MatrixError};
 use wade_protocol::feed::{Page, Request};
 use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
@@ -59,8 +59,9 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
     let mut walk = Walk::new(view, server, &join);
 
     walk.is_for_this_page = from == 0;
-    for event in walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())? {
-        if walk.is_for_this_page {
+    let screen = walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())?;
+    for event in screen.clone() {
+        if walk.is_for_this_page && !has_unseen_setting(view, &event, &join, &screen)? {
             let is_rejected = view.meta(event.index)?.is_rejected();
             walk.page.history.push(event.id().to_owned());
             walk.page.rejected.extend(is_rejected.then(|| event.id().to_owned()));
@@ -91,6 +92,23 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         }
     }
     Ok(Page { is_little_known: builders.len() < WELL_KNOWN, ..walk.page })
+}
+
+/// Whether `event` was sent under a strict history visibility that neither the state at the `join` nor the
+/// `screen` shows. The newcomer would take it for shared, so it is left to backfill, which asks.
+fn has_unseen_setting(
+    view: &View,
+    event: &Event,
+    join: &Event,
+    screen: &[Arc<Event>],
+) -> Result<bool> {
+    let setting_before = |event: &Event| -> Result<_> {
+        let Some(state) = view.meta(event.index)?.state_before() else { return Ok(None) };
+        Ok(state.event(view, StateEventType::RoomHistoryVisibility)?)
+    };
+    let Some(setting) = setting_before(event)? else { return Ok(false) };
+    Ok(HistoryVisibility::set_by(&setting) < HistoryVisibility::Shared
+        && setting_before(join)?.iter().chain(screen).all(|it| it.index != setting.index))
 }
 
 /// Just past the join's last parent: nothing from there on can be an ancestor of the join.

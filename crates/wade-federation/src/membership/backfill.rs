@@ -193,8 +193,12 @@ impl Remote {
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
                 Ok(Some((page, source))) => {
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
+                    let has_page = page.is_ok();
                     let outcome =
                         async { self.fill_from(&source, participation, page?).await }.await;
+                    // The page is stored, but who may read it is not known yet.
+                    has_tried_store |=
+                        has_page && outcome.is_err() && !self.stuck.has_had_its_time(place);
                     if outcome.as_ref().err().is_none_or(is_denial) {
                         self.stuck.record_answer(room.id(), &source.server);
                         unheard.retain(|server| *server != source.server);
@@ -241,7 +245,13 @@ impl Remote {
         let (room, server) = (&source.room, &source.server);
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
-        history.may_read_ahead = is_short;
+        // Under partial state a small room's resident is asked only what Synapse would ask (ruling 10).
+        let mut branches = Vec::new();
+        if !is_short || !room.status().state.is_partial() {
+            let page = history.events.clone();
+            branches = room.read(move |view| view.branches_to_check(participation, &page)).await?;
+        }
+        history.avoids_estimates = is_short || !branches.is_empty();
         loop {
             let outcome = room.backfill(participation, history.clone()).await?;
             added += outcome.added;
@@ -258,12 +268,21 @@ impl Remote {
                 pages_ahead += 1;
                 if stop == Stop::Visibility {
                     self.fetch_history(source, vec![event], SLOW_PAGE).await?;
-                } else if source.fetch_history(vec![event], PROMPT_PAGE).await.is_err() {
-                    history.may_read_ahead = false;
+                    continue;
+                } else if source.fetch_history(vec![event.clone()], PROMPT_PAGE).await.is_ok() {
+                    continue;
                 }
-                continue;
-            } else if stop == Stop::Ancestors {
-                history.may_read_ahead = false;
+            }
+            if stop == Stop::Ancestors {
+                for event in mem::take(&mut branches) {
+                    match source.strict_state_before(&event, participation, STATE_TIMEOUT).await {
+                        Ok(state) => history.states.extend(state.map(|it| (event, Some(it)))),
+                        // A server that does not know the state has given us nothing on the strength of it.
+                        Err(failure) if is_denial(&failure) => {}
+                        Err(failure) => return Err(failure),
+                    }
+                }
+                history.avoids_estimates = false;
                 continue;
             }
             asked = Some((event.clone(), stop));

@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use ruma::OwnedEventId;
+use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
-use wade_graph::Verified;
+use wade_graph::{FullState, HistoryVisibility, RoomState, Verified};
 use wade_keys::{
     Route,
     verify::{parse, usable},
@@ -18,7 +18,7 @@ use wade_protocol::backfill;
 use wade_rooms::{History, View};
 
 use super::PeerClient;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 
 /// A server that is well gives a page within this time.
 pub const PROMPT_PAGE: Duration = Duration::from_secs(5);
@@ -80,6 +80,28 @@ impl PeerClient {
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
         Ok(History { events: ids, disowned, unusable, ..History::default() })
+    }
+
+    /// The server's word on the state before `event`, if that closes history to later members.
+    /// Usually its list has the setting of the state at `participation`, and no event need be fetched.
+    pub async fn strict_state_before(
+        &self,
+        event: &EventId,
+        participation: u32,
+        timeout: Duration,
+    ) -> Result<Option<FullState>> {
+        if !self.may_tell_state(event).await? {
+            return Ok(None);
+        }
+        let ids = self.state_ids(event, timeout).await?;
+        let listed = ids.clone();
+        if self.room.read(move |view| view.has_setting_of(participation, &listed)).await? {
+            return Ok(None);
+        }
+        let state = self.assemble(event, &ids, timeout).await?;
+        let state = state.map_err(|why| Failure::bad_answer(&self.server, why))?;
+        let setting = move |view: &View| HistoryVisibility::in_state(view, RoomState::Full(state));
+        Ok((self.room.read(setting).await? < HistoryVisibility::Shared).then_some(state))
     }
 }
 

@@ -80,12 +80,16 @@ impl PeerClient {
     }
 
     /// No server outside the room is asked for a state (ruling 9).
-    async fn check_standing(&self, event: &EventId) -> Result<()> {
+    pub(super) async fn may_tell_state(&self, event: &EventId) -> Result<bool> {
         let (server, id) = (self.server.clone(), event.to_owned());
         let may_tell = move |view: &View| {
             view.may_tell_state(&server, &*view.find(&id)?.ok_or(Error::Lacks(id))?)
         };
-        match self.room.read(may_tell).await? {
+        Ok(self.room.read(may_tell).await?)
+    }
+
+    async fn check_standing(&self, event: &EventId) -> Result<()> {
+        match self.may_tell_state(event).await? {
             true => Ok(()),
             false => Err(Failure::bad_answer(&self.server, "it is not in the room")),
         }

@@ -76,7 +76,7 @@ pub use self::{
 pub(crate) use self::{
     backfill::{
         history::gap_field,
-        states::{may_be_secret_below, may_predate_its_setting},
+        states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },
     buffer::{Demand, stored_counts},
     copying::Copier,

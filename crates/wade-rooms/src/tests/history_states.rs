@@ -88,7 +88,7 @@ fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
     let events = vec![open.clone(), secret.clone()];
     server.store_outliers(&model, events.clone());
 
-    let history = History { events, may_read_ahead: true, ..History::default() };
+    let history = History { events, avoids_estimates: true, ..History::default() };
     let stop = server.engine.backfill(1, &history).unwrap().needs_state;
     assert_eq!(stop.map(|(_, why)| why), Some(Stop::Ancestors));
     server.store_outliers(&model, model.order.clone());

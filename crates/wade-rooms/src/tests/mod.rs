@@ -29,6 +29,7 @@ mod late_boundary_events;
 mod latecomers;
 mod later_servers;
 mod long_gaps;
+mod lost_settings;
 mod merging;
 mod model;
 mod open_gaps;

@@ -7,6 +7,7 @@ mod heads;
 mod hearsay;
 mod history;
 mod join_state;
+mod lost_settings;
 mod made_up;
 mod moderators;
 mod outsiders;

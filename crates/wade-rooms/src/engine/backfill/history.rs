@@ -62,8 +62,8 @@ pub struct History {
     /// The ancestors that it gave and that could not be stored, each with its parents. An event's ID
     /// proves which those are, even if no key proves who sent it.
     pub unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
-    /// The room's history is so short that it is worth fetching, to spare this page an estimate.
-    pub may_read_ahead: bool,
+    /// Something can still be done to spare this page an estimate. See [`Stop::Ancestors`].
+    pub avoids_estimates: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -80,7 +80,8 @@ pub enum Stop {
     /// [`History::states`]. Storing its ancestors will do instead.
     Visibility,
     /// No setting that we know of restricts who may see it, but one that lost in resolution may.
-    /// Store its ancestors, or else clear [`History::may_read_ahead`].
+    /// Store its ancestors. Or else put a state with such a setting in [`History::states`], if the peer
+    /// [has one](crate::View::branches_to_check), and clear [`History::avoids_estimates`].
     Ancestors,
     /// Later events cite it, and it may be forged. [Supply](crate::Room::supply_state) the state,
     /// or disown it.
@@ -257,7 +258,10 @@ impl Engine {
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
         let derived = self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
-        let varies_below = self.visibility_varies_below(&mut backfill_auth, &page)?;
+        let varies_below = match self.has_a_strict_setting(&history.states)? {
+            true => u64::MAX,
+            false => self.visibility_varies_below(&mut backfill_auth, &page)?,
+        };
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let mut depths = HashMap::new();
         for event in &page {
@@ -289,7 +293,7 @@ impl Engine {
                 let state = match backfill_auth.states[&event.index].clone() {
                     Ok(before) => RoomState::Full(full(before)),
                     Err((cause, Stop::Visibility))
-                        if history.may_read_ahead && event.depth() >= varies_below =>
+                        if history.avoids_estimates && event.depth() >= varies_below =>
                     {
                         outcome.needs_state = Some((cause, Stop::Ancestors));
                         break;

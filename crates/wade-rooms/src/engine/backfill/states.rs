@@ -32,7 +32,7 @@ pub(crate) const MOST_DERIVED: usize = 2000;
 /// `/createRoom` has set the history visibility by this depth, before anybody else can join.
 const CREATION_DEPTH: u64 = 7;
 /// An event that is this many generations deeper than a change of visibility is taken to follow it.
-const LONGEST_FORK: u64 = 2000;
+pub(crate) const LONGEST_FORK: u64 = 2000;
 
 /// A state, or else the event before which a peer must be asked for one.
 pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
@@ -178,6 +178,20 @@ impl Engine {
             below = below.max(if is_original { 0 } else { forks_until });
         }
         Ok(below)
+    }
+
+    /// Whether history is closed to later members in one of the states that a peer has `supplied`.
+    pub(super) fn has_a_strict_setting(
+        &self,
+        supplied: &HashMap<OwnedEventId, Option<FullState>>,
+    ) -> Result<bool> {
+        for &state in supplied.values().flatten() {
+            let setting = HistoryVisibility::in_state(&self.buffer, RoomState::Full(state))?;
+            if setting < HistoryVisibility::Shared {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A small depth does not show that a `setting` came with the room's creation, since any member can

@@ -2,7 +2,6 @@
 //! Once it passes, move it among the ordinary tests and delete the README's line.
 
 mod costs;
-mod history;
 mod loss;
 mod outlived_heads;
 mod privacy;

@@ -10,6 +10,7 @@ mod history_gaps;
 mod keys;
 mod leaving;
 mod lies;
+mod lost_settings;
 mod overtaken;
 mod redacted_copies;
 mod resync;

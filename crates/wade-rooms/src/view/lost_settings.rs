@@ -1,0 +1,101 @@
+//! Where a page of history may hide a stricter history visibility that lost in resolution
+//! (journal/bugs/a-stricter-setting-that-lost-was-not-noticed.md).
+//!
+//! Neither the state at our join nor the page need show such a setting. But it is then in the state
+//! before one of the events at which the page's branches begin, and a peer can be asked for those.
+
+use std::{collections::HashSet, ops::Range, sync::Arc};
+
+use ruma::{OwnedEventId, api::Direction::Backward, events::StateEventType};
+use wade_graph::{Event, Graph, Membership, Prefix, RoomState, Slot};
+use wade_store::rooms::{Display, LogIndex};
+
+use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
+use crate::{Result, View, engine::LONGEST_FORK};
+
+/// So many event IDs take about as many bytes as a page of history.
+const CHEAP_LISTS: usize = 2000;
+/// With more users than this in the room, we take it that one of them was always there.
+const MAX_USERS: usize = 64;
+
+impl View {
+    /// The events of a `page` from before `participation` whose states are to be asked for.
+    ///
+    /// In a large room those cost megabytes each. There it is enough to ask where one of our users may have
+    /// been in the room, since anywhere else the peer withholds the content of what was not shared.
+    pub fn branches_to_check(
+        &self,
+        participation: u32,
+        page: &[OwnedEventId],
+    ) -> Result<Vec<OwnedEventId>> {
+        let (ids, mut starts, mut depths) = (HashSet::<_>::from_iter(page), Vec::new(), Vec::new());
+        for id in page {
+            let Some(event) = self.find(id)? else { continue };
+            depths.push(event.depth());
+            if !event.prev_events().iter().all(|parent| ids.contains(parent))
+                && self.meta(event.index)?.under_full_state.is_none()
+            {
+                starts.push(id.clone());
+            }
+        }
+        let now = self.status.state;
+        let listed = starts.len() * now.known().tally(self, Prefix::ALL)?.entries as usize;
+        let is_cheap = !now.is_partial() && listed <= CHEAP_LISTS;
+        let stays = self.stays_before(participation)?;
+        let was_attended = stays.iter().any(|stay| depths.iter().any(|it| stay.contains(it)));
+        Ok(if is_cheap || was_attended { starts } else { Vec::new() })
+    }
+
+    /// Whether a peer's list has the history visibility that was in force when `participation` began.
+    pub fn has_setting_of(&self, participation: u32, state: &StateIds) -> Result<bool> {
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let at_join = self.state_at_start_of(participation)?;
+        let Some(setting) = at_join.map(|it| it.known().get(self, slot)).transpose()?.flatten()
+        else {
+            return Ok(false);
+        };
+        Ok(match state {
+            StateIds::Whole(events) => events.contains(&setting.hash),
+            StateIds::Relative { base, removed, added } => {
+                added.contains(&setting.hash)
+                    || !removed.contains(&setting.hash)
+                        && base.state().get(self, slot)? == Some(setting)
+            }
+        })
+    }
+
+    /// The depths at which a branch may have had one of our users before `participation`.
+    fn stays_before(&self, participation: u32) -> Result<Vec<Range<u64>>> {
+        // A partial state may omit those whom an earlier participation knew.
+        let earlier = LogIndex::MIN..LogIndex::floor_of(participation);
+        let last = self.store().log(self.number(), earlier, Backward, Display::Hidden, 1)?.pop();
+        let states = [self.state_at_start_of(participation)?, last.map(|row| row.state)];
+        let mut stays = Vec::new();
+        for state in states.into_iter().flatten() {
+            let ours = state.known().entries(self, Prefix::server(&self.status.us));
+            for (nth, entry) in ours.take(MAX_USERS + 1).enumerate() {
+                stays.push(match nth {
+                    MAX_USERS => 0..u64::MAX,
+                    _ => self.stay_until(self.event(entry?.event)?)?,
+                });
+            }
+        }
+        Ok(stays)
+    }
+
+    /// From a user's first member event to well beyond their `last`, if they are out by that.
+    fn stay_until(&self, last: Arc<Event>) -> Result<Range<u64>> {
+        let end = match last.membership() {
+            Some(Membership::Join | Membership::Invite) => u64::MAX,
+            _ => last.depth().saturating_add(LONGEST_FORK),
+        };
+        let line = self.member_line(last, MAX_PROFILE_CHANGES)?;
+        let first = line.last().filter(|_| line.len() < MAX_PROFILE_CHANGES);
+        Ok(first.map_or(0, |it| it.depth())..end)
+    }
+
+    pub(super) fn state_at_start_of(&self, participation: u32) -> Result<Option<RoomState>> {
+        let first = self.store().log_row(self.number(), LogIndex::start_of(participation))?;
+        Ok(first.map(|row| self.meta(row.event)).transpose()?.and_then(|it| it.state_before()))
+    }
+}

@@ -1,0 +1,91 @@
+//! What was said under a history visibility that lost in resolution, in a history too long to fetch ahead.
+
+use serde_json::json;
+
+use super::{Pen, pdu, promote, public_room, push, scroll_back};
+use crate::harness::{Gate, Puppet, Server, User, World};
+
+struct Scene {
+    _hub: Server,
+    gate: Gate,
+    _newcomer: Server,
+    bob: User,
+    room: String,
+    _world: World,
+}
+
+/// A moderator closes the history and says several pages of secrets, while she is demoted on another
+/// branch. Then Bob joins, and the hub gives his server their content, as it would if that had had a user there.
+async fn a_join_after_secrets(in_the_open: usize) -> Scene {
+    let world = World::new();
+    let ((hub, gate), newcomer, admin, moderator) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    (levels["users"][admin.user().as_str()], levels["events"]) = (100.into(), json!({}));
+    ada.set_state(&room, "m.room.power_levels", levels.clone()).await;
+    promote(&ada, &room, moderator.user().as_str()).await;
+    let admins = Pen::of(&admin, &hub, &ada, &room).await;
+    let pen = Pen::of(&moderator, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Hello").await;
+
+    let setting = json!({ "history_visibility": "joined" });
+    let mut branch = vec![pen.event("m.room.history_visibility", Some(""), setting, &fork)];
+    for depth in 2000..2400 {
+        let parent = branch.last().unwrap().id().as_str();
+        branch.push(pen.clone().at_depth(depth).message("A secret", parent));
+    }
+    for some in branch.chunks(50) {
+        push(&moderator, &hub, &Vec::from_iter(some.iter().map(pdu))).await.ok();
+    }
+    ada.sees(&room, branch.last().unwrap().id().as_str()).await;
+    let demotion = admins.event("m.room.power_levels", Some(""), levels, &fork);
+    push(&admin, &hub, &[pdu(&demotion)]).await.ok();
+    ada.sees(&room, demotion.id().as_str()).await;
+    for _ in 0..in_the_open {
+        ada.say(&room, "In the open").await;
+    }
+
+    for (request, field) in [("/backfill/", "pdus"), (".feed/", "support")] {
+        let whole = Vec::from_iter(branch.iter().map(pdu));
+        gate.falsify(request, move |answer| {
+            for copy in answer[field].as_array_mut().unwrap() {
+                let whole = whole.iter().find(|it| it["hashes"] == copy["hashes"]);
+                *copy = whole.unwrap_or(copy).clone();
+            }
+        });
+    }
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    Scene { _hub: hub, gate, _newcomer: newcomer, bob, room, _world: world }
+}
+
+fn the_open_messages(count: usize) -> Vec<&'static str> {
+    [vec!["Hello"], vec!["In the open"; count]].concat()
+}
+
+#[tokio::test]
+async fn a_newcomer_does_not_read_what_was_said_under_a_setting_that_lost() {
+    let Scene { bob, room, .. } = &a_join_after_secrets(30).await;
+
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
+}
+
+#[tokio::test]
+async fn nor_does_he_if_the_request_for_a_state_fails_at_first() {
+    let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
+    gate.lose_answers("/state_ids/");
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await;
+    gate.release();
+
+    assert!(!page.body.to_string().contains("A secret"));
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
+}
+
+#[tokio::test]
+async fn nor_does_he_on_the_first_screen_which_comes_with_the_join() {
+    let Scene { bob, room, .. } = &a_join_after_secrets(5).await;
+
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(5));
+}
