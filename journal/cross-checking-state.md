@@ -231,7 +231,7 @@ not about everything that we were told.** We had widened that to every supplied 
 | **Check a state when something comes to rest on it** | witnesses | whether one old message is shown |
 
 So in a room of more than 200 state entries a supplied state is kept aside until it can change the room's state. That is when an
-event that is not below our join derives from it or has nothing else to vouch for an auth event, when it rejects an event, or when its power levels or history visibility are not ours. The
+event that is not below our join derives from it or has nothing else to vouch for an auth event, when it rejects an event, when its power levels or history visibility are not ours, or when [its members decide who reads](bugs/a-lie-about-old-members-went-unchecked.md). The
 list is on disk, and it makes no difference how late that happens. One descendant now stands for any number of states.
 
 A hearing also ends after four denials, and a stranger's after four whole lists that correct nothing. A witness that differs at the

@@ -2,7 +2,8 @@
 //!
 //! A plain peer's answer is tens of megabytes, and a join may have dozens of supplied states. So it
 //! is asked about one event that descends from them all, and about each only if we disagree there.
-//! That misses a lie that has lost to the truth by then, and so it is not done in a small room.
+//! That misses a lie that has lost to the truth by then, and so it is not done in a small room, nor for
+//! a state that decides who reads a message.
 
 use std::{sync::Arc, time::Duration};
 
@@ -119,8 +120,7 @@ impl Hearing {
                 && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
                 && self.agrees(&event, theirs.clone()).await?
             {
-                self.findings.answered.extend(supplied[done..].iter().map(|it| it.index));
-                return Ok(());
+                return self.compare_if_decisive(&supplied[done..]).await;
             }
             self.compare(one).await?;
         }
@@ -129,6 +129,22 @@ impl Hearing {
         {
             let (room, witness, event) = (self.room.id(), &self.witness, event.id());
             tracing::warn!(%room, %witness, %event, "a witness still has another state before this event");
+        }
+        Ok(())
+    }
+
+    /// For states on whose common descendant we agree.
+    async fn compare_if_decisive(&mut self, supplied: &[Arc<Event>]) -> Result<()> {
+        let mut decisive = Vec::new();
+        for one in supplied {
+            let index = one.index;
+            match self.room.read(move |view| view.decides_who_reads(index)).await? {
+                true => decisive.push(one),
+                false => self.findings.answered.push(index),
+            }
+        }
+        for one in decisive {
+            self.compare(one).await?;
         }
         Ok(())
     }

@@ -82,7 +82,10 @@ pub(crate) use self::{
     copying::Copier,
     flags::outside_field,
     loader::Loader,
-    partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
+    partial_state::{
+        supplied_state::{SUPPLIED_FIELD, SuppliedAt},
+        unused_states::decides_who_reads,
+    },
     receive::{
         early_readers::{Readers, readers_field},
         faults::Faults,

@@ -6,8 +6,9 @@ use ruma::OwnedEventId;
 use serde_json::json;
 
 use super::{
+    history_states::visibility,
     latecomers::{MALLORY, ada_joins, chatter, room},
-    model::{FOUNDER, Model, draft, message, topic},
+    model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
 use crate::SMALL_STATE;
@@ -15,7 +16,10 @@ use crate::SMALL_STATE;
 /// Ada's server has joined a large room beside `count` old branches, which it has yet to hear of.
 /// Gives their heads.
 pub(super) fn a_join_beside_branches(count: usize) -> (Server, Model, Vec<OwnedEventId>) {
-    let mut model = room();
+    a_join_beside_branches_in(room(), count)
+}
+
+fn a_join_beside_branches_in(mut model: Model, count: usize) -> (Server, Model, Vec<OwnedEventId>) {
     for number in 0..SMALL_STATE {
         model.add(draft(FOUNDER, "org.example.tool", Some(&number.to_string()), json!({})));
     }
@@ -93,6 +97,32 @@ fn so_is_one_that_rejects_a_message_or_has_other_settings() {
         server.supply_state_as(&model, &said, &lie);
 
         assert_eq!(unchecked(&server), BTreeSet::from([said]));
+    }
+}
+
+#[test]
+fn so_is_one_whose_members_decide_who_reads_a_message() {
+    // The setting, Carol's server, how she went, and whether it matters that the lie has her joined.
+    for (setting, home, exit, matters) in [
+        ("joined", "hub", "leave", true),
+        ("shared", "hub", "ban", true),
+        ("shared", "far", "leave", true),
+        ("shared", "hub", "leave", false),
+    ] {
+        let (mut model, carol) = (room(), &*format!("@carol:{home}"));
+        model.add(visibility(setting));
+        let join = model.add(member(carol, carol, "join"));
+        model.add(member(FOUNDER, carol, exit));
+        let (mut server, mut model, heads) = a_join_beside_branches_in(model, 1);
+        let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
+        let mut lie = model[&said].before.clone();
+        lie.extend(model.oracle.state_of([join]));
+        server.push(&model, &said);
+        server.store_outliers(&model, [said.clone()]);
+
+        server.supply_state_as(&model, &said, &lie);
+
+        assert_eq!(unchecked(&server).contains(&said), matters, "{setting} {home} {exit}");
     }
 }
 

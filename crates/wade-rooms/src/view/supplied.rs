@@ -9,7 +9,7 @@ use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
     Result, View,
-    engine::{SUPPLIED_FIELD, SuppliedAt},
+    engine::{SUPPLIED_FIELD, SuppliedAt, decides_who_reads},
 };
 
 /// The heads that a join leaves uncited are merged within seconds, even at hundreds a second.
@@ -65,6 +65,13 @@ impl View {
         }
         let supplied = covered.iter().map(|position| supplied[position as usize].clone()).collect();
         Ok(Some(CommonDescendant { event: best, supplied }))
+    }
+
+    /// Whether a lie in the state that was supplied before `event` could show a message to the wrong
+    /// users or servers, though it has lost by the time of a common descendant.
+    pub fn decides_who_reads(&self, event: EventIndex) -> Result<bool> {
+        let at_join = self.state_at_start_of(self.status.log_end.participation())?;
+        decides_who_reads(self, &*self.event(event)?, self.meta(event)?.supplied_state, at_join)
     }
 
     /// No child of one of `events` has an earlier row.

@@ -3,13 +3,15 @@
 //! A join into a busy room leaves dozens: those of old events that nothing later derives its state
 //! from, and those that were asked for to show history. Such a state decides whether one old event
 //! is shown, and checking it would cost a whole list from each plain witness. So in a large room it
-//! is checked only if it has other settings than ours, rejects an event or can change the room's state
-//! (journal/cross-checking-state.md).
+//! is checked only if it has other settings than ours, rejects an event, decides who reads one, or can change
+//! the room's state (journal/cross-checking-state.md).
 
 use std::collections::HashSet;
 
 use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Event, EventIndex, Graph, Prefix, Slot, State};
+use wade_graph::{
+    Event, EventIndex, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot, State,
+};
 
 use crate::{Result, engine::Engine, tuning::SMALL_STATE};
 
@@ -48,7 +50,7 @@ impl Engine {
         }
         let meta = self.buffer.meta(event.index)?;
         // No one server's word may reject an event.
-        if meta.below_join && !meta.is_rejected() {
+        if meta.below_join && !meta.is_rejected() && !self.has_decisive_members(event)? {
             return Ok(());
         }
         let (mut unvisited, mut seen) = (vec![(event.index, meta)], HashSet::new());
@@ -68,4 +70,47 @@ impl Engine {
         }
         Ok(())
     }
+
+    fn has_decisive_members(&mut self, event: &Event) -> Result<bool> {
+        if !self.supplied.is_unused(event.index) {
+            return Ok(false);
+        }
+        let supplied = self.buffer.meta(event.index)?.supplied_state;
+        let at_join = self.state_at_start_of(self.log.participation())?;
+        decides_who_reads(&self.buffer, event, supplied, at_join)
+    }
+}
+
+/// Whether it matters to `event` and its descendants that the state `supplied` before it has other members
+/// than the one `at_join`. Nearly every state beside a join into a busy room has, so that alone is no sign.
+///
+/// It matters where only members may read. Under shared history it does if a user is joined whose ban or
+/// leave may have been hidden: the sender, a banned user, or the last on a server.
+pub(crate) fn decides_who_reads<G: Graph>(
+    graph: &G,
+    event: &Event,
+    supplied: Option<State>,
+    at_join: Option<RoomState>,
+) -> Result<bool, G::Error> {
+    let (Some(supplied), Some(at_join @ RoomState::Full(_))) = (supplied, at_join) else {
+        return Ok(false);
+    };
+    let is_strict = HistoryVisibility::in_state(graph, at_join)? < HistoryVisibility::Shared;
+    for change in supplied.diff(graph, at_join.known(), Prefix::MEMBERS)? {
+        let [then, now] = [change.old, change.new].map(|it| it.and_then(|it| it.membership));
+        if then == now {
+            continue;
+        } else if is_strict {
+            return Ok(true);
+        }
+        let Some(join) = change.old.filter(|_| then == Some(Membership::Join)) else { continue };
+        let join = graph.event(join.event)?;
+        if now == Some(Membership::Ban)
+            || join.sender() == event.sender()
+            || at_join.known_on(graph, join.sender().server_name())?.joined == 0
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
