@@ -12,6 +12,4 @@ a join that follows that leave and now counts. To treat them like those who were
 
 **The cost.** A new record for each room, of at most 64 users. It does not cover what an older build soft-failed.
 
-**What is left.** A user who had been kicked is not noted (`a_return_does_not_show_a_kicked_users_message_whose_join_came_back`), and only the participation of the last soft failure seems to be searched.
-The fix also has a fault of its own. The note outlasts a true return, so a later message that evaded a mute is shown after our next join, if the mute has ended
-(`a_return_shows_a_message_that_evaded_a_mute`). We kept the fix, since a lost message is worse.
+**Whether it still stands.** No. The note outlasted a true return, and missed other cases. [One rule has replaced it](a-return-showed-a-message-that-evaded-a-mute.md).

@@ -20,6 +20,7 @@ mod forged_gaps;
 mod forks;
 mod gaps;
 mod hearsay;
+mod hidden_while_out;
 mod history_order;
 mod history_states;
 mod hostile;

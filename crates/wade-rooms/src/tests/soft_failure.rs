@@ -84,13 +84,12 @@ fn it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
     let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
     let hello = model.add_after(message(BOB, "Hello"), &[join], &[]);
-    model.add(member(FOUNDER, BOB, "invite"));
     follow(&mut server, &model, start);
     server.restart();
     assert!(!server.shown(Display::Quiet).contains(&hello));
 
-    let join = model.add(member(BOB, BOB, "join"));
-    server.push(&model, &join);
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    server.push(&model, &invite);
 
     assert!(server.shown(Display::Quiet).contains(&hello));
 }

@@ -166,14 +166,12 @@ known_issues! { returns:
 known_issues! { absences:
     a_later_join_that_lost_puts_a_user_back
         => "the user who has left is put back by a join that had lost",
-    a_return_does_not_show_a_kicked_users_message_whose_join_came_back
-        => "the message of the user whose join came back stays hidden",
-    a_return_shows_a_message_that_evaded_a_mute
-        => "the message that evaded the mute is shown",
 }
 
 fixed! { lost_joins:
+    a_return_does_not_show_a_kicked_users_message_whose_join_came_back,
     a_return_does_not_show_a_message_whose_senders_join_came_back,
+    a_return_shows_a_message_that_evaded_a_mute,
     an_older_join_puts_a_user_back,
 }
 

@@ -373,7 +373,7 @@ impl Engine {
         self.check_for_lost_room(before)?;
         self.lift_seals_that_lead_to(after)?;
         self.add_leftovers_to_tips(after)?;
-        self.reconsider_never_admitted()?;
+        self.reconsider_all_who_were_out()?;
         self.check_all_unconfirmed_auth()?;
         self.settle_all_anchors(join.index)?;
         (1..=self.log.participation()).try_for_each(|it| self.hand_backlog_to_backfill(it))?;

@@ -24,6 +24,7 @@ pub(super) mod raced_heads;
 pub(super) mod redacted_levels;
 pub(super) mod resolve;
 pub(super) mod sender_order;
+mod senders_who_were_out;
 pub(super) mod shelf;
 pub(super) mod shelf_quota;
 pub(super) mod soft_failure;

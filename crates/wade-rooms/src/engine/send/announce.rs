@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Change, Entry, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
+use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
 use wade_store::rooms::Mark;
 
 use crate::{Result, cache::ReadCache, engine::Engine};
@@ -66,11 +66,9 @@ impl Engine {
         // A join and the end of a resync replace all the destinations at once, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
             let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
-            let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
-            let entered =
-                changes.iter().filter(|change| !change.old.as_ref().is_some_and(is_joined));
-            let members = entered.filter_map(|change| Some((change.new?.event, change.old)));
-            self.reconsider_soft_failures(&Vec::from_iter(members))?;
+            for change in changes.iter().filter(|_| !new.is_partial()) {
+                self.reconsider_if_out(change.slot, change.old)?;
+            }
             self.adjust_destinations(changes, new)?;
         }
         Ok(())

@@ -5,9 +5,9 @@ use serde_json::json;
 use crate::{
     Display,
     tests::{
-        latecomers::{MALLORY, follow},
-        model::{FOUNDER, draft, member, message},
-        returns::under_full_state,
+        latecomers::{ADA, MALLORY, follow},
+        model::{FOUNDER, member, message},
+        returns::{leaves, returns, under_full_state},
     },
 };
 
@@ -57,25 +57,26 @@ fn a_message_is_shown_though_its_senders_leave_came_first_across_a_lost_event() 
     );
 }
 
-/// His join would win once the room is open again, but by then a later invite has its place.
 #[test]
-#[should_panic(expected = "known issue: a message stays hidden behind its sender's invite")]
-fn a_message_is_shown_though_an_invite_took_the_place_of_a_join_that_had_lost_for_a_while() {
-    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
-    let (mut server, mut model, fork) = under_full_state();
+#[should_panic(expected = "known issue: a message stays hidden by a ban that lost in our absence")]
+fn a_message_is_shown_if_its_senders_ban_loses_while_we_are_out() {
+    let (mut server, mut model, _) = under_full_state();
     let start = model.order.len();
-    let closing = model.add(rule("invite"));
-    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
-    let hello = [model.add_after(message(BOB, "Hello"), &[join], &[])];
-    model.add_after(member(BOB, BOB, "leave"), &hello, &[]);
-    let invite = model.add_after(member(FOUNDER, BOB, "invite"), &[closing], &[]);
-    model.add_after(rule("public"), &[invite], &[]);
-    model.add(message(FOUNDER, "Open again"));
-
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    model.add(member(MALLORY, BOB, "ban"));
+    let hello = model.add_after(message(BOB, "Hello"), &fork, &[]);
     follow(&mut server, &model, start);
+    leaves(&mut server, &mut model, ADA);
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    let heard = [model.add(message(FOUNDER, "She had no right"))];
 
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+
+    server.assert_agrees(&model);
+    assert!(model.current().values().any(|it| *it == fork[0]));
     assert!(
-        server.shown(Display::Quiet).contains(&hello[0]),
-        "known issue: a message stays hidden behind its sender's invite"
+        server.shown(Display::Quiet).contains(&hello),
+        "known issue: a message stays hidden by a ban that lost in our absence"
     );
 }

@@ -1,0 +1,177 @@
+//! Showing the messages that [soft-failed](super::soft_failure) because their senders were out.
+//!
+//! Only their rows are noted. Whether one is shown follows from three *lines* of its sender's member events,
+//! each of which cites the one before: the line that the message cites, the one that was in force when it
+//! came, and the one in force now. So it makes no difference by what steps we got from there to here.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{AuthEvents, Entry, Event, EventIndex, Membership, Slot, State};
+use wade_store::rooms::LogIndex;
+
+use super::soft_failure::is_removal;
+use crate::{
+    Result,
+    engine::{Engine, display::Finding},
+};
+
+/// So many messages are kept in mind. They are looked at on the room's writer.
+const MAX_ROWS: usize = 2048;
+/// How far a line is followed.
+const REACH: usize = 32;
+
+/// The rows of each sender's messages, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct HiddenRows(BTreeMap<Slot, Vec<LogIndex>>);
+
+impl HiddenRows {
+    fn add(&mut self, message: &Event, row: LogIndex) {
+        self.0.entry(Slot::member(message.sender())).or_default().push(row);
+        if self.0.values().map(Vec::len).sum::<usize>() > MAX_ROWS
+            && let Some((oldest, sender)) = self.0.iter().map(|(&it, rows)| (rows[0], it)).min()
+        {
+            self.remove(sender, oldest);
+        }
+    }
+
+    fn remove(&mut self, sender: Slot, row: LogIndex) {
+        let rows = self.0.entry(sender).or_default();
+        rows.retain(|&it| it != row);
+        if rows.is_empty() {
+            self.0.remove(&sender);
+        }
+    }
+}
+
+impl Engine {
+    /// `event` has soft-failed, and is about to get its row.
+    pub(super) fn note_if_sender_is_out(&mut self, event: &Event) -> Result<()> {
+        self.find_rows_hidden_by_an_older_build()?;
+        let member = self.current.state().get(&self.buffer, Slot::member(event.sender()))?;
+        if event.state_key().is_none() && !is_joined(member) {
+            self.soft_failures.while_out.get_or_insert_default().add(event, self.log.end());
+        }
+        Ok(())
+    }
+
+    /// At the end of a resync. Anything may have happened while we were out of the room.
+    pub(crate) fn reconsider_all_who_were_out(&mut self) -> Result<()> {
+        self.find_rows_hidden_by_an_older_build()?;
+        let senders = self.soft_failures.while_out.iter().flat_map(|rows| rows.0.keys().copied());
+        Vec::from_iter(senders).into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
+    }
+
+    /// Under full state, the member event of `sender` has taken the place of `replaced`.
+    pub(crate) fn reconsider_if_out(&mut self, sender: Slot, replaced: Option<Entry>) -> Result<()> {
+        self.find_rows_hidden_by_an_older_build()?;
+        let rows = self.soft_failures.while_out.as_ref().and_then(|rows| rows.0.get(&sender));
+        let Some(rows) = rows.filter(|_| !is_joined(replaced)).cloned() else { return Ok(()) };
+        let current = self.current.state();
+        let now = self.line_from(current.event(&self.buffer, sender)?)?;
+        let has_one_lost = replaced.is_some_and(|it| !now.has(it.event));
+        for index in rows {
+            let Some((message, state)) = self.hidden_while_out(index)? else { continue };
+            let cited = AuthEvents::load(&self.buffer, &message.auth)?;
+            let cited = self.line_from(cited.in_slot(sender).cloned())?;
+            let then = self.line_from(state.event(&self.buffer, sender)?)?;
+            // An exit that we have not seen to lose may be one that our new resident lacks.
+            let may_be_behind =
+                index < self.log.start() && !has_one_lost && then.has_exit_unknown_to(&now);
+            if !may_be_behind
+                && evaded_nothing(&cited, &then, &now)
+                && self.would_pass_if_joined(&message, state)?
+                && self.would_pass_if_joined(&message, current)?
+            {
+                self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
+                self.soft_failures.while_out.get_or_insert_default().remove(sender, index);
+            }
+        }
+        Ok(())
+    }
+
+    /// The hidden message in `row`, and the current state when it came, if that had its sender out.
+    fn hidden_while_out(&mut self, row: LogIndex) -> Result<Option<(Arc<Event>, State)>> {
+        let then = self.buffer.log_row(row)?.and_then(|row| row.state.full());
+        let Some((message, then)) = self.hidden_message(row)?.zip(then) else { return Ok(None) };
+        let member = then.state().get(&self.buffer, Slot::member(message.sender()))?;
+        Ok((!is_joined(member)).then_some((message, then.state())))
+    }
+
+    /// It kept only the row of the last soft failure.
+    fn find_rows_hidden_by_an_older_build(&mut self) -> Result<()> {
+        let last = *self.soft_failures.last_row;
+        if self.soft_failures.while_out.is_some() || last == LogIndex::default() {
+            return Ok(());
+        }
+        let floor = match last >= self.log.start() {
+            true => self.log.floor(),
+            false => LogIndex::start_of(last.participation()),
+        };
+        let mut found = HiddenRows::default();
+        for index in (floor.0.max(last.0.saturating_sub(MAX_ROWS as u64))..=last.0).map(LogIndex) {
+            if let Some((message, _)) = self.hidden_while_out(index)? {
+                found.add(&message, index);
+            }
+        }
+        *self.soft_failures.while_out = Some(found);
+        Ok(())
+    }
+
+    fn line_from(&self, mut next: Option<Arc<Event>>) -> Result<Line> {
+        let mut line = Vec::new();
+        while let Some(event) = next.filter(|_| line.len() < REACH) {
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            next = event.slot().and_then(|slot| cited.in_slot(slot).cloned());
+            line.push(event);
+        }
+        Ok(Line(line))
+    }
+}
+
+/// For a message that has `cited` one line, and was hidden by the one in force `then`.
+fn evaded_nothing(cited: &Line, then: &Line, now: &Line) -> bool {
+    let news = now.since(cited);
+    // With the event at which the lines meet. If that is a kick, the join after it does not count.
+    let stay = &now.0[..now.0.len().min(news.len() + 1)];
+    if news.len() == REACH || stay.iter().any(|it| is_removal(it)) {
+        return false;
+    }
+    let is = |membership, member: &Arc<Event>| member.membership() == Some(membership);
+    if then.has_exit_unknown_to(cited) || then.has_exit_unknown_to(now) {
+        // That exit must have lost to a join. Whoever has left can make it lose to another exit.
+        stay.first().is_some_and(|it| is(Membership::Join, it))
+            && !news.iter().any(|it| is_exit(it))
+    } else {
+        // Its sender's join had lost, to a join rule for instance, and they have been let in since.
+        stay.iter().any(|it| is(Membership::Join, it) || is(Membership::Invite, it))
+    }
+}
+
+/// A member event, and those that it has replaced one after another.
+struct Line(Vec<Arc<Event>>);
+
+impl Line {
+    fn has(&self, event: EventIndex) -> bool {
+        self.0.iter().any(|it| it.index == event)
+    }
+
+    /// Its events since it parted from `other`.
+    fn since(&self, other: &Self) -> &[Arc<Event>] {
+        &self.0[..self.0.iter().take_while(|it| !other.has(it.index)).count()]
+    }
+
+    /// Or may have one, beyond our reach.
+    fn has_exit_unknown_to(&self, other: &Self) -> bool {
+        let since = self.since(other);
+        since.len() == REACH || since.iter().any(|it| is_exit(it))
+    }
+}
+
+fn is_joined(member: Option<Entry>) -> bool {
+    member.is_some_and(|it| it.membership == Some(Membership::Join))
+}
+
+fn is_exit(member: &Event) -> bool {
+    matches!(member.membership(), Some(Membership::Leave | Membership::Ban))
+}

@@ -1,0 +1,212 @@
+//! Which messages are shown after all, of those that were hidden because their sender was out.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::Draft;
+use wade_store::Batch;
+
+use super::{
+    latecomers::{ADA, MALLORY, follow},
+    model::{FOUNDER, Model, draft, member, message},
+    returns::{leaves, returns, under_full_state},
+    server::Server,
+};
+use crate::Display;
+
+const BOB: &str = "@bob:far";
+
+fn rule(to: &str) -> Draft {
+    draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}))
+}
+
+struct Scene {
+    server: Server,
+    model: Model,
+    /// Where Bob had first joined.
+    stay: Vec<OwnedEventId>,
+}
+
+impl Scene {
+    /// Bob joins, and then `exit` takes him out.
+    fn after(exit: Draft) -> Self {
+        let (server, model, _) = under_full_state();
+        let mut scene = Self { server, model, stay: Vec::new() };
+        scene.hears([member(BOB, BOB, "join")]);
+        scene.stay = scene.model.heads();
+        scene.hears([exit]);
+        scene
+    }
+
+    fn hears(&mut self, drafts: impl IntoIterator<Item = Draft>) {
+        for draft in drafts {
+            let event = self.model.add(draft);
+            self.server.push(&self.model, &event);
+        }
+    }
+
+    fn hides(&mut self, sender: &str, parents: &[OwnedEventId]) -> OwnedEventId {
+        let hidden = self.model.add_after(message(sender, "Hello"), parents, &[]);
+        self.server.push(&self.model, &hidden);
+        assert!(!self.shows(&hidden));
+        hidden
+    }
+
+    fn hides_one_backdated_to_his_stay(&mut self) -> OwnedEventId {
+        self.hides(BOB, &self.stay.clone())
+    }
+
+    /// `user` joins and speaks just as the room is closed.
+    fn hides_one_that_crosses_the_closing(&mut self, user: &str) -> OwnedEventId {
+        let fork = self.model.heads();
+        self.hears([rule("invite")]);
+        let join = [self.model.add_after(member(user, user, "join"), &fork, &[])];
+        self.server.push(&self.model, &join[0]);
+        self.hides(user, &join)
+    }
+
+    /// Ada leaves, and returns after `drafts`.
+    fn misses(&mut self, drafts: impl IntoIterator<Item = Draft>) {
+        leaves(&mut self.server, &mut self.model, ADA);
+        drafts.into_iter().for_each(|draft| drop(self.model.add(draft)));
+        let heard = [self.model.add(member(FOUNDER, ADA, "invite"))];
+        returns(&mut self.server, &mut self.model, &heard);
+        self.server.resync(&self.model);
+    }
+
+    fn shows(&self, message: &OwnedEventId) -> bool {
+        self.server.shown(Display::Quiet).contains(message)
+    }
+}
+
+fn let_in() -> [Draft; 2] {
+    [member(FOUNDER, BOB, "invite"), member(BOB, BOB, "join")]
+}
+
+#[test]
+fn a_message_is_shown_after_our_second_return_though_another_has_been_hidden_since() {
+    let mut scene = Scene::after(member(BOB, BOB, "leave"));
+    let hello = scene.hides_one_that_crosses_the_closing(BOB);
+    scene.misses([]);
+    let fork = scene.model.heads();
+    scene.hears([member(FOUNDER, MALLORY, "ban")]);
+    scene.hides(MALLORY, &fork);
+    assert!(!scene.shows(&hello));
+
+    scene.misses(let_in());
+
+    assert!(scene.shows(&hello));
+}
+
+#[test]
+fn one_that_was_backdated_after_an_invite_stays_hidden_whether_or_not_we_see_its_sender_return() {
+    for are_we_out in [false, true] {
+        let mut scene = Scene::after(member(BOB, BOB, "leave"));
+        let [invite, join] = let_in();
+        scene.hears([invite]);
+        let spam = scene.hides_one_backdated_to_his_stay();
+
+        if are_we_out { scene.misses([join]) } else { scene.hears([join]) }
+
+        assert!(!scene.shows(&spam), "are we out: {are_we_out}");
+    }
+}
+
+#[test]
+fn so_does_one_that_also_evaded_a_mute_which_has_ended() {
+    let mut scene = Scene::after(member(BOB, BOB, "leave"));
+    let fork = scene.model.heads();
+    scene.hears([rule("invite"), scene.model.levels(FOUNDER, json!({BOB: -1}))]);
+    let join = [scene.model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+    scene.server.push(&scene.model, &join[0]);
+    let spam = scene.hides(BOB, &join);
+
+    scene.hears([scene.model.levels(FOUNDER, json!({}))]);
+    scene.hears(let_in());
+
+    assert!(!scene.shows(&spam));
+}
+
+#[test]
+fn so_does_one_that_evaded_a_ban_which_our_next_resident_lacks() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "ban"));
+    let spam = scene.hides_one_backdated_to_his_stay();
+    leaves(&mut scene.server, &mut scene.model, ADA);
+
+    returns(&mut scene.server, &mut scene.model, &scene.stay);
+    scene.server.resync(&scene.model);
+
+    assert!(!scene.shows(&spam));
+}
+
+#[test]
+fn so_does_one_that_evaded_a_kick_however_often_its_sender_changes_his_name_after_his_return() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    let spam = scene.hides_one_backdated_to_his_stay();
+
+    scene.misses((0..40).map(|_| member(BOB, BOB, "join")));
+
+    assert!(!scene.shows(&spam));
+}
+
+#[test]
+fn so_does_one_whose_senders_leave_has_lost_only_to_another_leave() {
+    for is_backdated in [true, false] {
+        let mut scene = Scene::after(member(BOB, BOB, "leave"));
+        let crossing = scene.hides_one_that_crosses_the_closing(BOB);
+        let spam = if is_backdated { scene.hides_one_backdated_to_his_stay() } else { crossing };
+        let (start, clock) = (scene.model.order.len(), std::mem::take(&mut scene.model.clock));
+        let rename = scene.model.add_after(member(BOB, BOB, "join"), &scene.stay, &[]);
+        scene.model.add_after(member(BOB, BOB, "leave"), &[rename], &[]);
+        scene.model.clock = clock;
+        scene.model.add(message(FOUNDER, "Both"));
+        follow(&mut scene.server, &scene.model, start);
+        assert!(!scene.shows(&spam), "is it backdated: {is_backdated}");
+
+        scene.hears(let_in());
+
+        assert!(!scene.shows(&spam), "is it backdated: {is_backdated}");
+    }
+}
+
+#[test]
+fn so_does_one_of_a_kicked_user_under_a_join_that_never_counts() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    let spam = scene.hides_one_that_crosses_the_closing(BOB);
+
+    scene.hears(let_in());
+
+    assert!(!scene.shows(&spam));
+}
+
+#[test]
+fn what_an_older_build_has_hidden_is_shown_too() {
+    let mut scene = Scene::after(message(FOUNDER, "Welcome"));
+    let carol = "@carol:near";
+    let hello = scene.hides_one_that_crosses_the_closing(carol);
+    let (cache, mut batch) = (scene.server.engine.cache(), Batch::default());
+    batch.set_room_field(cache.number, "hidden while out", &None::<()>);
+    cache.store.commit_blocking(batch).unwrap();
+    scene.server.restart();
+
+    scene.hears([member(FOUNDER, carol, "invite"), member(carol, carol, "join")]);
+
+    assert!(scene.shows(&hello));
+}
+
+/// His join would win once the room is open again, but by then a later invite has its place.
+#[test]
+fn a_message_is_shown_though_an_invite_took_the_place_of_a_join_that_had_lost_for_a_while() {
+    let (mut server, mut model, fork) = under_full_state();
+    let start = model.order.len();
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = [model.add_after(message(BOB, "Hello"), &[join], &[])];
+    model.add_after(member(BOB, BOB, "leave"), &hello, &[]);
+    let invite = model.add_after(member(FOUNDER, BOB, "invite"), &[closing], &[]);
+    model.add_after(rule("public"), &[invite], &[]);
+    model.add(message(FOUNDER, "Open again"));
+
+    follow(&mut server, &model, start);
+
+    assert!(server.shown(Display::Quiet).contains(&hello[0]));
+}
