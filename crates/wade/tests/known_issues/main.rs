@@ -163,12 +163,8 @@ known_issues! { returns:
         => "the message after the empty disk does not follow the last one",
 }
 
-known_issues! { absences:
-    a_later_join_that_lost_puts_a_user_back
-        => "the user who has left is put back by a join that had lost",
-}
-
 fixed! { lost_joins:
+    a_later_join_that_lost_puts_a_user_back,
     a_return_does_not_show_a_kicked_users_message_whose_join_came_back,
     a_return_does_not_show_a_message_whose_senders_join_came_back,
     a_return_shows_a_message_that_evaded_a_mute,

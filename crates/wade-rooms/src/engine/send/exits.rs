@@ -56,8 +56,8 @@ impl Engine {
         }
         self.exits.0.remove(&Slot::member(join.sender()));
         for slot in Vec::from_iter(self.exits.0.keys().copied()) {
-            if let Some(entry) = self.exit_missing_from(state, slot)?.and_then(|exit| exit.entry())
-            {
+            let exit = self.exit_missing_from(state, slot, join.index)?;
+            if let Some(entry) = exit.and_then(|exit| exit.entry()) {
                 state = state.with(&mut self.buffer, entry)?;
             }
         }
@@ -70,7 +70,9 @@ impl Engine {
             return Ok(());
         }
         for change in announced.diff(&self.buffer, self.current.state(), self.local_prefix())? {
-            if let Some(exit) = self.exit_missing_from(self.current.state(), change.slot)?
+            if let Some(first) = self.buffer.log_row(self.log.start())?
+                && let Some(exit) =
+                    self.exit_missing_from(self.current.state(), change.slot, first.event)?
                 && let Some(result) = self.buffer.meta(exit.index)?.under_full_state
                 && result.verdict == Verdict::Accepted
             {
@@ -82,8 +84,9 @@ impl Engine {
         Ok(())
     }
 
-    /// The exit in `slot`, if `state` has an event there that it has replaced, or a join that we had before it.
-    fn exit_missing_from(&mut self, state: State, slot: Slot) -> Result<Option<Arc<Event>>> {
+    /// The exit in `slot`, if `state` has an event there that it has replaced, or a join that has lost to it.
+    /// The participation begins with `first`.
+    fn exit_missing_from(&mut self, state: State, slot: Slot, first: EventIndex) -> Result<Option<Arc<Event>>> {
         let (Some(&exit), Some(entry)) = (self.exits.0.get(&slot), state.get(&self.buffer, slot)?)
         else {
             return Ok(None);
@@ -92,9 +95,13 @@ impl Engine {
             return Ok(None);
         }
         // Events are numbered as we store them, and we store our users' joins from the start.
-        let is_older_join = entry.membership == Some(Membership::Join) && entry.event < exit;
+        let was_known = entry.event < exit
+            || entry.event < first && self.buffer.meta(entry.event)?.log_index.is_some();
+        let has_lost = entry.membership == Some(Membership::Join)
+            && was_known
+            && !self.is_or_replaces(self.buffer.event(entry.event)?, exit)?;
         let exit = self.buffer.event(exit)?;
-        if is_older_join || self.is_or_replaces(exit.clone(), entry.event)? {
+        if has_lost || self.is_or_replaces(exit.clone(), entry.event)? {
             return Ok(Some(exit));
         }
         self.exits.0.remove(&slot);
