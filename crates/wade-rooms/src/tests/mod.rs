@@ -25,6 +25,7 @@ mod history_order;
 mod history_states;
 mod hostile;
 mod import;
+mod kicks;
 mod known_issues;
 mod late_boundary_events;
 mod latecomers;

@@ -130,9 +130,8 @@ fixed! { denials:
     a_member_that_always_denied_makes_a_settled_user_leave,
 }
 
-known_issues! { kept_joins:
-    a_join_that_a_resident_kept_undoes_a_kick
-        => "a join that a resident kept undid the kick",
+fixed! { kept_joins:
+    a_join_that_a_resident_kept_undoes_a_kick,
 }
 
 fixed! { further_joins:

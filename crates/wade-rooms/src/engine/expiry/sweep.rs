@@ -172,7 +172,7 @@ impl Engine {
                 self.buffer.meta(head)?.log_index.map_or(oldest_head, |it| it.min(oldest_head));
         }
         events.extend(self.heads.named().chain(self.last_sent.named()).chain(self.exits.named()));
-        events.extend(self.confirmation.unconfirmed());
+        events.extend(self.departures.named().chain(self.confirmation.unconfirmed()));
         Ok(Named { events, oldest_head })
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Draft, Event, EventIndex, Membership, Slot};
 use wade_store::Batch;
 
+use super::kicks::{Kicks, Outcome};
 use crate::{
     Error, Result,
     cache::ReadCache,
@@ -39,19 +40,28 @@ impl Departure {
 /// Our users whose own last act was to leave the room, turn it down or forget it.
 pub(crate) struct Departures {
     users: Saved<BTreeMap<OwnedUserId, Departure>>,
-    /// Those of them whom the state may count in.
+    pub(super) kicks: Saved<Kicks>,
+    /// Those of either kind whom the state may count in.
     to_check: BTreeSet<OwnedUserId>,
 }
 
 impl Departures {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let users: Saved<BTreeMap<_, _>> = Saved::load(cache, "departures")?;
-        Ok(Self { to_check: users.keys().cloned().collect(), users })
+        let kicks: Saved<Kicks> = Saved::load(cache, "kicks")?;
+        Ok(Self { to_check: users.keys().chain(kicks.0.keys()).cloned().collect(), users, kicks })
+    }
+
+    /// Every event that it names.
+    pub(crate) fn named(&self) -> impl Iterator<Item = EventIndex> {
+        self.kicks.0.values().copied()
     }
 
     /// The state now counts `user` in.
     pub(crate) fn check(&mut self, user: &UserId) {
-        self.to_check.extend(self.users.contains_key(user).then(|| user.to_owned()));
+        if self.users.contains_key(user) || self.kicks.0.contains_key(user) {
+            self.to_check.insert(user.to_owned());
+        }
     }
 
     /// `user` has asked to join.
@@ -59,12 +69,16 @@ impl Departures {
         if self.users.contains_key(user) {
             self.users.remove(user);
         }
+        if self.kicks.0.contains_key(user) {
+            self.kicks.0.remove(user);
+        }
     }
 }
 
 impl Part for Departures {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.users.save(cache, batch);
+        self.kicks.save(cache, batch);
     }
 }
 
@@ -86,17 +100,24 @@ impl Engine {
         }
     }
 
-    /// Signs a leave for each user who has left and whom the state counts in all the same.
+    /// Signs a leave for each user who has left or was kicked, and whom the state counts in all the same.
     pub(crate) fn leave_again(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<()> {
         for user in std::mem::take(&mut self.departures.to_check) {
             let member = self.current.state().event(&self.buffer, Slot::member(&user))?;
             let join = member.filter(|event| event.membership() == Some(Membership::Join));
-            let (Some(join), Some(&departure)) = (join, self.departures.users.get(&user)) else {
-                continue;
-            };
-            if departure.is_undone_by(&join) {
-                self.departures.forget(&user);
-                continue;
+            let Some(join) = join else { continue };
+            if self.departures.users.get(&user).is_none_or(|it| it.is_undone_by(&join)) {
+                match self.weigh_kick(&user, &join)? {
+                    Outcome::EndsIt => {}
+                    Outcome::IsVoid => {
+                        self.departures.forget(&user);
+                        continue;
+                    }
+                    Outcome::Undecided => {
+                        self.departures.check(&user);
+                        continue;
+                    }
+                }
             }
             let leave = Draft::membership(&user, &user, Membership::Leave, Default::default());
             match self.send(&leave, None, now) {

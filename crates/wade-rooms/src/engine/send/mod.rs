@@ -5,6 +5,7 @@ pub(super) mod departures;
 pub(super) mod entry_times;
 pub(super) mod exits;
 pub(super) mod further_joins;
+mod kicks;
 pub(super) mod local;
 pub(super) mod merge;
 pub(super) mod outbox;
