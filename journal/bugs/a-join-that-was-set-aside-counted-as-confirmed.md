@@ -12,9 +12,6 @@ for `federation.rejoin_after_s`, she leaves, as before.
 **The test.** `a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_home`.
 
 **Not under every join rule.** Under `private`, or a rule that the room version does not know, a member is refused a template too. At first the fix made a newcomer leave a room that took such a rule. There a refusal
-now shows nothing (`a_user_stays_in_a_room_that_turns_private_while_their_join_is_watched`), so a join that is set aside in such a room is not noticed.
+now shows nothing (`a_user_stays_in_a_room_that_turns_private_while_their_join_is_watched`), unless that server [says that we are out](a-confirmed-join-was-set-aside-unnoticed.md).
 
 **The cost.** A join that loses for longer than that, while it still counts here, does not come back by itself when it wins again.
-
-**What is left.** A join is watched only until three servers have confirmed it, or for an hour. One that is set aside later is not noticed in this way.
-`nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it` shows that, and is expected to fail.

@@ -39,6 +39,9 @@ pub struct Response {
     /// The server believes that it has no member in the room.
     #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
     pub is_out: bool,
+    /// The server believes that the caller has none, and names the heads that show why.
+    #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
+    pub is_caller_out: bool,
     /// Whether any of the events that the caller lacks are its own, if the server can tell.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lacks_own_events: Option<bool>,

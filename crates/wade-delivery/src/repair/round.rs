@@ -95,8 +95,8 @@ impl Round {
     }
 
     async fn compare(&self, kind: RoundKind) -> Result<Outcome> {
-        let (heads, tips) = match &kind {
-            RoundKind::Follow(heads) => (heads.clone(), Vec::new()),
+        let (heads, tips, counts_us_out) = match &kind {
+            RoundKind::Follow(heads) => (heads.clone(), Vec::new(), false),
             RoundKind::Compare | RoundKind::PushToPlain(_) => {
                 let _turn = self.shared.asking.acquire().await;
                 let answer = self.source(&self.peer).heads(&self.shared.us).await?;
@@ -104,7 +104,7 @@ impl Round {
                 if answer.is_out || self.is_out_with_more_than(&answer.heads).await? {
                     self.introduce().await.ok();
                 }
-                (answer.heads, answer.tips)
+                (answer.heads, answer.tips, answer.is_caller_out)
             }
         };
         let mut difference = self.difference(&heads).await?;
@@ -125,6 +125,10 @@ impl Round {
             }
         }
         self.fetch_tips(tips).await?;
+        // Its heads may leave us in all the same, since we never set our own join aside.
+        if counts_us_out && difference.lacking.is_empty() {
+            self.doubt_our_join().await?;
+        }
         Ok(match kind {
             RoundKind::PushToPlain(stretch) => self.push(&heads, stretch).await?,
             _ if difference.lacking.is_empty() => Outcome::Level,

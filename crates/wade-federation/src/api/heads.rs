@@ -36,7 +36,7 @@ pub(crate) async fn heads(
         for head in theirs.iter().filter(|_| removal.is_none()) {
             has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
         }
-        let status = view.status();
+        let (status, is_caller_out) = (view.status(), removal.is_some());
         let (heads, tips) = match removal {
             Some(removal) => (view.hashes(removal.heads.into_iter().take(MAX_HEADS))?, Vec::new()),
             None => {
@@ -46,8 +46,8 @@ pub(crate) async fn heads(
             }
         };
         let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
-        let answer =
-            heads::Response { heads, tips, is_out: status.local_members == 0, lacks_own_events };
+        let is_out = status.local_members == 0;
+        let answer = heads::Response { heads, tips, is_out, is_caller_out, lacks_own_events };
         Ok((answer, has_news.then_some(theirs)))
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);

@@ -45,6 +45,7 @@ impl PeerClient {
                 heads: self.parents_of_a_join(us).await?,
                 tips: Vec::new(),
                 is_out: false,
+                is_caller_out: false,
                 lacks_own_events: None,
             }
         };

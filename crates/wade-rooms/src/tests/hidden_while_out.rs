@@ -105,7 +105,11 @@ fn one_that_was_backdated_after_an_invite_stays_hidden_whether_or_not_we_see_its
         scene.hears([invite]);
         let spam = scene.hides_one_backdated_to_his_stay();
 
-        if are_we_out { scene.misses([join]) } else { scene.hears([join]) }
+        if are_we_out {
+            scene.misses([join])
+        } else {
+            scene.hears([join])
+        }
 
         assert!(!scene.shows(&spam), "are we out: {are_we_out}");
     }

@@ -14,6 +14,7 @@ use ruma::{
 use tokio::time::{self, Instant};
 use wade_graph::{Draft, Event, EventIndex, Graph, Membership, Slot};
 use wade_keys::Witnesses;
+use wade_protocol::Extension;
 use wade_resync::failure::Result;
 use wade_rooms::{Room, View};
 use wade_store::joins::BegunJoin;
@@ -165,7 +166,8 @@ impl Remote {
             matches!(regard, MembershipAtPeer::Barred) && !room.status().state.is_partial() && {
                 let user = event.sender().to_owned();
                 room.read(move |view| view.is_joined(&user)).await?
-                    && room.read(lets_members_join_again).await?
+                    && (room.read(lets_members_join_again).await?
+                        || self.says_we_are_out(server, room).await)
             };
         match regard {
             MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {
@@ -189,6 +191,13 @@ impl Remote {
                 _ => Testimony::Abstains,
             },
         })
+    }
+
+    /// Only a Wade server can. A plain one refuses us the state instead.
+    async fn says_we_are_out(&self, server: &ServerName, room: &Room) -> bool {
+        let source = self.peer_clients.source(room, server.to_owned());
+        self.peer_clients.keys.shares(server, Extension::Heads)
+            && source.heads(&self.identity.server_name).await.is_ok_and(|it| it.is_caller_out)
     }
 
     /// Joins our users again through witnesses among the `deniers`, unless the room has removed them

@@ -48,7 +48,11 @@ impl Engine {
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         let verdict = auth_result.verdict;
         let soft_fails = verdict == Verdict::Accepted && self.soft_fails(event, auth_result)?;
-        if verdict == Verdict::Accepted && !soft_fails && !below_join && self.row_of(event.index)?.is_none() {
+        if verdict == Verdict::Accepted
+            && !soft_fails
+            && !below_join
+            && self.row_of(event.index)?.is_none()
+        {
             self.record_if_kick(event)?;
         }
         let finding = match soft_fails {

@@ -63,7 +63,11 @@ impl Engine {
     }
 
     /// Under full state, the member event of `sender` has taken the place of `replaced`.
-    pub(crate) fn reconsider_if_out(&mut self, sender: Slot, replaced: Option<Entry>) -> Result<()> {
+    pub(crate) fn reconsider_if_out(
+        &mut self,
+        sender: Slot,
+        replaced: Option<Entry>,
+    ) -> Result<()> {
         self.find_rows_hidden_by_an_older_build()?;
         let rows = self.soft_failures.while_out.as_ref().and_then(|rows| rows.0.get(&sender));
         let Some(rows) = rows.filter(|_| !is_joined(replaced)).cloned() else { return Ok(()) };

@@ -86,7 +86,12 @@ impl Engine {
 
     /// The exit in `slot`, if `state` has an event there that it has replaced, or a join that has lost to it.
     /// The participation begins with `first`.
-    fn exit_missing_from(&mut self, state: State, slot: Slot, first: EventIndex) -> Result<Option<Arc<Event>>> {
+    fn exit_missing_from(
+        &mut self,
+        state: State,
+        slot: Slot,
+        first: EventIndex,
+    ) -> Result<Option<Arc<Event>>> {
         let (Some(&exit), Some(entry)) = (self.exits.0.get(&slot), state.get(&self.buffer, slot)?)
         else {
             return Ok(None);

@@ -33,7 +33,8 @@ impl Engine {
         let user = event.target().filter(|it| it.server_name() == self.identity.server_name);
         let Some(user) = user.filter(|_| is_removal(event)) else { return Ok(()) };
         let cited = AuthEvents::load(&self.buffer, &event.auth)?;
-        if cited.in_slot(Slot::member(user)).and_then(|it| it.membership()) == Some(Membership::Join)
+        if cited.in_slot(Slot::member(user)).and_then(|it| it.membership())
+            == Some(Membership::Join)
         {
             self.departures.kicks.0.insert(user.to_owned(), event.index);
             self.departures.check(user);

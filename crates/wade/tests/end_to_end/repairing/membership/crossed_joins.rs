@@ -113,12 +113,9 @@ async fn a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_
     has_left(&home.user, room).await;
 }
 
-/// The same, but three servers have confirmed the join before any of them hears of the ban.
-#[tokio::test]
-#[should_panic(
-    expected = "known issue: a join that is set aside once it is confirmed stays at home"
-)]
-async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
+/// The same, but three servers have confirmed the join before any of them hears of the ban. The user may
+/// have set a `join_rule` by then.
+async fn a_confirmed_join_is_set_aside(join_rule: Option<&str>) {
     let Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
     let (third, fourth) =
         &tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
@@ -127,6 +124,9 @@ async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
     }
     hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
     promote(&hub.user, room, &other.user.id).await;
+    if join_rule.is_some() {
+        promote(&hub.user, room, &home.user.id).await;
+    }
     for member in [other, third, fourth] {
         converge(&member.user, &hub.user, room).await;
     }
@@ -138,6 +138,9 @@ async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
     other.user.act(room, "invite", &home.user).await.ok();
     home.user.join(room, other.name()).await;
     home.server.logs("the room's servers count our join").await;
+    if let Some(rule) = join_rule {
+        home.user.set_state(room, "m.room.join_rules", json!({ "join_rule": rule })).await;
+    }
 
     [hub, other, third, fourth, home].into_iter().for_each(|member| member.gate.release());
 
@@ -153,5 +156,15 @@ async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
     // Three times as long as a join that is still watched may be denied.
     let leaves = tokio::time::timeout(Duration::from_secs(12), has_left(&home.user, room));
     let is_agreed = leaves.await.is_ok() || is_joined_at(hub).await;
-    assert!(is_agreed, "known issue: a join that is set aside once it is confirmed stays at home");
+    assert!(is_agreed, "a join that is set aside once it is confirmed stays at home");
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
+    a_confirmed_join_is_set_aside(None).await;
+}
+
+#[tokio::test]
+async fn nor_if_that_user_has_made_the_room_admit_nobody() {
+    a_confirmed_join_is_set_aside(Some("private")).await;
 }
