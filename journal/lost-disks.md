@@ -136,6 +136,9 @@ list after every start. That is an EDU for each user and server, ahead of every 
 After an empty disk nothing on our side names a room. A plain peer calls only when somebody speaks, [reads](bugs/a-room-where-people-only-read-was-not-joined-again.md) or types, and no request lists the rooms that it shares with us.
 Typing names no event at which to ask for the state, and to ask about each of our accounts would tell any stranger their names.
 
+Nor does anything on our side tell a user who comes back after an empty disk from one who joins a new server's first room. If the resident lags, its state does not either. Only another peer's heads do, so every
+first message after every first join would have to wait for them, and for a timeout if one peer is silent. A newcomer must speak at once, so the message may not follow the lost one (`an_emptied_server_signs_in_a_room_that_it_was_in`).
+
 ### A plain peer's backlog
 
 After a start, a room's first request waits for up to 30 s while a plain peer's backlog is fetched. We tried giving that only as long as a silent peer has, since ruling 13 holds sends only when we
