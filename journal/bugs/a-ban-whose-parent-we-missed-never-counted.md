@@ -6,7 +6,7 @@ at home, and their messages reached nobody. So did a user whose join had crossed
 **The cause.** The ban waited for its parent, or for the state before it, and Synapse gives neither to a server without a member. A
 403 was only a failure, to be tried again.
 
-**The fix.** When we are refused the state before a kick or ban of one of our users, it is judged by our own state. That gives its
+**The fix.** When we are refused the state before a kick or ban of one of our users, it is judged by our own state, [less its target's later changes](a-kicked-users-later-topic-outlasted-the-kick.md). That gives its
 sender no more than citing our heads would.
 
 We may never be sent the ban at all. So when a peer answers a comparison of heads with 403, though it takes our transactions, our join

@@ -63,14 +63,20 @@ impl StateRequest {
     /// users is judged by our own state, just as it would be if its sender had cited our heads.
     async fn obey_if_removal(&self) -> Result<bool> {
         let (event, status) = (self.request.event.clone(), self.room.status());
-        let is_removal =
-            self.room.read(move |view| view.find(&event)).await?.is_some_and(|event| {
-                matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
-                    && event.target().is_some_and(|user| user.server_name() == status.us)
-            });
-        let Some(state) = status.state.full().filter(|_| is_removal) else { return Ok(false) };
-        let own = SuppliedState { before: self.request.event.clone(), state, source: status.us };
-        Ok(self.room.supply_states(vec![own]).await?.is_empty())
+        let removal = self.room.read(move |view| view.find(&event)).await?.filter(|event| {
+            matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
+                && event.target().is_some_and(|user| user.server_name() == status.us)
+        });
+        let Some((removal, state)) = removal.zip(status.state.full()) else { return Ok(false) };
+        // The room may refuse the closer guess, if the removal seems older than our join.
+        for state in [self.room.guess_state_before(removal, state).await?, state] {
+            let (before, source) = (self.request.event.clone(), status.us.clone());
+            let own = SuppliedState { before, state, source };
+            if self.room.supply_states(vec![own]).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn learn(&self) -> Result<Outcome> {

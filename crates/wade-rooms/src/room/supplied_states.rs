@@ -118,6 +118,17 @@ impl Room {
         self.writer.call(supply).await.map(|()| refused)
     }
 
+    /// Our `current` state, less what the target of `removal` seems to have changed since that was sent.
+    pub async fn guess_state_before(
+        &self,
+        removal: Arc<Event>,
+        current: FullState,
+    ) -> Result<FullState> {
+        let current = current.state();
+        let edits = self.read(move |view| view.undo_changes_since(&removal, current)).await?;
+        self.write_state(current, edits).await.map(full)
+    }
+
     /// Takes `supplied` off [`crate::Status::unchecked`].
     pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
         self.update(move |engine| supplied.into_iter().for_each(|event| engine.mark_checked(event)))

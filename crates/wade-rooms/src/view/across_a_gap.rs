@@ -16,6 +16,9 @@ use crate::{
     scratch::Scratch,
 };
 
+/// Among how many of the last rows a removed user's changes are sought.
+const MAX_SEARCHED: usize = 256;
+
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
     /// state that we may build on. `None` if that takes another server's word.
@@ -85,6 +88,25 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// The edits that take out of `state` those changes by the target of `removal` that are neither
+    /// shallower nor earlier than it. Resolution must weigh them against it, as on other servers.
+    pub(crate) fn undo_changes_since(&self, removal: &Event, state: State) -> Result<Edits> {
+        let (rows, mut edits) = (self.row_of_join()..self.status.log_end, Edits::new());
+        for row in self.log(rows, Direction::Backward, Display::Hidden, MAX_SEARCHED)? {
+            if let Some((entry, before)) = row.event.entry().zip(row.state.full())
+                && Some(row.event.sender()) == removal.target()
+                && Some(entry.slot) != removal.slot()
+                && row.event.depth() >= removal.depth()
+                && row.event.origin_server_ts() >= removal.origin_server_ts()
+                && !removal.auth.contains(&entry.event)
+                && *edits.get(&entry.slot).unwrap_or(&state.get(self, entry.slot)?) == Some(entry)
+            {
+                edits.insert(entry.slot, before.state().get(self, entry.slot)?);
+            }
+        }
+        Ok(edits)
     }
 
     fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {

@@ -63,21 +63,20 @@ async fn a_user_whose_join_lost_to_a_join_rule_is_told_before_the_turn_of_plain_
 }
 
 /// A plain server gives neither events nor states to a server whose last user is out.
+async fn refusing_peer(world: &World) -> Puppet {
+    let refusing = ["state_ids", "get_missing_events"].iter().fold(Router::new(), |all, path| {
+        all.route(&format!("/_matrix/federation/v1/{path}/{{room}}"), any(StatusCode::FORBIDDEN))
+    });
+    Puppet::serving(world, refusing).await
+}
+
 #[tokio::test]
 async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_before_it() {
     let world = World::new();
     let home = world.wade().await;
     let (ada, bob) = (home.user("ada").await, home.user("bob").await);
     for membership in ["ban", "leave"] {
-        let refusing =
-            ["state_ids", "get_missing_events"].iter().fold(Router::new(), |all, path| {
-                all.route(
-                    &format!("/_matrix/federation/v1/{path}/{{room}}"),
-                    any(StatusCode::FORBIDDEN),
-                )
-            });
-        let (moderator, room) =
-            (Puppet::serving(&world, refusing).await, &ada.create_public_room().await);
+        let (moderator, room) = (refusing_peer(&world).await, &ada.create_public_room().await);
         bob.join(room, home.name()).await;
         let powerless = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
         promote(&ada, room, moderator.user().as_str()).await;
@@ -93,6 +92,34 @@ async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_b
         let member = &ada.state(room).await[&("m.room.member".to_owned(), bob.id.clone())];
         assert_eq!(member, removal.id().as_str());
     }
+}
+
+#[tokio::test]
+async fn such_a_kick_undoes_only_what_its_target_has_changed_since() {
+    let world = World::new();
+    let home = world.wade().await;
+    let (ada, bob) = (home.user("ada").await, home.user("bob").await);
+    let (moderator, room) = (refusing_peer(&world).await, &ada.create_public_room().await);
+    bob.join(room, home.name()).await;
+    let levels = json!({ "users": { moderator.user(): 75, &bob.id: 50 } });
+    ada.set_state(room, "m.room.power_levels", levels).await;
+    let pen = Pen::of(&moderator, &home, &ada, room).await.citing(&ada, &bob.id).await;
+    let name = bob.set_state(room, "m.room.name", json!({ "name": "Before the kick" })).await;
+    let depth = moderator.make_join(room, home.name()).await.ok()["event"]["depth"].as_u64();
+    let (missed, content) = (format!("${}", "A".repeat(43)), json!({ "membership": "leave" }));
+    let pen = pen.at_depth(depth.unwrap() + 1);
+    let kick = pen.event("m.room.member", Some(&bob.id), content, &missed);
+    let topic = ada.set_state(room, "m.room.topic", json!({ "topic": "Ada's" })).await;
+    for text in ["As deep as the kick", "Deeper"] {
+        bob.set_state(room, "m.room.topic", json!({ "topic": text })).await;
+    }
+
+    push(&moderator, &home, &[pdu(&kick)]).await.ok();
+
+    has_left(&bob, room).await;
+    let state = ada.state(room).await;
+    let slots = ["m.room.topic", "m.room.name"].map(|kind| state.get(&(kind.into(), "".into())));
+    assert_eq!(slots, [Some(&topic), Some(&name)]);
 }
 
 /// Resolution would let the join pass by the invite that it cites, so its own server goes on counting it.
