@@ -194,6 +194,7 @@ impl Remote {
                 Ok(Some((page, source))) => {
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
+                    let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
                     let outcome =
                         async { self.fill_from(&source, participation, page?).await }.await;
                     // The page is stored, but who may read it is not known yet.
@@ -215,14 +216,19 @@ impl Remote {
                         }
                         Err(failure) => {
                             tracing::debug!(room = %room.id(), "no backfill: {failure}");
+                            // Part of the page may have been added before that.
+                            self.fetch_content(&source, given, unasked.as_slice()).await?;
                         }
                     }
                 }
             }
             // A server's answer comes first, since it also says which events it has rejected.
             if !mem::replace(&mut has_tried_store, true)
-                && room.backfill_from_store(participation).await?
+                && let Some(events) = room.backfill_from_store(participation).await?
             {
+                drop(asking);
+                let store = self.peer_clients.source(room, room.status().us);
+                self.fetch_content(&store, events, &servers).await?;
                 return Ok(Frontier::Moved);
             }
         }

@@ -113,8 +113,11 @@ impl Room {
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }
 
-    /// Extends a participation's history with events that are held already, and says whether it has grown.
-    pub async fn backfill_from_store(&self, participation: u32) -> Result<bool> {
+    /// Extends a participation's history with events that are held already. Gives those, if it has grown.
+    pub async fn backfill_from_store(
+        &self,
+        participation: u32,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
         self.writer.call(move |engine| engine.backfill_from_store(participation)).await
     }
 

@@ -159,12 +159,12 @@ fn history_goes_on_from_what_we_hold_and_past_a_lost_event() {
     server.resync(&model);
     server.store_outliers(&model, model.order.iter().filter(|&id| *id != lost).cloned());
 
-    assert!(server.engine.backfill_from_store(1).unwrap());
+    assert!(server.engine.backfill_from_store(1).unwrap().is_some());
     server.run();
     assert!(server.shown(Display::Quiet).contains(&late));
-    assert!(!server.engine.backfill_from_store(1).unwrap());
+    assert!(server.engine.backfill_from_store(1).unwrap().is_none());
     assert!(server.engine.pass_lost_history(1).unwrap());
-    assert!(server.engine.backfill_from_store(1).unwrap());
+    assert!(server.engine.backfill_from_store(1).unwrap().is_some());
     server.run();
 
     assert!(server.shown(Display::Quiet).contains(&early));

@@ -5,6 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
+use ruma::OwnedEventId;
 use wade_graph::{EventIndex, Graph, Membership, Prefix};
 
 use super::{history::History, states::MOST_DERIVED};
@@ -15,7 +16,10 @@ const RESUMED_AT_ONCE: usize = 4;
 
 impl Engine {
     /// See [`crate::Room::backfill_from_store`].
-    pub(crate) fn backfill_from_store(&mut self, participation: u32) -> Result<bool> {
+    pub(crate) fn backfill_from_store(
+        &mut self,
+        participation: u32,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
         let mut frontier = Vec::new();
         for id in self.gap(participation)?.frontier {
             if let Some(index) = self.buffer.find(&id)? {
@@ -29,7 +33,7 @@ impl Engine {
                 history.disowned.push(event.id().to_owned());
             }
         }
-        Ok(self.backfill(participation, &history)?.added > 0)
+        Ok((self.backfill(participation, &history)?.added > 0).then_some(history.events))
     }
 
     /// See [`crate::Room::pass_lost_history`].

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::sync::Notify;
 use wade_store::{Batch, Store};
 
-use super::{Pen, converge, pdu, public_room, push};
+use super::{Pen, converge, pdu, public_room, push, scroll_back};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
 
 /// Bob's server has a message of Cleo's without its content, and can reach only the hub.
@@ -294,4 +294,29 @@ async fn history_that_the_join_feed_brought_without_its_content_gets_it() {
         (event.body["content"]["body"] == "Mark my words").then_some(())
     };
     eventually("the words are there", is_whole).await;
+}
+
+/// The hub's page does not reach up to the join, so it is only stored, and history then goes on from the store.
+#[tokio::test]
+async fn so_does_history_that_was_held_without_its_content_before_it_was_added() {
+    let world = World::new();
+    let ((hub, gate), author, home) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    ada.sees(&room, &cleo.say(&room, "Mark my words").await).await;
+    ada.say(&room, "I will").await;
+    gate.falsify("/backfill/", |page| {
+        let events = page["pdus"].as_array_mut().unwrap();
+        events.retain(|event| event["content"]["body"] != "I will");
+        let hers = events.iter_mut().filter(|event| event["content"]["body"] == "Mark my words");
+        hers.for_each(|event| event["content"] = json!({}));
+    });
+
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    assert_eq!(scroll_back(&bob, &room).await, ["Mark my words", "I will"]);
 }
