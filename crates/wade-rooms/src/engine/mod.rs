@@ -93,7 +93,7 @@ pub(crate) use self::{
         resolve::MergeJob,
     },
     send::{
-        entry_times::entry_time_field,
+        entry_times::{entry_index_field, entry_time_field},
         local::create_event,
         merge::moderators_in,
         removals::{has_left_by_itself, is_public_in},

@@ -1,6 +1,6 @@
 //! A server is not given a message from before its join, though we lack the state before that message.
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
 use wade_store::{Sqlite, Store};
 
@@ -12,7 +12,7 @@ use super::{
     returns::{leaves, under_full_state},
     server::Server,
 };
-use crate::Members;
+use crate::{Arrival::Pushed, Members};
 
 const BOB: &str = "@bob:far";
 
@@ -105,6 +105,22 @@ fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile()
     server.run();
 
     assert!(!server.ever_serves("far", &secret));
+}
+
+#[test]
+fn nor_is_it_given_to_a_server_that_joins_after_our_clock_was_set_back() {
+    let (mut model, mut server) = partial_room();
+    let (secret, earlier) = (ada_says(&mut model, &mut server), model.clock - 1);
+    let join = model.add(member(BOB, BOB, "join"));
+
+    server.engine.receive(vec![model[&join].event.clone()], server_name!("far"), Pushed).unwrap();
+    server.engine.advance_while(|| true).unwrap();
+    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch(earlier.into()));
+    server.run();
+
+    assert!(server.view().status().destinations.contains(server_name!("far")));
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
 }
 
 /// The resident may have hidden a stricter setting.

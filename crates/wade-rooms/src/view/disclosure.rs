@@ -24,7 +24,7 @@ use wade_store::rooms::Display;
 
 use crate::{
     LogEntry, Removal, Result, Status, View,
-    engine::{entry_time_field, may_predate_its_setting},
+    engine::{entry_index_field, entry_time_field, may_predate_its_setting},
 };
 
 /// An event in the form in which one server may have it.
@@ -436,16 +436,27 @@ impl View {
                 || visibility == HistoryVisibility::Shared && !self.status.state.is_partial());
         }
         // A partial state may omit the server's members, so our own users' events go to all who were on
-        // the list when we signed them. Both times are by our own clock.
+        // the list when we signed them.
         let is_presumed_in = state.is_partial()
             && self.status.destinations.contains(server)
             && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some()
-            && self.store().room_field(self.number(), &entry_time_field(server))?
-                <= Some(event.origin_server_ts());
+            && self.follows_entry_of(server, event)?;
         Ok(visibility >= HistoryVisibility::Shared
             || members.joined > 0 && (!is_assumed || self.has_joined_before(server, event)?)
             || members.invited > 0 && !is_assumed && visibility.shows_to(Some(Membership::Invite))
             || is_presumed_in)
+    }
+
+    /// Whether we signed our `own` event after `server` last entered the room.
+    fn follows_entry_of(&self, server: &ServerName, own: &Event) -> Result<bool> {
+        let (store, room) = (self.store(), self.number());
+        Ok(match store.room_field::<EventIndex>(room, &entry_index_field(server))? {
+            Some(first) => own.index >= first,
+            // An older version noted only the time.
+            None => {
+                store.room_field(room, &entry_time_field(server))? <= Some(own.origin_server_ts())
+            }
+        })
     }
 
     fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {
