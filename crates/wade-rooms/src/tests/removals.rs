@@ -56,6 +56,27 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
 
 /// It is to check its state with us, and so find out that its resident had the wrong one.
 #[test]
+fn once_we_have_left_a_kick_from_beside_our_join_closes_what_follows_it() {
+    let mut model = room();
+    let fork = model.heads();
+    chatter(&mut model);
+    model.add(member("@bob:far", "@bob:far", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let kick = model.add_after(member(FOUNDER, MALLORY, "leave"), &fork, &[]);
+    let secret = model.add_after(message(FOUNDER, "He has gone"), std::slice::from_ref(&kick), &[]);
+
+    server.push(&model, &kick);
+    server.supply_state(&model, &kick);
+    server.push(&model, &secret);
+
+    assert!(server.view().status().destinations.contains(server_name!("rogue")));
+    assert!(server.serves("far", &secret) && server.serves("rogue", &kick));
+    assert!(!server.serves("rogue", &secret));
+}
+
+#[test]
 fn a_server_whose_join_we_reject_may_have_the_state_before_it() {
     let (mut server, mut model) = scene();
     let (start, old_join) = (model.order.len(), model.order[model.order.len() - 3].clone());

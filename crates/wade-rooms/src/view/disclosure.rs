@@ -290,7 +290,7 @@ impl View {
         }
         let meta = self.meta(event.index)?;
         let (may_have, was_there) = match self.standing(server)? {
-            Access::Member => (true, true),
+            Access::Member => (!self.follows_an_uncounted_removal(server, event)?, true),
             Access::Removed(removal) => {
                 (removal.covers(event.index), self.is_from_before(&removal, server, event)?)
             }

@@ -117,6 +117,21 @@ impl View {
         })
     }
 
+    /// Whether we are out of the room, and `event` is a message whose own state has put `server` out.
+    /// A removal from beside our join counts only once it is merged, and we will not hear of that.
+    pub(super) fn follows_an_uncounted_removal(
+        &self,
+        server: &ServerName,
+        event: &Event,
+    ) -> Result<bool> {
+        if self.status.local_members > 0 || event.state_key().is_some() {
+            return Ok(false);
+        }
+        let Some(state) = self.meta(event.index)?.state_before() else { return Ok(false) };
+        let members = state.known_on(self, server)?;
+        Ok(members.entries > 0 && members.joined == 0 && self.has_gone_for_good(server, state)?)
+    }
+
     /// Whether no user of `server` has a join that counts since `state`, which has none of them
     /// joined. We see a server go only once we have taken in all that came with its removal.
     fn has_gone_for_good(&self, server: &ServerName, state: RoomState) -> Result<bool> {
