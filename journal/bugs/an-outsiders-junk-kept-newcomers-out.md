@@ -13,6 +13,7 @@ With a few hundred names, even a join that lacked nothing was refused.
 
 **The tests.** `it_is_taken_with_its_ancestors_if_its_join_comes_by_no_other_way` and `nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing`.
 
-**The cost.** One request to the sender for each refused transaction, which counts as 32 KiB that its address has pushed. While the pool is full, a stranger's event that needs a costly merge is refused until that is done.
+**The cost.** One request to the sender for each refused transaction, which counts as 32 KiB that its address has pushed. While the pool is full, a stranger's event that needs a costly merge is refused until that is done,
+and for good if it fails its own auth events, since no merge is worked out for such an event.
 
 **What is left.** While the pool is full, a newcomer is refused until its join comes by another way, if that and what it lacks are not among those 16, or if they take over 32 KiB or two seconds.

@@ -10,7 +10,7 @@ use wade_store::Store;
 use super::{
     cases::for_seeds,
     history_order,
-    model::{FOUNDER, Model, draft, member, message, reissued, topic},
+    model::{FOUNDER, Model, draft, member, message, redacted_copy, reissued, topic},
     random,
     server::Server,
 };
@@ -572,24 +572,30 @@ fn an_outsiders_backdated_joins_and_messages_are_not_taken_for_a_backlog() {
     assert_eq!(shown, [0, 0]);
 }
 
-/// Their events lack nothing, and stay pending since no merge is worked out for them.
-fn flood_from_outside(server: &mut Server, model: &mut Model) {
+/// Gives two parents whose states have not been merged.
+fn unmerged_fork(server: &mut Server, model: &mut Model) -> [OwnedEventId; 2] {
     let fork = model.heads();
     let sides = ["Left", "Right"].map(|it| model.add_after(topic(FOUNDER, it), &fork, &[]));
     let more = model.add_after(topic(FOUNDER, "More"), &sides[1..], &[]);
     [&sides[1], &more, &sides[0]].iter().for_each(|id| server.push(model, id));
+    sides
+}
+
+/// Their events lack nothing, and stay pending since no merge is worked out for them.
+fn flood_from_outside(server: &mut Server, model: &mut Model, sides: &[OwnedEventId]) {
     fill_quota(server, model, BOB);
     for number in 0..900 {
         let body = "x".repeat(if number < 800 { 14_000 } else { 0 });
         let junk = message(&format!("@eve:s{number}.outside"), &body);
-        server.offer(model.sign_after(junk, &sides, &[]), Arrival::Pushed).ok();
+        server.offer(model.sign_after(junk, sides, &[]), Arrival::Pushed).ok();
     }
 }
 
 #[test]
 fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
     let (mut server, mut model, _folder) = room();
-    flood_from_outside(&mut server, &mut model);
+    let sides = unmerged_fork(&mut server, &mut model);
+    flood_from_outside(&mut server, &mut model, &sides);
 
     let complete = model.add(message(BOB, &large()));
     server.offer(model[&complete].event.clone(), Arrival::Pushed).unwrap();
@@ -598,7 +604,8 @@ fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
 #[test]
 fn nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing() {
     let (mut server, mut model, _folder) = room();
-    flood_from_outside(&mut server, &mut model);
+    let sides = unmerged_fork(&mut server, &mut model);
+    flood_from_outside(&mut server, &mut model, &sides);
     let pending = server.engine.status().pending;
     let news = model.add(message(FOUNDER, "Welcome"));
     server.push(&model, &news);
@@ -609,4 +616,17 @@ fn nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing() {
     assert!(server.shown(Display::Live).ends_with(&[join]));
     server.restart();
     assert_eq!(server.engine.status().pending, pending);
+}
+
+#[test]
+fn nor_the_content_of_an_event_that_waits_without_it() {
+    let (mut server, mut model, _folder) = room();
+    let sides = unmerged_fork(&mut server, &mut model);
+    let whole = model.sign_after(message("@nina:new", &large()), &sides, &[]);
+    server.offer(redacted_copy(VERSION, &whole), Arrival::Pushed).unwrap();
+    flood_from_outside(&mut server, &mut model, &sides);
+
+    server.offer(whole.clone(), Arrival::Pushed).unwrap();
+
+    assert!(server.view().has_intact(whole.id()).unwrap());
 }

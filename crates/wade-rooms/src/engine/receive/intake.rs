@@ -98,17 +98,19 @@ impl Engine {
     fn take_without_waiting(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
         for event in events {
             let (id, hash) = (event.id().to_owned(), event.hash());
+            if !self.is_to_be_added(&event)? {
+                continue;
+            }
             let known = self.pending.get(&id).map(Waiting::is_acknowledged);
             if known == Some(false) {
                 return Err(Error::Busy);
-            } else if known.is_none() && self.is_to_be_added(&event)? {
-                self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
-                self.advance(&id)?;
-                if self.pending.get(&id).is_some() {
-                    self.pending.drop_refused(&id);
-                    self.tips.remove_waiting(hash);
-                    return Err(Error::Busy);
-                }
+            }
+            self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
+            self.advance(&id)?;
+            if known.is_none() && self.pending.get(&id).is_some() {
+                self.pending.drop_refused(&id);
+                self.tips.remove_waiting(hash);
+                return Err(Error::Busy);
             }
         }
         Ok(())
