@@ -73,6 +73,7 @@ impl Timeline {
             timeline.begin_at(place.max(start));
         }
         timeline.cut_after(timeline.last_farewell(window)?);
+        timeline.cut_after(timeline.last_ended_outside(window)?);
         let may_be_repeated = ask.may_be_repeated(&viewer.view)?;
         timeline.cut_after(timeline.entries.iter().rposition(may_be_repeated));
         timeline.limited |= ask.is_lost();
@@ -119,6 +120,16 @@ impl Timeline {
             *place < log_end
                 && (is_farewell(event) || last.as_ref().is_some_and(|it| *place < it.log_index))
         }))
+    }
+
+    /// The last of the member events whose end the client was shown before the room's graph had it.
+    fn last_ended_outside(&self, window: &Window) -> Result<Option<usize>> {
+        let (view, end) = (&window.viewer.view, window.shown_outside.as_deref());
+        let end = end.filter(|_| window.start.followed().is_none());
+        let Some(end) = end.map(|id| view.find(id)).transpose()?.flatten() else { return Ok(None) };
+        let line = view.member_line(end, MAX_STEPS_OUTSIDE)?;
+        let is_ended = |entry: &LogEntry| line.iter().any(|it| it.index == entry.event.index);
+        Ok(self.entries.iter().rposition(is_ended))
     }
 
     /// A client without `state_after` gives the timeline the last word on the state. So it cannot

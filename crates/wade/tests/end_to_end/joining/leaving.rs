@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{converge, has_membership, public_room};
-use crate::harness::{Speaks, User, World, escape, eventually};
+use crate::harness::{Speaks, User, World, escape, eventually, texts};
 
 async fn knock(user: &User, room: &str, via: &str) {
     user.post(&format!("/knock/{}?via={via}", escape(room)), json!({})).await.ok();
@@ -90,6 +90,49 @@ async fn an_invite_or_a_knock_ends_though_our_last_member_has_left_since_it_came
         ada.act(&room, "kick", user).await.ok();
         is_no_longer(user, section, &room).await;
     }
+}
+
+#[tokio::test]
+async fn a_knock_is_in_no_timeline_once_its_end_has_been_shown() {
+    let world = World::new();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.sees(
+        &room,
+        &ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await,
+    )
+    .await;
+    knock(&cleo, &room, hub.name()).await;
+    has_membership(&ada, &room, &cleo, "knock").await;
+    // Our graph lacks the invite's parent, so she rejects it from outside.
+    home_gate.hold("/v1/send/");
+    ["/event", "/get_missing_events/", "/backfill/", "/state"]
+        .into_iter()
+        .for_each(|it| gate.hold(it));
+    ada.say(&room, "Meanwhile").await;
+    ada.act(&room, "invite", &cleo).await.ok();
+    let token = cleo.token_now().await;
+    cleo.leave(&room).await;
+    let sync = cleo.sync(Some(&token)).await;
+    let shown = |sync: &Value, section: &str| {
+        texts(&sync["rooms"][section][&room]["timeline"]["events"], "/content/membership")
+    };
+    assert_eq!(shown(&sync, "leave"), ["leave"]);
+
+    [&gate, &home_gate].into_iter().for_each(|gate| gate.release());
+    has_membership(&ada, &room, &cleo, "leave").await;
+    ada.act(&room, "invite", &cleo).await.ok();
+    converge(&bob, &ada, &room).await;
+    cleo.join(&room, hub.name()).await;
+
+    let shown = shown(&cleo.sync(sync["next_batch"].as_str()).await, "join");
+    assert_eq!(shown.last().unwrap(), "join");
+    let is_back = shown.contains(&"knock".to_owned());
+    assert!(!is_back, "{shown:?}");
 }
 
 #[tokio::test]
