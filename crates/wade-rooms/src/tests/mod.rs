@@ -15,6 +15,7 @@ mod disowned_auth;
 mod display;
 mod early_messages;
 mod expiry;
+mod false_pasts;
 mod false_states;
 mod forged_gaps;
 mod forks;

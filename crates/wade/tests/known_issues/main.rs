@@ -90,6 +90,7 @@ known_issues! { reviews:
 }
 
 fixed! { liars:
+    a_false_past_rejects_our_join,
     a_liar_has_us_let_a_banned_user_in,
     a_liar_has_us_open_history_to_a_newcomer,
     an_invented_parent_hides_messages_from_a_member_who_left,

@@ -45,7 +45,7 @@ impl Engine {
                 states.push(after);
             }
         }
-        if states.is_empty() {
+        if states.is_empty() || self.leads_to_state_at_join(self.log.participation(), child)? {
             return Ok(false);
         }
         let state = match self.derive_now(AuthMode::Full, &event)? {

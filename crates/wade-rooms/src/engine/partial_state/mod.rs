@@ -12,6 +12,7 @@ mod passed_over;
 pub(super) mod reauthorize;
 pub(super) mod recent_ends;
 mod sealing;
+mod state_at_join;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
 pub(super) mod unchecked_auth;

@@ -106,6 +106,9 @@ impl Engine {
                     }
                 }
                 Ok(_) => Verdict::Accepted,
+                Err(_) if mode == AuthMode::Full && self.stands_by_state_at_join(event)? => {
+                    Verdict::Accepted
+                }
                 Err(why) => {
                     tracing::debug!(event = %event.id(), ?mode, "rejected by the state before it: {why}");
                     Verdict::Rejected

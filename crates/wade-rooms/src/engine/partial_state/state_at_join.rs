@@ -1,0 +1,78 @@
+//! The state at our join is its witnesses' word, and no other state from the past undoes it (ruling 9).
+//!
+//! Any member can have us add a true old event to the graph, by citing it, and then tell the state
+//! before it. If that state could reject the event, all that cites it would fall too, our own join
+//! included. And if it could be carried forward to our join, it would replace what the witnesses said.
+
+use std::collections::BTreeSet;
+
+use wade_graph::{Event, EventIndex, Graph, State};
+use wade_store::rooms::LogIndex;
+
+use crate::{Result, engine::Engine};
+
+/// A join has twenty parents at most, and the state before nearly all of them is supplied.
+const MAX_TRACED: usize = 256;
+
+impl Engine {
+    /// Whether `event` is the join that began `participation`, or the state there is worked out from it.
+    pub(super) fn leads_to_state_at_join(
+        &mut self,
+        participation: u32,
+        event: EventIndex,
+    ) -> Result<bool> {
+        let Some(join) = self.buffer.log_row(LogIndex::start_of(participation))? else {
+            return Ok(false);
+        };
+        let (mut traced, mut next) = (vec![join.event], 0);
+        while let Some(&index) = traced.get(next).filter(|_| next < MAX_TRACED) {
+            if index == event {
+                return Ok(true);
+            } else if self.buffer.meta(index)?.supplied_state.is_none() {
+                for parent in self.buffer.event(index)?.prev_events() {
+                    traced.extend(self.buffer.find(parent)?.filter(|it| !traced.contains(it)));
+                }
+            }
+            next += 1;
+        }
+        Ok(false)
+    }
+
+    /// Whether the witnesses' word lets `event` stand, whatever the state before it is said to be.
+    pub(crate) fn stands_by_state_at_join(&mut self, event: &Event) -> Result<bool> {
+        if event.state_key().is_none() {
+            return Ok(false);
+        }
+        let row = self.buffer.meta(event.index)?.log_index;
+        let participation = row.map_or(self.log.participation(), LogIndex::participation);
+        // What has expired, or was imported, is as good as older than our join.
+        let join = LogIndex::start_of(participation);
+        let floor = if participation == self.log.participation() { self.log.floor() } else { join };
+        let first = floor.max(self.horizon.kept_from);
+        let state = match self.buffer.log_row(first)? {
+            Some(row) => self.buffer.meta(row.event)?.under_full_state.map(|it| it.before),
+            None => (first > join).then(|| self.current.state()),
+        };
+        let Some(state) = state else { return Ok(false) };
+        Ok(self.rests_on(state, event.index)?
+            && (first > join || !self.leads_to_state_at_join(participation, event.index)?))
+    }
+
+    /// Whether `event` is in `state` or in its auth chain. If not, it is about to be rejected with all
+    /// that was looked at here, so nobody can have us search the same events again and again.
+    fn rests_on(&mut self, state: State, event: EventIndex) -> Result<bool> {
+        let (mut unvisited, mut seen) = (vec![(event, event)], BTreeSet::from([event]));
+        while let Some((cited, after)) = unvisited.pop() {
+            if self.is_in(state, cited)? {
+                return Ok(true);
+            }
+            let citers = self.buffer.citers(cited, after)?;
+            unvisited.extend(citers.last().map(|&last| (cited, last)));
+            for citer in citers {
+                let fails = self.buffer.meta(citer)?.fails_auth_events;
+                unvisited.extend((!fails && seen.insert(citer)).then_some((citer, citer)));
+            }
+        }
+        Ok(false)
+    }
+}
