@@ -33,6 +33,7 @@ ACL allows it or did at the event, and what history visibility says. The answer 
 
 A push to thousands of servers cannot read the disk for each. So `Outgoing` does once the part of the check that all members share, and
 only rooms that hide their history take the slow path. State and auth chains need a `StateAccess`, and history visibility does not apply to them.
+A server that is out [gets no more of them](bugs/a-removed-server-read-later-state.md) than it could have event by event.
 
 During partial state the ACL and the history visibility must allow a disclosure both as they seem to be and as they were last confirmed.
 We found that by varying the attack: a banned moderator can join again provisionally, and then lift the ACL.

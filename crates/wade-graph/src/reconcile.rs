@@ -13,8 +13,8 @@ use std::{
 use ruma::events::{StateEventType, TimelineEventType};
 
 use crate::{
-    AuthEvents, Edits, Entry, Event, EventIndex, Graph, GraphMut, Membership, Prefix, RoomVersion,
-    Slot, State, resolve,
+    AuthEvents, Edits, Entry, Event, EventIndex, Graph, GraphMut, Membership, Pdu, Prefix,
+    RoomVersion, Slot, State, resolve,
 };
 
 /// How far a peer's additions are believed.
@@ -98,7 +98,7 @@ pub fn without_forbidden<G: GraphMut>(
 pub fn repeats_first_join<G: Graph>(
     graph: &G,
     state: State,
-    event: &Event,
+    event: &Pdu,
 ) -> Result<bool, G::Error> {
     let ([parent], Some(Membership::Join)) = (event.prev_events(), event.membership()) else {
         return Ok(false);

@@ -45,6 +45,7 @@ mod random;
 mod redacted_levels;
 mod redactions;
 mod removals;
+mod removed_readers;
 mod returns;
 mod round_trips;
 mod server;

@@ -11,7 +11,7 @@
 use std::{ops::Deref, sync::Arc};
 
 use ruma::{
-    EventId, ServerName, UserId,
+    EventId, OwnedServerName, ServerName, UserId,
     api::Direction::Forward,
     events::{StateEventType, TimelineEventType},
 };
@@ -23,7 +23,7 @@ use wade_graph::{
 use wade_store::rooms::Display;
 
 use crate::{
-    LogEntry, Removal, Result, Status, View,
+    Error, LogEntry, Removal, Result, Status, View,
     engine::{entry_index_field, entry_time_field, may_predate_its_setting},
 };
 
@@ -87,23 +87,43 @@ impl Outgoing {
 
 /// Proof that a server may have the events of a state and of its auth chain. History visibility
 /// does not apply to those, since no server can take part in a room without them.
-pub struct StateAccess(View);
+pub struct StateAccess {
+    view: View,
+    /// For a server that is out. It gets no more of a state than it could have event by event.
+    removed: Option<(OwnedServerName, Removal)>,
+}
 
 impl StateAccess {
     pub fn view(&self) -> &View {
-        &self.0
+        &self.view
     }
 
     /// Visits `events` in no particular order. A message is in no state, and is passed over.
-    pub fn visit<E: From<crate::Error>>(
+    pub fn visit<E: From<Error>>(
         &self,
         events: impl IntoIterator<Item = EventIndex>,
         mut visit: impl FnMut(Disclosed) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.0.visit_shown(events, |shown| match shown.event.state_key() {
-            Some(_) => visit(Disclosed(shown.event.pdu.clone())),
+        self.view.visit_shown(events, |shown| match shown.event.state_key() {
+            Some(_) => visit(self.copy(&shown.event)?),
             None => Ok(()),
         })
+    }
+
+    fn copy(&self, event: &Event) -> Result<Disclosed> {
+        match &self.removed {
+            // The state before an old event is not always old: our present one may have stood in.
+            Some((_, removal)) if !removal.covers(event.index) => {
+                Err(Error::invalid("that state has events from after the server's removal"))
+            }
+            Some((server, removal))
+                if !is_about(server, event)
+                    && !self.view.is_from_before(removal, server, event)? =>
+            {
+                Ok(Disclosed(event.redacted(self.view.version())))
+            }
+            _ => Ok(Disclosed(event.pdu.clone())),
+        }
     }
 
     /// In the order of `events`.
@@ -225,14 +245,16 @@ impl View {
         server: &ServerName,
         at: Option<EventIndex>,
     ) -> Result<Option<StateAccess>> {
-        let may_have = match self.access(server)? {
-            Access::Member => true,
-            Access::Removed(removal) => at.is_some_and(|event| removal.covers(event)),
-            Access::Denied | Access::Outsider => false,
+        let removed = match self.access(server)? {
+            Access::Member => None,
+            Access::Removed(removal) if at.is_some_and(|event| removal.covers(event)) => {
+                Some((server.to_owned(), removal))
+            }
+            Access::Removed(_) | Access::Denied | Access::Outsider => return Ok(None),
         };
         let at = at.map(|event| self.event(event)).transpose()?;
         let is_sealed = at.is_some_and(|event| self.is_sealed_against(server, &event));
-        Ok((may_have && !is_sealed).then(|| StateAccess(self.clone())))
+        Ok((!is_sealed).then(|| StateAccess { view: self.clone(), removed }))
     }
 
     /// The right of a server whose `join` we have just accepted. It does not wait for the current
@@ -241,7 +263,7 @@ impl View {
         let may_have = join.membership() == Some(Membership::Join)
             && !self.meta(join.index)?.is_rejected()
             && self.acl_allows(join.sender().server_name())?;
-        Ok(may_have.then(|| StateAccess(self.clone())))
+        Ok(may_have.then(|| StateAccess { view: self.clone(), removed: None }))
     }
 
     /// The few events that tell a server what room its user is invited to, or has knocked at.

@@ -8,8 +8,8 @@ use ruma::{
 };
 use tokio::sync::oneshot;
 use wade_graph::{
-    AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, Membership,
-    RoomState, RoomVersion, Slot, State, Verified,
+    AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, Membership, Pdu,
+    RoomState, RoomVersion, Slot, State, Unauthorized, Verified, repeats_first_join,
 };
 use wade_store::{Batch, rooms::ClientTransaction};
 
@@ -300,7 +300,7 @@ impl Engine {
             // The answer to a join or a knock tells of the room as it is now.
             let stored = self.buffer.event(index)?;
             if matches!(stored.membership(), Some(Membership::Join | Membership::Knock)) {
-                self.check_at(mode, &stored, &stored.auth, self.current.state())??;
+                self.check_against_the_present(&stored, &stored.auth)?;
             }
             return Ok(stored);
         }
@@ -314,7 +314,7 @@ impl Engine {
         self.check_cited(&event, &auth)??;
         self.check_at(mode, &event, &auth, basis.state)??;
         if basis.state != self.current.state() {
-            self.check_at(mode, &event, &auth, self.current.state())??;
+            self.check_against_the_present(&event, &auth)?;
         }
         let event = self.store_outlier(event)?;
         if !is_dummy(&event) {
@@ -326,5 +326,14 @@ impl Engine {
         self.push_out(&event)?;
         self.announce()?;
         Ok(event)
+    }
+
+    fn check_against_the_present(&mut self, event: &Pdu, auth: &[EventIndex]) -> Result<()> {
+        let current = self.current.state();
+        if repeats_first_join(&self.buffer, current, event)? {
+            return Err(Unauthorized("the room's creator is no longer in it".to_owned()).into());
+        }
+        self.check_at(self.mode(), event, auth, current)??;
+        Ok(())
     }
 }

@@ -1,0 +1,126 @@
+//! A server that is out of a closed room reads no later state by asking for a whole one, or by joining.
+
+use ruma::{OwnedEventId, ServerName, server_name};
+use serde_json::json;
+use wade_graph::Prefix;
+
+use super::{
+    cases::Case,
+    latecomers::{MALLORY, ada_joins, follow, room},
+    model::{FOUNDER, Model, draft, member, message, topic},
+    server::Server,
+};
+use crate::Result;
+
+/// Ada's server has full state, and the room has just been closed. Gives the heads from before that.
+fn closed_room() -> (Server, Model, Vec<OwnedEventId>) {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let while_public = model.heads();
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let closing = model.add(rule);
+    server.push(&model, &closing);
+    (server, model, while_public)
+}
+
+/// All that `reader` is given if it asks for the state before `event`.
+fn state_for(server: &Server, reader: &ServerName, event: &OwnedEventId) -> String {
+    let (view, mut given) = (server.view(), String::new());
+    let event = view.find(event).unwrap().unwrap().index;
+    if let Some(access) = view.state_access(reader, Some(event)).unwrap() {
+        let state = view.meta(event).unwrap().state_before().unwrap().known();
+        for entry in state.entries(&view, Prefix::ALL) {
+            let copy: Result<_> = access.copies([entry.unwrap().event]);
+            given.extend(copy.iter().flatten().map(|it| it.get()));
+        }
+    }
+    given
+}
+
+/// The room goes on in confidence, and then `user` joins on `old` parents. Gives what their server reads.
+fn read_by_joining(
+    server: &mut Server,
+    model: &mut Model,
+    user: &str,
+    old: &[OwnedEventId],
+) -> String {
+    let start = model.order.len();
+    model.add(topic(FOUNDER, "A secret"));
+    model.add(member(FOUNDER, "@guest:far", "invite"));
+    let last = model.add(message(FOUNDER, "Read the topic"));
+    let join = model.add_after(member(user, user, "join"), old, &[]);
+    follow(server, model, start);
+    server.merge_any_fork(model);
+    state_for(server, model[&join].event.sender().server_name(), &last)
+}
+
+#[test]
+fn a_banned_server_that_joins_on_old_parents_is_given_later_state_only_redacted() {
+    let (mut server, mut model, old) = closed_room();
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+
+    let given = read_by_joining(&mut server, &mut model, MALLORY, &old);
+
+    assert!(given.contains("m.room.topic") && !given.contains("A secret"));
+}
+
+#[test]
+fn so_is_an_outsider() {
+    let (mut server, mut model, old) = closed_room();
+
+    let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);
+
+    assert!(given.contains("m.room.topic") && !given.contains("A secret"));
+}
+
+/// It looks just like a server whose join crossed the closing, and which must be shown why it is out.
+#[test]
+#[should_panic(
+    expected = "known issue: an outsider learns who is in a room that was lately closed"
+)]
+fn an_outsider_does_not_learn_who_has_been_invited_since_the_closing() {
+    let (mut server, mut model, old) = closed_room();
+
+    let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);
+
+    let is_told = given.contains("@guest:far");
+    assert!(!is_told, "known issue: an outsider learns who is in a room that was lately closed");
+}
+
+/// Where a peer's word is of no use, our present state stands in for the one before an event.
+#[test]
+fn an_event_that_was_planted_before_a_ban_opens_no_later_state() {
+    let (mut server, mut model, _) = closed_room();
+    let head = model.heads();
+    let [_, planted] = ["Withheld", "Planted"].map(|it| model.add(message(MALLORY, it)));
+    server.push(&model, &planted);
+    let mut last = head;
+    for later in [member(FOUNDER, MALLORY, "ban"), member(FOUNDER, "@guest:far", "invite")] {
+        last = vec![model.add_after(later, &last, &[])];
+        server.push(&model, &last[0]);
+    }
+
+    server.is_told_state(&model, &planted, &model[&last[0]].after, "hub");
+
+    let given = state_for(&server, server_name!("rogue"), &planted);
+    assert!(given.contains("m.room.create") && !given.contains("@guest:far"));
+}
+
+/// The answer to a join lists the servers in the room, and the rules allow this one in every state.
+#[test]
+fn a_founder_who_has_left_is_not_admitted_by_the_first_join() {
+    let mut model = room();
+    let (create, first) = ([model.order[0].clone()], model.order[1].clone());
+    model.add(member("@ada:home", "@ada:home", "join"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, FOUNDER, "leave"));
+    let mut server = Server::founding(&Case::chosen(0, &[]).store, "home", &model);
+    follow(&mut server, &model, 1);
+    let again = model.sign_after(member(FOUNDER, FOUNDER, "join"), &create, &[]);
+
+    for join in [model[&first].event.clone(), again] {
+        assert!(server.engine.admit(join).is_err());
+    }
+}
