@@ -12,5 +12,5 @@
 
 ## What is left
 
-An event that is dated after our join is news, and stays (`so_is_what_she_dates_after_our_join`), as on Synapse. To keep all such news out of the timeline would hide the messages that cross our join, which a newcomer must see at once.
-To withdraw it at full state has not been built: it would have to come back whenever the ban loses in resolution.
+An event that is dated after our join is news, and stays, as on Synapse. To keep all such news out of the timeline would hide the messages that cross our join, which a newcomer must see at once.
+Only a message from a server that is not listed [is withdrawn at full state](a-banned-server-wrote-to-a-newcomer.md) (`so_is_what_she_dates_after_our_join`). It comes back if the ban loses in resolution.

@@ -1,14 +1,14 @@
 //! A user who was banned before our join cannot add to the history, and keeps what they truly said.
 
 use rand::{SeedableRng, rngs::StdRng};
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, OwnedServerName, server_name};
 use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
     history_order::backfill,
-    latecomers::{ADA, MALLORY, chatter, is_redacted, room},
-    model::{FOUNDER, Model, draft, member, message},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, is_redacted, room},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     server::Server,
 };
 use crate::{Display, Gap, LogIndex};
@@ -424,4 +424,37 @@ fn what_a_banned_user_has_deleted_beside_their_ban_stays_deleted() {
 
         assert!(is_redacted(&server, &secret[0]), "{scrolls_first}");
     }
+}
+
+/// Whether a message stays that the banned Mallory pushes under partial state, on parents from before
+/// her ban. Nothing soft-fails then, and it does not even claim to be old.
+fn stays_if_pushed_during_the_resync(depth: u64, listed: &[OwnedServerName]) -> bool {
+    let mut model = room();
+    let before_the_ban = model.heads();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    model.add(member(FOUNDER, ADA, "invite"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.engine.add_listed_servers(server_name!("hub"), listed).unwrap();
+    let spam = model.sign_after(message(MALLORY, "Spam"), &before_the_ban, &[]);
+    let spam = model.adopt(reissued(model.oracle.version, &spam, "depth", json!(depth)));
+    server.push(&model, &spam);
+    server.fetch_all(&model);
+
+    server.resync(&model);
+
+    server.shown(Display::Quiet).contains(&spam)
+}
+
+#[test]
+fn a_message_that_a_banned_server_pushes_under_partial_state_is_withdrawn_whatever_its_depth() {
+    assert!([7, 1000].into_iter().all(|depth| !stays_if_pushed_during_the_resync(depth, &[])));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a banned user of a listed server writes to a newcomer")]
+fn so_it_is_if_that_server_is_listed() {
+    let stays = stays_if_pushed_during_the_resync(7, &[server_name!("rogue").to_owned()]);
+    assert!(!stays, "known issue: a banned user of a listed server writes to a newcomer");
 }

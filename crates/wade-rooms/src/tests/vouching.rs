@@ -378,9 +378,7 @@ fn a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn()
     }
 }
 
-/// It would have to come back if the ban then lost in resolution, which no client takes well.
 #[test]
-#[should_panic(expected = "known issue: a banned user's news stays in the timeline")]
 fn so_is_what_she_dates_after_our_join() {
     let mut model = room();
     let fork = model.heads();
@@ -392,8 +390,7 @@ fn so_is_what_she_dates_after_our_join() {
 
     server.resync(&model);
 
-    let shown = count_shown(&server, &news);
-    assert_eq!(shown, 0, "known issue: a banned user's news stays in the timeline");
+    assert_eq!(count_shown(&server, &news), 0);
 }
 
 #[test]
@@ -445,9 +442,8 @@ fn full_state_does_not_wait_for_what_a_member_has_backdated() {
     assert!(!is_partial, "known issue: full state waits for a member's backdated event");
 }
 
-/// To pass over the news would withdraw it, and it may be true.
+/// Her server is not listed, so the news would be held back anyway.
 #[test]
-#[should_panic(expected = "known issue: full state waits for news that follows a backdated event")]
 fn nor_for_what_a_banned_user_has_backdated_and_followed_with_news() {
     let mut model = room();
     let fork = model.heads();
@@ -464,8 +460,7 @@ fn nor_for_what_a_banned_user_has_backdated_and_followed_with_news() {
         server.supply_state(&model, id);
     }
 
-    let is_partial = server.engine.status().state.is_partial();
-    assert!(!is_partial, "known issue: full state waits for news that follows a backdated event");
+    assert!(!server.engine.status().state.is_partial());
 }
 
 #[test]

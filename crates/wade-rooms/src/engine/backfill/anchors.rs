@@ -70,7 +70,8 @@ impl Engine {
         self.anchors.unanchored.has(&self.buffer.cache, event)
     }
 
-    /// For an event that seems older than our join, is no known ancestor of it, and is about to get a row.
+    /// For an event that is about to get a row and is no known ancestor of our join. It seems older than
+    /// that, or comes from an unlisted server under partial state.
     pub(crate) fn note_old(&mut self, event: &Event) -> Result<()> {
         // One that has a row may have been anchored.
         if self.row_of(event.index)?.is_none() && !self.anchors.awaits(event.id()) {

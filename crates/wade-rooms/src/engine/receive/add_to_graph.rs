@@ -41,7 +41,9 @@ impl Engine {
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
-        if self.is_boundary_event(event) && !self.is_join_parent(event) {
+        if (self.is_boundary_event(event) || self.may_evade_soft_failure(event))
+            && !self.is_join_parent(event)
+        {
             self.note_old(event)?;
         }
         let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
@@ -152,6 +154,14 @@ impl Engine {
         self.pending.in_graph(event.id());
         self.pending.closers.remove(event);
         Ok(auth_result)
+    }
+
+    /// Partial state hides nothing, so what comes from a server that is not listed is judged like an old event.
+    fn may_evade_soft_failure(&self, event: &Event) -> bool {
+        let server = event.sender().server_name();
+        self.join.is_partial()
+            && server != self.identity.server_name
+            && !self.outbox.destinations().contains(server)
     }
 
     /// Whether `event` may be an ancestor of our join, and so may have descendants that we will
