@@ -182,6 +182,34 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
     }
 }
 
+/// The ban is beside our join, so only the state that a peer supplies has it.
+#[test]
+fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
+    for comes_back in [false, true] {
+        let mut model = room();
+        let fork = model.heads();
+        (0..3).for_each(|_| _ = model.add(message(FOUNDER, "Meanwhile")));
+        let (mut model, mut server) = joined_partially(model);
+        let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[]);
+        let secret = model.add_after(message(FOUNDER, "She has gone"), &[ban], &[]);
+        server.push(&model, &secret);
+        server.supply_state(&model, &secret);
+        assert!(server.engine.status().state.is_partial());
+
+        assert!(!is_ever_given(&server, "rogue", &secret));
+        assert_eq!(is_ever_sent(&server, "rogue", &secret), [false; 2]);
+        assert!(server.serves("hub", &secret));
+
+        let last = match comes_back {
+            true => model.add(member("@new:rogue", "@new:rogue", "join")),
+            false => model.add(message(FOUNDER, "Merged")),
+        };
+        server.push(&model, &last);
+        server.resync(&model);
+        assert_eq!(server.serves("rogue", &secret), comes_back);
+    }
+}
+
 #[test]
 fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     let mut model = room();

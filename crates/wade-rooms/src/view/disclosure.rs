@@ -217,6 +217,7 @@ impl View {
         let may_read = news.is_shared_with(&self.status, server)
             && news.shared_in.map(seems_out).transpose()? == Some(false)
             && !self.awaits_witnesses_for(server, &news.event, news.shared_in)?
+            && !self.awaits_full_state_for(server, &news.event)?
             || news.event.state_key().is_some() && self.is_open_to(server)?
             || is_about(server, &news.event) && self.acl_allowed(server, &news.event)?
             || self.share(server, &news.event)? == Share::All;
@@ -328,7 +329,9 @@ impl View {
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
             || meta.is_rejected();
-        let must_wait = was_there && self.is_kept_until_witnesses_are_heard(server, event)?;
+        let must_wait = was_there
+            && (self.is_kept_until_witnesses_are_heard(server, event)?
+                || self.awaits_full_state_for(server, event)?);
         let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
@@ -371,6 +374,22 @@ impl View {
         // Without a state nobody qualifies: the age of a join is its own server's word.
         let members = before.map(|state| state.known_on(self, server)).transpose()?;
         Ok(members.is_none_or(|members| members.joined == 0))
+    }
+
+    /// Whether `event` is a message of shared history whose full state has `server` out, while only our
+    /// partial state has it in. That may lack the ban, or have a join that loses to it.
+    fn awaits_full_state_for(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        if !self.status.state.is_partial() || event.state_key().is_some() || is_about(server, event)
+        {
+            return Ok(false);
+        }
+        let (meta, present) = (self.meta(event.index)?, self.status.log_end.participation());
+        let Some(before @ RoomState::Full(_)) = meta.state_before() else { return Ok(false) };
+        let members = before.known_on(self, server)?;
+        Ok(meta.log_index.is_none_or(|row| row.participation() == present)
+            && members.entries > 0
+            && members.joined + members.invited == 0
+            && self.visibility_in(before)? == HistoryVisibility::Shared)
     }
 
     fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {

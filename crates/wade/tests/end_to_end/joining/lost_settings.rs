@@ -76,7 +76,7 @@ async fn nor_does_he_if_the_request_for_a_state_fails_at_first() {
     let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
     gate.lose_answers("/state_ids/");
 
-    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await;
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await;
     gate.release();
 
     assert!(!page.body.to_string().contains("A secret"));

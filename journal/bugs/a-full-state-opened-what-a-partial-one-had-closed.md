@@ -1,0 +1,12 @@
+# A full state opened what a partial one had closed
+
+**How it showed.** In the simulator, with `--strict`, a newcomer gave a banned server a later message of shared history, a moment before its own state became full.
+
+**The cause.** While our state is partial, a message is withheld from a server that seems out in the state before it. But that was asked only of a partial state. Once the state before the message was full,
+because a peer had supplied it or re-authorization had passed it, the server's place in our partial state decided, and that lacked the ban.
+
+**The fix.** Such a message is withheld until our own state is full (`awaits_full_state_for`). It is not redacted, since the server may have come back.
+
+**The test.** `so_it_does_if_the_full_state_before_the_message_is_known_already`.
+
+**The cost.** A server that has truly come back must get those messages from another peer, or from us later.
