@@ -21,3 +21,16 @@ Listing those servers reads every member's entry, at most once in 10 s and 10 ms
 
 **What is left.** If nothing that a member holds cites the event, nobody knows its ID. A plain server shows its heads only in a template, which it refuses once it is out, and it pushes only its own events.
 So no request finds such an event there (`and_one_that_passes_nothing_on_is_asked_for_it`, and seed 340882).
+
+## What the requests reveal
+
+The same holds for a server that is in the room, asks nobody, and does not take the event for a head. In the simulator that is a hostile member's event on parents from before the holder's join.
+
+| request | names | so |
+|---|---|---|
+| `make_join`, `make_leave`, `make_knock` | heads, about ten at most | The event is no head there. |
+| `/backfill`, `/get_missing_events` | ancestors of events that we name | It has no descendant. |
+| `/state_ids`, `/event_auth` | state events that count, and their auth events | It is in no state. |
+| `/timestamp_to_event` | the one event nearest to a date | It might be found, by a request for each event in the room, and again after each news. But of two events with one date only one is ever named, and the sender chooses the date. Not built. |
+
+Every server then has the same state, without that event, and so does the holder. The simulator fails such a seed only if the oracle's state, which counts the event, is another.
