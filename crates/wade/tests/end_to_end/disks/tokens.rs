@@ -213,6 +213,30 @@ async fn a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: news from a slow clock is only in a gap")]
+async fn nor_does_a_slow_clock_once_the_room_has_caught_up() {
+    let world = World::new();
+    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let copy = copy_disk(&world, &mut server).await;
+    ada.say(&room, "Lost").await;
+    let lost = ada.token_now().await;
+    go_back_to(&copy, &mut server).await;
+    let token = ada.sync(Some(&lost)).await["next_batch"].as_str().unwrap().to_owned();
+
+    let date = SystemTime::now() - Duration::from_mins(10);
+    let message = dated(date, &peer, &server, &ada, &room).await;
+    let token = ada.sync(Some(&token)).await["next_batch"].as_str().unwrap().to_owned();
+    push(&peer, &server, &[pdu(&message)]).await.ok();
+    ada.sees(&room, message.id().as_str()).await;
+
+    let sync = ada.sync(Some(&token)).await;
+    let shown = texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body");
+    assert_eq!(shown, ["Once"], "known issue: news from a slow clock is only in a gap");
+}
+
+#[tokio::test]
 async fn a_client_that_was_told_of_partial_state_in_the_lost_time_is_told_that_it_is_over() {
     let world = World::new();
     let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
