@@ -213,6 +213,25 @@ fn a_late_message_comes_before_a_descendant_beyond_an_event_that_is_never_shown(
 }
 
 #[test]
+#[should_panic(expected = "known issue: an event that never comes breaks the order")]
+fn and_beyond_one_that_never_comes() {
+    let (mut server, mut model, _) = under_full_state();
+    let [late, _withheld, news] =
+        ["Late", "Withheld", "News"].map(|body| model.add(message(FOUNDER, body)));
+    server.push(&model, &news);
+    server.supply_state(&model, &news);
+
+    server.push(&model, &late);
+
+    let history = read(&server, everything(&server), Direction::Forward);
+    assert!(history.contains(&late) && history.contains(&news));
+    assert!(
+        history.ends_with(&[late, news]),
+        "known issue: an event that never comes breaks the order"
+    );
+}
+
+#[test]
 fn late_events_find_their_places_whatever_their_depths() {
     for_seeds(100, |case| {
         let mut model = room();
