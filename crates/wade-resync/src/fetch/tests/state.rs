@@ -294,6 +294,32 @@ fn further_boundary_events_wait_for_the_first_state_and_then_go_a_few_at_a_time(
     assert_eq!(effects.len(), AT_ONCE);
 }
 
+/// Dead servers' events count only in the state at the join, so each other state is downloaded in vain.
+#[test]
+#[should_panic(expected = "known issue: the state at the join waits behind all others")]
+fn a_parent_of_the_join_that_comes_late_goes_before_the_other_boundary_events() {
+    let mut story = Story::just_joined();
+    (0..50).for_each(|number| drop(story.boundary_event(&format!("other{number}"), "origin")));
+    let mut effects = story.wait();
+    effects.extend(story.boundary_event("parent", "resident"));
+
+    let mut downloads = 0;
+    while let Some(effect) = effects.pop() {
+        let Effect::Ask(request) = effect else { continue };
+        if request.event == event("parent") {
+            break;
+        }
+        downloads += 1;
+        story.now += Duration::from_secs(3);
+        effects.extend(story.step(Input::Ended(request, Outcome::Unusable)));
+        if effects.is_empty() {
+            effects = story.wait();
+        }
+    }
+
+    assert!(downloads <= 1, "known issue: the state at the join waits behind all others");
+}
+
 #[test]
 fn a_boundary_event_whose_parents_arrive_is_no_longer_asked_about() {
     let mut story = Story::with_the_first_state();
