@@ -31,6 +31,17 @@ impl Agenda {
         self.in_order.first().map(|&(due, _)| due)
     }
 
+    pub(super) fn pop_due_among<'a>(
+        &mut self,
+        now: Instant,
+        events: impl Iterator<Item = &'a OwnedEventId>,
+    ) -> Option<OwnedEventId> {
+        let listed = events.filter_map(|event| Some((*self.by_event.get(event)?, event)));
+        let (_, event) = listed.min().filter(|&(due, _)| due <= now)?;
+        self.remove(event);
+        Some(event.clone())
+    }
+
     pub(super) fn pop_due(&mut self, now: Instant) -> Option<OwnedEventId> {
         self.next_due().filter(|&due| due <= now)?;
         let (_, event) = self.in_order.pop_first()?;

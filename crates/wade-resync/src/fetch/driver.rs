@@ -148,7 +148,7 @@ impl Driver {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
                     Ok(done) => {
-                        if matches!(done, Done::StateRequest(_, state::Outcome::Denied))
+                        if let Done::StateRequest(_, state::Outcome::Denied | state::Outcome::Unusable) = done
                             && let Ok(witnesses) = Witnesses::of(&self.room).await
                         {
                             self.sources.set_witnesses(witnesses.all());

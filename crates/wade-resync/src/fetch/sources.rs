@@ -68,6 +68,10 @@ impl Sources {
         self.witnesses = servers.cloned().collect();
     }
 
+    pub(super) fn witnesses(&self) -> &[OwnedServerName] {
+        &self.witnesses
+    }
+
     pub(super) fn is_witness(&self, server: &OwnedServerName) -> bool {
         self.witnesses.contains(server)
     }

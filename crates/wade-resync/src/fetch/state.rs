@@ -5,6 +5,9 @@
 //! or the whole list. So the two kinds are asked in separate [lanes](Lane). Plain servers are asked
 //! only when Wade servers do not help, and Wade servers go on being asked meanwhile: whichever lane
 //! answers first ends the search.
+//!
+//! Events whose keys are lost can be had only with the state at the join, and only from a witness.
+//! Until then any other state that has many of them is unusable. So the join and its parents go first.
 
 pub(super) mod roll_call;
 pub(super) mod search;
@@ -30,6 +33,8 @@ pub(super) const JOIN_PARENTS_MAY_COME: Duration = Duration::from_secs(30);
 pub(super) const HEAD_START_FOR_THE_FIRST_STATE: Duration = Duration::from_secs(15);
 /// The same for a later state, which costs only a list of IDs.
 const HEAD_START: Duration = Duration::from_secs(3);
+/// How long other events wait for the state at the join, once one of their states has been unusable.
+const AFTER_A_WASTED_DOWNLOAD: Duration = Duration::from_secs(120);
 /// How often a lane that must wait for the other looks whether it still must.
 const LOOK_AGAIN: Duration = Duration::from_millis(500);
 /// A Wade server that comes back during a plain download is noticed within this time.
@@ -105,6 +110,8 @@ pub(super) struct StateSearches {
     roll_calls: [RollCall; 2],
     /// When a request to a Wade server last came to nothing.
     last_wade_failure: Option<Instant>,
+    /// Until then, or until the first state, we ask only about the join and its parents.
+    others_wait_until: Option<Instant>,
     resync: Option<Resync>,
     /// The join's parents whose state the room has not yet asked for.
     unseen: Vec<OwnedEventId>,
@@ -122,6 +129,7 @@ impl StateSearches {
             in_flight: Default::default(),
             roll_calls: Default::default(),
             last_wade_failure: None,
+            others_wait_until: None,
             resync: None,
             unseen: Vec::new(),
             awaits_first_state: false,
@@ -170,12 +178,19 @@ impl StateSearches {
             let calls = std::iter::from_fn(|| self.roll_calls[lane as usize].next());
             effects.extend(calls.map(Effect::Call));
             while self.has_room(lane)
-                && let Some(event) = self.agendas[lane as usize].pop_due(now)
+                && let Some(event) = self.pop_due(now, lane)
             {
                 effects.extend(self.attempt(now, lane, event, sources).map(Effect::Ask));
             }
         }
         effects
+    }
+
+    fn pop_due(&mut self, now: Instant, lane: Lane) -> Option<OwnedEventId> {
+        let resync = self.resync.iter().filter(|_| self.awaits_first_state);
+        let at_join = resync.flat_map(|it| it.join_parents.iter().chain([&it.join]));
+        let agenda = &mut self.agendas[lane as usize];
+        agenda.pop_due_among(now, at_join).or_else(|| agenda.pop_due(now))
     }
 
     fn has_room(&self, lane: Lane) -> bool {
@@ -189,6 +204,11 @@ impl StateSearches {
 
     fn is_join_parent(&self, event: &OwnedEventId) -> bool {
         self.resync.as_ref().is_some_and(|resync| resync.join_parents.contains(event))
+    }
+
+    /// Whether the state before `event` would be the first, though it is not the one at the join.
+    fn is_premature(&self, event: &OwnedEventId) -> bool {
+        self.awaits_first_state && !self.is_join(event) && !self.is_join_parent(event)
     }
 
     fn set_resync(&mut self, now: Instant, resync: Option<Resync>) {
@@ -264,7 +284,9 @@ impl StateSearches {
         event: OwnedEventId,
         sources: &mut Sources,
     ) -> Option<Request> {
-        if self.must_wait(now, lane, self.searches.get(&event)?, sources) {
+        if self.must_wait(now, lane, self.searches.get(&event)?, sources)
+            || self.is_premature(&event) && Some(now) < self.others_wait_until
+        {
             self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
             return None;
         }
@@ -319,6 +341,10 @@ impl StateSearches {
                 self.close(&event);
                 return None;
             }
+            // That need not be the server's fault.
+            Outcome::Unusable if self.is_premature(&event) => {
+                self.others_wait_until = Some(now + AFTER_A_WASTED_DOWNLOAD);
+            }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied => {}
         }
@@ -334,7 +360,11 @@ impl StateSearches {
             self.roll_calls[lane as usize].record_timeout(in_lane.cloned());
         }
         self.pause(now, lane, &event, servers);
+        let is_at_join = self.awaits_first_state && !self.is_premature(&event);
         let search = self.searches.get_mut(&event)?;
+        if is_at_join && outcome == Outcome::Unusable {
+            search.turn_to_witnesses(&server, sources);
+        }
         search.record(now, lane, server, outcome);
         // Without the first state there is nothing to go on with.
         let is_overdue = !self.awaits_first_state && search.is_overdue(now);

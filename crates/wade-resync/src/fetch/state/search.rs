@@ -35,6 +35,8 @@ pub(super) struct Search {
     failures: usize,
     first_denied: Option<Instant>,
     deniers: BTreeSet<OwnedServerName>,
+    /// Each is asked once, out of turn.
+    witnesses: Vec<OwnedServerName>,
 }
 
 #[derive(Default)]
@@ -47,8 +49,8 @@ struct Attempts {
 
 impl Search {
     pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
-        let (attempts, deniers) = Default::default();
-        Self { began, origin, attempts, failures: 0, first_denied: None, deniers }
+        let (attempts, deniers, witnesses) = Default::default();
+        Self { began, origin, attempts, failures: 0, first_denied: None, deniers, witnesses }
     }
 
     /// The server to ask next, among those that are `in_lane`: the resident, then whoever has been
@@ -61,6 +63,11 @@ impl Search {
         sources: &mut Sources,
     ) -> Option<OwnedServerName> {
         let origin = self.may_ask_origin(lane, sources).then_some(&self.origin);
+        let may_ask =
+            |it: &OwnedServerName| in_lane(it) && (*it != self.origin || origin.is_some());
+        if let Some(position) = self.witnesses.iter().position(may_ask) {
+            return Some(self.witnesses.remove(position));
+        }
         // A resident that has failed waits for the next round, or each of a wide graph's boundary
         // events would sit out the same time-out in turn.
         let if_in_favour = resident.filter(|resident| sources.favourites().contains(resident));
@@ -77,6 +84,13 @@ impl Search {
         })?;
         tried.push(server.clone());
         Some(server)
+    }
+
+    /// `server` has given an unusable state. If it is no witness, the witnesses may do better.
+    pub(super) fn turn_to_witnesses(&mut self, server: &OwnedServerName, sources: &Sources) {
+        if !sources.is_witness(server) {
+            self.witnesses = sources.witnesses().to_vec();
+        }
     }
 
     /// An event's origin could make up a state to suit it, so its word is taken only when nobody

@@ -254,6 +254,63 @@ fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_eve
     assert_eq!(effects, [ask("other", "via")]);
 }
 
+/// What is asked in ten minutes, or until `knower` is asked about the join's parent. That comes
+/// after many other boundary events. All other requests take a while and end in `outcome`.
+fn requests_with_a_late_parent(story: &mut Story, knower: &str, outcome: Outcome) -> Vec<Request> {
+    for number in 0..58 {
+        story.boundary_event(&number.to_string(), "origin");
+    }
+    let (end, mut asked) = (story.now + Duration::from_mins(10), Vec::new());
+    let mut effects = story.wait();
+    assert_eq!(story.boundary_event("parent", "origin"), []);
+    while story.now < end {
+        effects.retain(|effect| matches!(effect, Effect::Ask(_)));
+        let Some(Effect::Ask(next)) = effects.pop() else {
+            effects = story.wait();
+            continue;
+        };
+        asked.push(next.clone());
+        if next == request("parent", knower) {
+            break;
+        }
+        story.now += Duration::from_secs(3);
+        effects.extend(story.step(Input::Ended(next, outcome)));
+    }
+    asked
+}
+
+#[test]
+fn a_late_parent_of_the_join_goes_before_other_events_and_to_the_resident() {
+    for outcome in [Outcome::Unusable, Outcome::Denied] {
+        let asked = requests_with_a_late_parent(&mut Story::just_joined(), "resident", outcome);
+        assert_eq!(asked[1..], [request("parent", "resident")]);
+    }
+}
+
+#[test]
+fn once_a_first_state_is_unusable_the_witnesses_are_asked_for_the_one_at_the_join() {
+    let names = Vec::from_iter((0..100).map(|number| format!("s{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut story = Story::joined_through(&["resident"], &names);
+    story.sources.set_witnesses(["resident", "s50", "s70"].map(server).iter());
+
+    let asked = requests_with_a_late_parent(&mut story, "s70", Outcome::Unusable);
+
+    assert!(asked.len() <= 6, "{} whole states", asked.len());
+}
+
+#[test]
+fn other_events_and_servers_still_get_turns_if_no_witness_has_a_usable_state_at_the_join() {
+    let mut story = Story::just_joined();
+    story.sources.set_witnesses(["resident", "a"].map(server).iter());
+
+    let asked = requests_with_a_late_parent(&mut story, "nobody", Outcome::Unusable);
+
+    let is_other = |it: &&Request| it.event != event("parent") && it.event != event("join");
+    assert!((3..=6).contains(&asked.iter().filter(is_other).count()));
+    assert!(["via", "b"].iter().all(|member| asked.contains(&request("parent", member))));
+}
+
 #[test]
 fn a_server_that_runs_out_of_time_makes_us_give_the_next_one_longer() {
     let mut story = Story::just_joined();
