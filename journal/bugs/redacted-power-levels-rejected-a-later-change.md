@@ -8,16 +8,21 @@
 If the hash then fits, we have that event as it was sent, and the rules are run on it (`wade-graph/src/auth/stripped_levels.rs`). Nothing is stored or shown.
 To overlook the stripped fields would have been simpler, but would let a moderator raise `invite` on Wade alone.
 
-**Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_are_redacted`, `one_that_raises_or_removes_such_a_level_does_not`.
+**Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_whichever_levels_are_redacted`, `one_that_raises_or_removes_such_a_level_does_not`.
 
 **What the first fix broke.** A moderator could hash levels with `invite` at 100, send only their redacted form, which is allowed, and then "keep" that value, on Wade alone.
 So the stripped levels count only if their sender had the rank to set them (`nor_one_that_keeps_what_a_moderator_has_only_hashed`).
 A moderator who truly kept them looks the same within one event's auth events, so `a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones` is expected to fail.
 
-**The cost.** One hash for a change of the levels that fails, and up to eleven more if the earlier ones are redacted. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
+**The cost.** One hash for a change of the levels that fails, and up to eleven more if it or the earlier ones are redacted. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
 
 **What cannot be fixed.** If the change also replaces a stripped value that cannot be guessed, only its hash is left. The levels may then have had any `invite`, and the change is valid under one and not under another.
 `a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted` is expected to fail.
 
-**What is left.** If the change itself is redacted and the earlier levels are not, it seems to remove those fields. We built the same cure for that, and it worked. But Synapse rejects such a copy,
-so 4 of the 1,500 seeds of `verdicts_and_states_are_those_of_synapse` and its twin failed, and we took it out (ruling 2). `a_change_of_levels_counts_on_a_server_that_has_it_only_redacted` is expected to fail.
+**The change itself is redacted.** It then seems to remove those fields. With honest servers only, new servers' joins failed with 502 for good, and a member that had only the copy split from the room.
+The same cure works, with the fields of the earlier levels. We first took it out again, since Synapse rejects such a copy and 4 seeds of `verdicts_and_states_are_those_of_synapse` and its twin failed.
+But ruling 2 is about verdicts on the same event, and Synapse accepts the one that the hash proves. So in just those cases the comparison now has Synapse judge the event as it was sent.
+
+What follows such a change goes by its redacted form, in which anybody may invite. On Synapse a moderator gets that by sending the whole event and redacting it. So the copy counts only if its sender may send redactions
+(`nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted`). If they may not, and somebody else has redacted it, it is still rejected.
+To store the event as it was sent would be worse: a newcomer lacks the redaction, and would reject all that only the redacted form allows.

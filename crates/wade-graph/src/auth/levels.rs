@@ -58,6 +58,13 @@ impl AuthEvents {
         self.reaches(version, user, Level::Redact)
     }
 
+    /// That is all it takes to redact one's own events.
+    pub(super) fn may_send_redactions(&self, version: RoomVersion, user: &UserId) -> bool {
+        let (kind, rules) = (TimelineEventType::RoomRedaction, &version.rules().authorization);
+        let needed = self.power_levels().map(|it| it.event_power_level(&kind, None, rules));
+        needed.is_none_or(|it| it.is_ok_and(|needed| self.power_of(version, user) >= needed))
+    }
+
     pub fn may_invite(&self, version: RoomVersion, user: &UserId) -> bool {
         self.reaches(version, user, Level::Invite)
     }

@@ -1,9 +1,9 @@
 //! Working out what a redaction has stripped from power levels.
 //!
 //! It strips `notifications`, and before room version 11 `invite`. A later change then seems to add
-//! those, which its sender may lack the rank to do. But a change usually keeps them, and the content
-//! hash survives redaction. So we put the change's fields in, and the hash proves whether that is what
-//! was sent.
+//! those, and a redacted change to remove them, which its sender may lack the rank to do. But a change
+//! usually keeps them, and the content hash survives redaction. So we put the other event's fields in,
+//! and the hash proves whether that is what was sent.
 //!
 //! It does not prove that this was allowed. Anybody can hash one content and send only its redacted form.
 
@@ -22,21 +22,25 @@ use crate::{Event, Pdu, RoomVersion};
 const USUAL_LEVELS: [u8; 3] = [0, 50, 100];
 
 impl AuthEvents {
-    /// Whether `pdu` changes redacted levels in a way that they allowed as they were sent.
+    /// Whether `pdu` is a change of the levels that is allowed with both events as they were sent.
     pub(super) fn allow_once_restored(&self, version: RoomVersion, pdu: &Pdu) -> bool {
         let replaced = self.find(&TimelineEventType::RoomPowerLevels, "");
         let Some(replaced) = replaced.filter(|it| it.slot() == pdu.slot()) else { return false };
-        let kept = strippable_fields(version, pdu);
-        let is_redacted = !kept.is_empty()
-            && strippable_fields(version, replaced).is_empty()
-            && replaced.intact_with(CanonicalJsonObject::new()).is_none();
-        let sent = is_redacted.then(|| restored(replaced, kept)).flatten();
-        let Some(sent) = sent.filter(|it| self.sender_outranks_stripped(version, it)) else {
-            return false;
+        let with_levels = |levels| {
+            let levels = Arc::new(Event::new(replaced.index, levels, replaced.auth.clone()));
+            let others = self.iter().filter(|it| it.index != replaced.index).cloned();
+            Self::from_iter(others.chain([levels]))
         };
-        let sent = Arc::new(Event::new(replaced.index, sent, replaced.auth.clone()));
-        let others = self.iter().filter(|it| it.index != replaced.index).cloned();
-        Self::from_iter(others.chain([sent])).check_as_sent(version, pdu).is_ok()
+        if let Some(sent) = restored(version, replaced, pdu) {
+            self.sender_outranks_stripped(version, &sent)
+                && with_levels(sent).check_as_sent(version, pdu).is_ok()
+        } else if let Some(sent) = restored(version, pdu, replaced) {
+            // What follows goes by the redacted form, so its sender must be able to bring that about.
+            self.check_as_sent(version, &sent).is_ok()
+                && with_levels(sent).may_send_redactions(version, pdu.sender())
+        } else {
+            false
+        }
     }
 
     /// Whether the sender of `levels` had the rank to set what a redaction strips from them. Their
@@ -62,8 +66,16 @@ fn strippable_fields(version: RoomVersion, levels: &Pdu) -> CanonicalJsonObject 
     all
 }
 
-/// `redacted` as it was sent, if it had `fields`, or those but for one usual value.
-fn restored(redacted: &Pdu, fields: CanonicalJsonObject) -> Option<Pdu> {
+/// `levels` as they were sent, if they are redacted and had the strippable fields of `other`, or those
+/// but for one usual value.
+fn restored(version: RoomVersion, levels: &Pdu, other: &Pdu) -> Option<Pdu> {
+    let fields = strippable_fields(version, other);
+    if fields.is_empty()
+        || !strippable_fields(version, levels).is_empty()
+        || levels.intact_with(CanonicalJsonObject::new()).is_some()
+    {
+        return None;
+    }
     let mut guesses = vec![fields.clone()];
     for name in ["invite", "notifications"] {
         let mut guess = fields.clone();
@@ -78,5 +90,5 @@ fn restored(redacted: &Pdu, fields: CanonicalJsonObject) -> Option<Pdu> {
             guesses.push(guess.clone());
         }
     }
-    guesses.into_iter().find_map(|guess| redacted.intact_with(guess))
+    guesses.into_iter().find_map(|guess| levels.intact_with(guess))
 }

@@ -12,13 +12,14 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use super::{
     excerpt::Levels,
-    receipt::{Body, body_of},
+    receipt::{Body, MAX_PDU_BYTES, body_of},
     redaction,
     restated::{Restated, server_of, user as stand_in_for},
 };
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
     canonical::{self, Object},
+    escaping::unescape,
 };
 
 /// A well-formed event.
@@ -260,7 +261,8 @@ impl Pdu {
         object.get_mut("content")?.as_object_mut()?.extend(fields);
         let json = to_raw_value(&object).ok()?;
         let is_intact = body_of(&Object::parse(json.get())?).ok()? == Body::Intact;
-        is_intact.then(|| Self::new(self.0.hash, json).ok())?
+        let fits = unescape(json.get()).len() <= MAX_PDU_BYTES;
+        (is_intact && fits).then(|| Self::new(self.0.hash, json).ok())?
     }
 
     pub fn is_redaction(&self) -> bool {

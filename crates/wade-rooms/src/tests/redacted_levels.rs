@@ -1,4 +1,4 @@
-//! A change of the power levels gets the same verdict on a server that has the earlier ones only redacted.
+//! A change of the power levels gets the same verdict on a server that has it, or the earlier ones, only redacted.
 
 use ruma::OwnedEventId;
 use serde_json::{Value, json};
@@ -85,7 +85,7 @@ fn a_change_that_was_rejected_for_a_redacted_copy_counts_once_the_intact_one_has
 }
 
 #[test]
-fn a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_are_redacted() {
+fn a_change_that_keeps_a_level_above_its_sender_counts_whichever_levels_are_redacted() {
     let room = |level| json!({"room": level});
     for (version, earlier, change) in [
         (RoomVersion::V6, json!({"invite": 100}), json!({"invite": 100})),
@@ -110,7 +110,7 @@ fn a_change_that_keeps_a_level_above_its_sender_counts_though_the_earlier_ones_a
             json!({"notifications": room(100)}),
         ),
     ] {
-        for is_redacted in [[true, false], [true, true]] {
+        for is_redacted in [[true, false], [false, true], [true, true]] {
             let counts = change_counts(version, [earlier.clone(), change.clone()], is_redacted);
             assert!(counts, "{earlier} {change} {is_redacted:?}");
         }
@@ -124,8 +124,24 @@ fn one_that_raises_or_removes_such_a_level_does_not() {
         (json!({"invite": 50}), json!({"invite": 100}), [true, false]),
         (json!({"invite": 100}), json!({}), [false, true]),
         (json!({"invite": 100}), json!({"invite": 0}), [false, true]),
+        (json!({"invite": 75}), json!({"invite": 100}), [false, true]),
+        (json!({"invite": 100}), json!({"invite": 100, "ban": 51}), [false, true]),
+        (
+            json!({"invite": 100}),
+            json!({"invite": 100, "notifications": {"room": 100}}),
+            [false, true],
+        ),
     ] {
         assert!(!change_counts(RoomVersion::V10, [earlier, change], is_redacted));
+    }
+}
+
+/// The copy lets anybody invite. On Synapse that takes the whole event and a redaction.
+#[test]
+fn nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted() {
+    for (level, counts) in [(50, true), (51, false)] {
+        let kept = || json!({"invite": 100, "events": {"m.room.redaction": level}});
+        assert_eq!(change_counts(RoomVersion::V10, [kept(), kept()], [false, true]), counts);
     }
 }
 

@@ -45,17 +45,6 @@ fn a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted() 
     );
 }
 
-/// It seems to remove `invite`. Synapse rejects that copy too.
-#[test]
-#[should_panic(expected = "known issue: a redacted change that kept `invite` is rejected")]
-fn a_change_of_levels_counts_on_a_server_that_has_it_only_redacted() {
-    let forms = [json!({"invite": 100}), json!({"invite": 100})];
-    assert!(
-        change_counts(RoomVersion::V10, forms, [false, true]),
-        "known issue: a redacted change that kept `invite` is rejected"
-    );
-}
-
 /// The founder's server cannot be reached, so nothing tells these levels from its own.
 #[test]
 #[should_panic(

@@ -20,6 +20,12 @@ from synapse.federation.federation_base import event_from_pdu_json
 from synapse.state import v2
 from synapse.storage.databases.main.event_federation import StateDifference
 
+LEVELS = ("m.room.power_levels", "")
+USUAL = {"invite": [0, 50, 100], "notifications": [{"room": it} for it in (0, 50, 100)]}
+
+# The changes of the levels of which the room has only a redacted copy, as they were sent.
+sent_levels = {}
+
 
 class Room:
     """Answers the questions, and is the store and the clock that Synapse asks for."""
@@ -30,6 +36,13 @@ class Room:
     async def begin(self, version):
         self.__init__()
         self.version = KNOWN_ROOM_VERSIONS[version]
+        sent_levels.clear()
+
+    async def was_sent(self, pdu):
+        """The next event is a redacted copy of this one."""
+        if (pdu["type"], pdu.get("state_key")) == LEVELS:
+            event = event_from_pdu_json(pdu, self.version)
+            sent_levels[event.event_id] = event
 
     async def auth_types(self, draft):
         try:
@@ -103,6 +116,41 @@ def check_or_refuse(event, state, check=event_auth.check_state_dependent_auth_ru
         raise AuthError(403, repr(error))
 
 
+def check_as_sent_if_proven(event, state):
+    """A redacted change of the levels is also judged as it was sent, if we can work that out and its
+    sender could have redacted it. What follows goes by the redacted form, as after that redaction."""
+    try:
+        check_or_refuse(event, state)
+    except Exception:
+        sent, by_key = sent_levels.get(event.event_id), {(it.type, it.state_key): it for it in state}
+        if sent is None or LEVELS not in by_key or not can_be_guessed(sent, by_key[LEVELS]):
+            raise
+        if not is_allowed_with_its_redaction(sent, by_key):
+            raise
+
+
+def can_be_guessed(sent, replaced):
+    new, old = stripped_from(sent), stripped_from(replaced)
+    differing = [name for name in {*new, *old} if name not in new or name not in old or new[name] != old[name]]
+    is_usual = lambda name: name in USUAL and (name not in new or new[name] in USUAL[name])
+    return len(differing) <= 1 and all(map(is_usual, differing))
+
+
+def stripped_from(event):
+    kept = prune_event(event).content
+    return {name: value for name, value in event.get_pdu_json()["content"].items() if name not in kept}
+
+
+def is_allowed_with_its_redaction(sent, state):
+    try:
+        event_auth.validate_event_for_room_version(sent)
+        check_or_refuse(sent, state.values())
+        power = event_auth.get_user_power_level(sent.sender, {**state, LEVELS: sent})
+        return power >= event_auth.get_send_level("m.room.redaction", None, sent)
+    except Exception:
+        return False
+
+
 async def main():
     room = Room()
     for line in sys.stdin:
@@ -114,6 +162,6 @@ async def main():
         print(json.dumps(answer), flush=True)
 
 
-event_auth.check_state_dependent_auth_rules = check_or_refuse
+event_auth.check_state_dependent_auth_rules = check_as_sent_if_proven
 logging.disable()
 asyncio.run(main())

@@ -102,7 +102,11 @@ fn add(
     for server in [server_name!("hub"), server_name!("north")] {
         event = event.countersigned(version, &identity(server));
     }
-    model.adopt(if rng.random_bool(0.1) { redacted_copy(version, &event) } else { event });
+    if rng.random_bool(0.1) {
+        super::ask::<()>("was_sent", event.json());
+        event = redacted_copy(version, &event);
+    }
+    model.adopt(event);
 }
 
 fn any_draft(model: &Model, rng: &mut StdRng, parents: &[OwnedEventId]) -> Draft {
