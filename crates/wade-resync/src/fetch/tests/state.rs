@@ -353,7 +353,6 @@ fn further_boundary_events_wait_for_the_first_state_and_then_go_a_few_at_a_time(
 
 /// Dead servers' events count only in the state at the join, so each other state is downloaded in vain.
 #[test]
-#[should_panic(expected = "known issue: the state at the join waits behind all others")]
 fn a_parent_of_the_join_that_comes_late_goes_before_the_other_boundary_events() {
     let mut story = Story::just_joined();
     (0..50).for_each(|number| drop(story.boundary_event(&format!("other{number}"), "origin")));
@@ -374,7 +373,7 @@ fn a_parent_of_the_join_that_comes_late_goes_before_the_other_boundary_events() 
         }
     }
 
-    assert!(downloads <= 1, "known issue: the state at the join waits behind all others");
+    assert!(downloads <= 1, "{downloads} downloads");
 }
 
 #[test]
