@@ -176,15 +176,67 @@ fn so_it_is_if_the_forger_has_come_back_and_could_now_send_such_an_event() {
     assert!(!shows_news_that_cites(model, &forgery, &[]));
 }
 
+/// The auth events with which Mallory builds on her `forgery`.
+fn resting_on(model: &Model, forgery: &OwnedEventId) -> Vec<OwnedEventId> {
+    let cited = model[forgery].event.auth_events().iter().chain([forgery]);
+    cited.filter(|&id| model[id].event.sender() == MALLORY).cloned().collect()
+}
+
 #[test]
 fn so_it_is_if_the_forgery_is_behind_another_whose_parent_is_invented() {
     let mut model = room();
     let [first] = forgery_after(&mut model, 3);
-    let cited = [model[&first].event.auth_events(), std::slice::from_ref(&first)].concat();
-    let cited = Vec::from_iter(cited.into_iter().filter(|id| model[id].event.sender() == MALLORY));
+    let cited = resting_on(&model, &first);
     let invented = [model.add_after(message(MALLORY, "Never sent"), &[first], &cited)];
     let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 2}));
     let second = [model.add_after(levels, &invented, &cited)];
 
     assert!(!shows_news_that_cites(model, &second, &invented));
+}
+
+/// Whichever is looked behind second finds that an ancestor has just been asked for.
+#[test]
+fn two_forgeries_on_one_way_do_not_shield_each_other() {
+    let mut model = room();
+    let first = forgery_after(&mut model, 100);
+    let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 2}));
+    let second = [model.add_after(levels, &first, &resting_on(&model, &first[0]))];
+    model.add_after(message(FOUNDER, "And that?"), &second, &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heads = model.heads();
+    let news = [&first, &second].map(|it| model.add_after(message(PUPPET, "Obey"), &heads, it));
+    follow(&mut server, &model, model.number(&news[0]));
+
+    for round in 0..20 {
+        for [forgery] in if round % 2 == 0 { [&first, &second] } else { [&second, &first] } {
+            server.engine.set_aside(forgery).unwrap();
+            server.run();
+        }
+        server.fetch_all(&model);
+
+        let is_shown = server.shown(Display::Quiet).iter().any(|id| news.contains(id));
+        assert!(round < 10 || !is_shown, "{round}");
+    }
+}
+
+#[test]
+fn a_forgery_falls_once_the_ancestor_that_was_withheld_has_come() {
+    for (messages, withheld) in [(3, 1), (20, 15), (100, 63)] {
+        let mut model = room();
+        let forgery = forgery_after(&mut model, messages);
+        let withheld = [model.order[model.number(&forgery[0]) - withheld].clone()];
+        chatter(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let news = model.add_after(message(PUPPET, "Obey"), &model.heads(), &forgery);
+        follow(&mut server, &model, model.number(&news));
+        ask_peers(&mut server, &model, messages, &withheld, |id| model[id].accepted);
+
+        ask_peers(&mut server, &model, 10, &[], |id| model[id].accepted);
+        server.restart();
+
+        assert!(!server.shown(Display::Quiet).contains(&news), "{messages}");
+    }
 }

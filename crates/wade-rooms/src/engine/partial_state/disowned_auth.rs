@@ -34,7 +34,7 @@ pub(crate) type Disowned = BTreeMap<EventIndex, EventIndex>;
 enum Way {
     Short,
     Long,
-    /// It needs an event that we had asked for before, and that has not come.
+    /// It needs an event that it lacked the last time too.
     Broken,
 }
 
@@ -68,13 +68,10 @@ impl Engine {
     /// Goes one generation further each time, since the peers may well tell the state there.
     fn follow_parents(&mut self, event: &Event, origin: &ServerName) -> Result<Way> {
         let (mut ids, mut followed) = (vec![event.id().to_owned()], Vec::new());
-        let mut is_broken = false;
         while followed.len() < MAX_FOLLOWED
             && let Some(waiting) = ids.get(followed.len()).and_then(|id| self.pending.get(id))
         {
-            let (parents, auth) = (waiting.event.prev_events(), waiting.event.auth_events());
-            is_broken |= parents.iter().chain(auth).any(|id| self.pending.missing.contains_key(id));
-            for parent in parents {
+            for parent in waiting.event.prev_events() {
                 if self.pending.is_needed(parent) && !ids.contains(parent) {
                     ids.push(parent.clone());
                 }
@@ -89,7 +86,12 @@ impl Engine {
                 is_long |= self.buffer.find(parent)?.is_some_and(|it| self.shelf.has(it));
             }
         }
-        Ok(match is_broken {
+        // Another event on the same way may have had it asked for only a moment ago.
+        let mut cited =
+            followed.iter().flat_map(|it| [it.prev_events(), it.auth_events()]).flatten();
+        let nearest = cited.find(|&id| self.pending.missing.contains_key(id)).cloned();
+        let lacked = self.pending.note_lacked(event.id(), nearest);
+        Ok(match lacked.is_some_and(|id| self.pending.missing.contains_key(&id)) {
             true => Way::Broken,
             false if is_long => Way::Long,
             false => Way::Short,

@@ -69,6 +69,8 @@ pub(crate) struct Waiting {
     pub(super) charge: Charge,
     /// The first place in [history](crate::engine::history_order) that a descendant is known to have.
     pub(crate) before: Option<HistoryIndex>,
+    /// The nearest ancestor that was missing when its parents were last followed.
+    lacked: Option<OwnedEventId>,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -249,6 +251,7 @@ impl Pending {
                 arrival,
                 charge,
                 before: None,
+                lacked: None,
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
@@ -498,6 +501,15 @@ impl Pending {
         let waiting = self.events.get_mut(id).filter(|it| it.before.is_none_or(|it| place < it))?;
         waiting.before = Some(place);
         Some(waiting.event.clone())
+    }
+
+    /// Gives what was noted before.
+    pub(crate) fn note_lacked(
+        &mut self,
+        id: &EventId,
+        ancestor: Option<OwnedEventId>,
+    ) -> Option<OwnedEventId> {
+        std::mem::replace(&mut self.events.get_mut(id)?.lacked, ancestor)
     }
 
     /// Says whether that is news.
