@@ -8,13 +8,13 @@ use super::{
     model::{FOUNDER, Model, member, message},
     server::Server,
 };
-use crate::Arrival;
+use crate::{Arrival, Display};
 
-/// 1,030 joins on one parent, and two servers that are given them in opposite orders.
-fn a_crowd() -> (Model, Vec<OwnedEventId>, [Server; 2]) {
+/// So many joins on one parent, and two servers that are given them in opposite orders.
+fn a_crowd(size: usize) -> (Model, Vec<OwnedEventId>, [Server; 2]) {
     let mut model = room();
     let (fork, past) = (model.heads(), model.order.clone());
-    let users = (0..1030).map(|n| format!("@puppet{n}:rogue"));
+    let users = (0..size).map(|n| format!("@puppet{n}:rogue"));
     let joins = users.map(|user| model.add_after(member(&user, &user, "join"), &fork, &[]));
     let joins = Vec::from_iter(joins);
     let backwards = Vec::from_iter(joins.iter().rev().cloned());
@@ -38,7 +38,7 @@ fn agree(model: &Model, servers: &[Server; 2]) -> bool {
 
 #[test]
 fn what_has_waited_counts_as_soon_as_a_merge_has_made_room_for_it() {
-    let (mut model, joins, mut servers) = a_crowd();
+    let (mut model, joins, mut servers) = a_crowd(1030);
     let merge = model.add_after(message(FOUNDER, "Welcome"), &joins[500..520], &[]);
 
     servers.iter_mut().for_each(|server| server.push(&model, &merge));
@@ -48,9 +48,20 @@ fn what_has_waited_counts_as_soon_as_a_merge_has_made_room_for_it() {
 }
 
 #[test]
+fn what_has_waited_leaves_room_for_a_message_that_crosses_the_merge() {
+    let (mut model, joins, [mut server, _]) = a_crowd(1100);
+    let merge = model.add_after(message(FOUNDER, "Welcome"), &joins[500..520], &[]);
+    let news = model.add_after(message(FOUNDER, "Meanwhile"), &joins[500..501], &[]);
+
+    [&merge, &news].into_iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.shown(Display::Live).contains(&news));
+}
+
+#[test]
 #[should_panic(expected = "known issue: with too many heads the order of arrival decides")]
 fn two_servers_with_the_same_events_agree_however_many_heads_there_are() {
-    let (model, _, servers) = a_crowd();
+    let (model, _, servers) = a_crowd(1030);
 
     assert!(
         agree(&model, &servers),

@@ -36,6 +36,8 @@ const USUAL_PARENTS: usize = 10;
 const CROWD: usize = 128;
 /// With this many, no more heads of any kind are taken in unasked.
 const MAX_HEADS: usize = 1024;
+/// What has waited leaves room for so many, or a flood would take all that each merge makes.
+const LEFT_FOR_NEWS: usize = 8;
 
 /// Which of the two an event waits for the heads to fall below.
 #[derive(Clone, Copy)]
@@ -204,7 +206,7 @@ impl Heads {
     pub(crate) fn room_below(&self, bound: Bound) -> usize {
         let most = match bound {
             Bound::Crowd => CROWD,
-            Bound::MaxHeads => MAX_HEADS,
+            Bound::MaxHeads => MAX_HEADS - LEFT_FOR_NEWS,
         };
         most.saturating_sub(self.states.len())
     }
