@@ -11,4 +11,4 @@ The space to be shared was the rooms' bytes less the excess. But the excess coun
 **The tests.** `a_room_that_our_users_have_left_does_not_pay_for_a_larger_one`, `a_users_share_holds_though_pages_and_indexes_take_as_much_as_the_events`.
 `the_largest_room_does_not_pay_for_a_user_who_fills_many` is the first to try the users' shares on a running server.
 
-**The cost.** A room that a user was among the last to leave takes of their share, until it is purged.
+**The cost.** A room that all our users have left takes [up to half](leaving-flooded-rooms-did-not-help.md) of the share of each who has ever been in it, until it is purged.

@@ -58,6 +58,8 @@ pub(crate) struct Holding {
     pub(crate) old_until: LogIndex,
     /// Ours that are in it, or else those that have been.
     pub(crate) users: Vec<OwnedUserId>,
+    /// Whether they have all left it.
+    pub(crate) is_left: bool,
 }
 
 impl Holding {
@@ -104,15 +106,24 @@ pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize
 }
 
 /// What each room may keep out of the share of one of its users. A room counts in full for each of them.
+/// The rooms that a user is in and those that they have left have equal parts, or leaving a flood would not help.
 fn floors(rooms: &[Holding], space: u64) -> Vec<u64> {
-    let mut by_user = BTreeMap::<_, Vec<u64>>::new();
+    let mut by_user = BTreeMap::<_, [Vec<u64>; 2]>::new();
     for room in rooms {
-        room.users.iter().for_each(|user| by_user.entry(user).or_default().push(room.bytes));
+        for user in &room.users {
+            by_user.entry(user).or_default()[usize::from(room.is_left)].push(room.bytes);
+        }
     }
-    let each_user = share_of(space, &Vec::from_iter(by_user.values().map(|it| it.iter().sum())));
-    let each_room =
-        BTreeMap::from_iter(by_user.iter().map(|(&user, its)| (user, share_of(each_user, its))));
-    let floor = |room: &Holding| room.users.iter().map(|user| each_room[user]).max().unwrap_or(0);
+    let totals = Vec::from_iter(by_user.values().map(|parts| parts.iter().flatten().sum()));
+    let each_user = share_of(space, &totals);
+    let divide = |parts: &[Vec<u64>; 2]| {
+        let each_part = share_of(each_user, &parts.each_ref().map(|part| part.iter().sum()));
+        parts.each_ref().map(|part| share_of(each_part, part))
+    };
+    let each_room = BTreeMap::from_iter(by_user.iter().map(|(&user, its)| (user, divide(its))));
+    let floor = |room: &Holding| {
+        room.users.iter().map(|user| each_room[user][usize::from(room.is_left)]).max().unwrap_or(0)
+    };
     rooms.iter().map(floor).collect()
 }
 
@@ -139,7 +150,7 @@ mod tests {
     fn room(stretches: &[(u64, u64)], old_until: u64) -> Holding {
         let stretches = stretches.iter().map(|&(start, end)| LogIndex(start)..LogIndex(end));
         let (stretches, old_until) = (stretches.collect(), LogIndex(old_until));
-        let room = Holding { bytes: 0, stretches, old_until, users: Vec::new() };
+        let room = Holding { bytes: 0, stretches, old_until, users: Vec::new(), is_left: false };
         Holding { bytes: room.rows() * 1000, ..room }
     }
 
@@ -212,6 +223,13 @@ mod tests {
     fn another_users_flood_costs_no_more_in_many_rooms_than_in_one() {
         assert!(!pays_for_a_flood("@mallory:home", 1));
         assert!(!pays_for_a_flood("@mallory:home", 20));
+    }
+
+    #[test]
+    fn nor_does_a_flood_in_rooms_that_the_user_has_left() {
+        let mut rooms = flood("@ada:home", 20);
+        rooms[1..].iter_mut().for_each(|room| room.is_left = true);
+        assert_ne!(choose(&rooms, 100_000_000, 200_000_000).unwrap().0, 0);
     }
 
     #[test]

@@ -190,8 +190,9 @@ impl Service {
         }
         let (rooms, mut holdings) = (self.rooms.all(), Vec::new());
         for room in &rooms {
+            let is_left = !joined.contains_key(room.id());
             let users = joined.remove(room.id()).or(gone.remove(room.id())).unwrap_or_default();
-            holdings.push(room.read(move |view| holding(view, cutoff, users)).await?);
+            holdings.push(room.read(move |view| holding(view, cutoff, users, is_left)).await?);
         }
         let Some((chosen, row)) = budget::choose(&holdings, budget.excess(used), used) else {
             return Ok(false);
@@ -220,9 +221,9 @@ impl Service {
     }
 }
 
-fn holding(view: &View, cutoff: Cutoff, users: Vec<OwnedUserId>) -> Result<Holding> {
+fn holding(view: &View, cutoff: Cutoff, users: Vec<OwnedUserId>, is_left: bool) -> Result<Holding> {
     let may_expire = view.status().is_steady && !view.status().state.is_partial();
     let old_until = if may_expire { cutoff.row_in(view)? } else { LogIndex::MIN };
     let bytes = view.store().bytes_of_room(view.number())?;
-    Ok(Holding { bytes, stretches: view.stretches()?, old_until, users })
+    Ok(Holding { bytes, stretches: view.stretches()?, old_until, users, is_left })
 }
