@@ -14,4 +14,4 @@ And the end of a stay went on from `pos`, where the room need not have stood.
 **The tests.** `what_is_said_while_a_subscription_keeps_a_partial_room_back_is_not_missed`, `a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_between`,
 `a_room_that_was_left_behind_the_window_has_a_gap_after_a_restart`.
 
-**The cost.** None. What is left: a room that was behind the window at `pos` is not told of withdrawals from before `pos`, and a client that gives up its `pos` is told of none. Such a room comes `initial`, which tells a client to replace what it has.
+**The cost.** None. That left [a room that was behind the window](a-restart-lost-a-withdrawal-behind-the-window.md).

@@ -136,7 +136,8 @@ impl<'a> Joined<'a> {
         let has_state = !state.events.is_empty();
 
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
-        let withdrawn_since = ask.withdrawals_after().filter(|_| has_withdrawals);
+        let is_told = has_withdrawals && (is_return || !window.was_joined_after_forgetting()?);
+        let withdrawn_since = ask.withdrawals_after().filter(|_| is_told);
         let mut withdrawn = window.withdrawn(withdrawn_since, now)?;
         if let (Some(since), Some(at_since), true) = (ask.position(), at_since, is_return) {
             // No notice reaches a client while the room is an invite, a knock or held back. That
@@ -247,6 +248,16 @@ impl Window<'_> {
         // This is the last that the client hears of the room, so it cannot wait for the notice.
         let mut rows = view.noticed_from(since)?.into_iter().chain(view.status().untold_from);
         Ok(rows.any(|row| row < self.end.log_end))
+    }
+
+    /// Whether the client cannot have the room from before we forgot what it had been sent.
+    fn was_joined_after_forgetting(&self) -> Result<bool> {
+        let (None, Some(at)) = (self.ask.position(), self.ask.forgotten_at) else {
+            return Ok(false);
+        };
+        let (view, user) = (&self.viewer.view, &self.ask.session.user_id);
+        let then = view.mark(at)?.map(|mark| mark.state.known_membership(view, user));
+        Ok(then.transpose()?.flatten() != Some(Membership::Join))
     }
 
     fn withdrawn(&self, since: Option<StreamPosition>, now: Moment) -> Result<Vec<OwnedEventId>> {

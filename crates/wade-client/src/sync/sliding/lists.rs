@@ -14,6 +14,7 @@ use wade_store::{StreamPosition, change_index::Kind};
 
 use super::{
     Context,
+    connection::Connection,
     request::{Body, List, RoomConfig},
 };
 use crate::sync::{hidden_stay, required_state::RequiredState, update::is_ignored_invite};
@@ -26,7 +27,7 @@ pub(super) struct Selection<'s> {
 
 pub(super) struct Selected<'s> {
     pub room: &'s UserRoom,
-    /// A bit for each list in whose ranges it is.
+    /// A bit for each list in whose ranges it is, or that owes the client a withdrawal.
     pub lists: u32,
     pub is_subscribed: bool,
     pub has_hidden_stay: bool,
@@ -40,7 +41,7 @@ pub(super) struct Wanted {
 }
 
 impl<'s> Selection<'s> {
-    pub(super) fn of(context: &Context<'s>) -> Result<Self> {
+    pub(super) fn of(context: &Context<'s>, connection: &Connection) -> Result<Self> {
         let (body, all) = (&context.request.body, &context.snapshot.rooms.by_id);
         let (mut counts, mut lists_by_room) = (Vec::new(), BTreeMap::<&RoomId, u32>::new());
         let listed = if body.lists.is_empty() { Vec::new() } else { by_recency(context)? };
@@ -48,7 +49,8 @@ impl<'s> Selection<'s> {
             let mut count = 0;
             for room in &listed {
                 if list.filters.as_ref().map_or(Ok(true), |it| it.allow(room, &context.facts))? {
-                    if is_in_ranges(list, count) {
+                    if is_in_ranges(list, count) || is_owed_a_withdrawal(room, context, connection)?
+                    {
                         *lists_by_room.entry(&room.record.room_id).or_default() |= 1 << index;
                     }
                     count += 1;
@@ -130,6 +132,19 @@ fn has_news_after_leaving(room: &UserRoom, context: &Context) -> bool {
     let changed = || context.snapshot.changed.in_room(&room.record.room_id);
     has_left && room.record.position > since.position
         || room.left_early() && changed().has(Kind::Events)
+}
+
+/// That does not wait for the room to come back into the window, since a restart would forget the debt.
+fn is_owed_a_withdrawal(
+    room: &UserRoom,
+    context: &Context,
+    connection: &Connection,
+) -> Result<bool> {
+    let (Some(since), Some(graph)) = (context.since, room.joined()) else { return Ok(false) };
+    let id = &room.record.room_id;
+    Ok(context.snapshot.changed.in_room(id).has(Kind::Events)
+        && (connection.rooms.contains_key(id) || connection.forgotten_at.is_some())
+        && !graph.view().withdrawn(since.position, context.snapshot.now.position)?.is_empty())
 }
 
 fn is_in_ranges(list: &List, index: usize) -> bool {

@@ -109,7 +109,7 @@ fn answer(
     let facts = RoomFacts::new(store, &request.session.user_id, &snapshot.rooms);
     let context =
         Context { store, sources, snapshot, request, since: request.since(), ignored, facts };
-    let Selection { counts, rooms: selected } = Selection::of(&context)?;
+    let Selection { counts, rooms: selected } = Selection::of(&context, connection)?;
     connection.asked = Some(request.fingerprint());
     let rooms = rooms::results(&context, &selected, connection)?;
     let extensions = Extensions::of(&context, &selected, connection)?;

@@ -265,18 +265,23 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
 
 #[tokio::test]
 async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_between() {
-    assert!(is_slid_a_redaction_after_a_restart(0).await);
+    assert!(is_slid_one_redaction(0, true).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart loses a withdrawal behind the window")]
 async fn so_it_is_if_it_has_synced_with_the_room_behind_its_window() {
-    let is_told = is_slid_a_redaction_after_a_restart(1).await;
-    assert!(is_told, "known issue: a restart loses a withdrawal behind the window");
+    assert!(is_slid_one_redaction(1, true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart loses a withdrawal in a room of no list")]
+async fn so_it_is_if_it_has_synced_with_the_room_in_none_of_its_lists() {
+    let is_told = is_slid_one_redaction(1, false).await;
+    assert!(is_told, "known issue: a restart loses a withdrawal in a room of no list");
 }
 
 /// Bob syncs so many times between the withdrawal and the restart. Dan, who has left, never does.
-async fn is_slid_a_redaction_after_a_restart(syncs: usize) -> bool {
+async fn is_slid_one_redaction(syncs: usize, with_lists: bool) -> bool {
     let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
     ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
@@ -297,18 +302,55 @@ async fn is_slid_a_redaction_after_a_restart(syncs: usize) -> bool {
     gate.release();
     bob.state(&room).await;
     let ([bobs, dans], own) = (&mut sliders, bob.create_public_room().await);
-    for _ in 0..syncs {
-        bobs.now().await;
+    let redacted = |sync: Value| match &sync["rooms"][&room]["timeline"] {
+        Value::Null => Vec::new(),
+        timeline => texts(timeline, "/content/redacts"),
+    };
+    let mut told = Vec::new();
+    let body = bobs.body.clone();
+    if !with_lists {
+        bobs.body = json!({});
     }
+    for _ in 0..syncs {
+        told.extend(redacted(bobs.now().await));
+    }
+    bobs.body = body;
     newcomer.crash_and_restart().await;
 
-    let redacted = |sync: Value| texts(&sync["rooms"][&room]["timeline"], "/content/redacts");
     assert_eq!(redacted(dans.now().await), [&*topic]);
     bob.say(&room, "Caught up").await;
     bob.say(&own, "This fills the window at first").await;
-    assert!(bobs.now().await["rooms"].get(&own).is_some());
+    let sync = bobs.now().await;
+    assert!(sync["rooms"].get(&own).is_some());
+    told.extend(redacted(sync));
+    newcomer.crash_and_restart().await;
     bob.say(&room, "Up you come").await;
-    redacted(bobs.now().await) == [&*topic]
+    told.extend(redacted(bobs.now().await));
+    told == [topic]
+}
+
+#[tokio::test]
+async fn a_resumed_sliding_sync_is_told_of_no_withdrawal_from_before_its_user_joined() {
+    let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let dan = newcomer.user("dan").await;
+    let mut dans = Slider::new(&dan, 1);
+    dans.now().await;
+    newcomer.crash_and_restart().await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let parent = bob.say(&room, "Hello").await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &parent).await;
+    until_held(&bob, &room, &topic).await;
+    gate.release();
+    bob.state(&room).await;
+    dans.now().await;
+
+    dan.join(&room, hub.name()).await;
+
+    let entry = dans.until(&room, |_| true).await;
+    assert!(!entry.to_string().contains(&topic), "{entry}");
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use crate::{
 /// One connection, which repeats `body` with each request.
 pub(super) struct Slider<'u> {
     user: &'u User,
-    body: Value,
+    pub(super) body: Value,
     pos: Option<String>,
 }
 
