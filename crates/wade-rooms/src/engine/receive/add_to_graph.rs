@@ -215,7 +215,8 @@ impl Engine {
             return Ok(Display::Hidden);
         }
         // A client takes a change of state in its timeline for state, and this one may prove to be backdated.
-        let is_doubtful = event.state_key().is_some() && self.join.is_partial();
+        let is_doubtful =
+            event.state_key().is_some() && self.join.is_partial() && self.is_below_join(event)?;
         let is_history = self.log.join_boundary().is_after(event)
             && (arrival == Arrival::Fetched || is_doubtful);
         // Our own join is always shown, even if it is shallower than the user's earlier events.
