@@ -22,7 +22,7 @@ A server can be wrong about its own membership in both directions.
 
 **A server that is out keeps listening** (`da60549`). It takes what is pushed for a room that it knows, and resolves it.
 If that undoes a ban, the user is back in the same timeline, and nothing is signed. If the user's own last act was to leave, we sign a leave again in the same commit.
-So we do if a kick that would still be allowed has [lost to a join from before it](bugs/a-join-that-a-resident-kept-undid-a-kick.md).
+So we do if a kick that would still be allowed has [lost to a join that a resident kept](bugs/a-join-that-a-resident-kept-undid-a-kick.md).
 
 **A server that is put out is shown why.** Whoever counted it in waits until every head leaves it out, which
 [a merge](merging-forks.md) brings about, and then owes it those heads. The debt is on disk. The server may fetch their ancestors,

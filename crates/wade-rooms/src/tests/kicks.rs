@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{
     latecomers::MALLORY,
-    model::{FOUNDER, Model, member, message},
+    model::{FOUNDER, Model, draft, member, message},
     returns::under_full_state,
     server::Server,
 };
@@ -71,6 +71,38 @@ fn a_user_is_back_if_the_kick_has_lost_to_the_demotion_of_its_sender() {
     let demotion = model.add_after(model.levels(FOUNDER, json!({})), &join, &[]);
 
     for event in [demotion, kept] {
+        server.push(&model, &event);
+    }
+
+    assert!(is_in(&server));
+}
+
+/// The second moderator has not heard of the first one's kick, and has a fast clock.
+#[test]
+fn a_user_who_has_come_back_stays_when_another_kick_from_the_same_stay_turns_up() {
+    let (mut server, mut model, _) = under_full_state();
+    let join = [server.send(&mut model, member(BOB, BOB, "join")).unwrap()];
+    let kick = model.add(member(FOUNDER, BOB, "leave"));
+    server.push(&model, &kick);
+    server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    let late = model.add_after(member(MALLORY, BOB, "leave"), &join, &[]);
+
+    server.push(&model, &late);
+
+    assert!(is_in(&server));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn so_does_one_whose_change_of_profile_crossed_a_kick_by_somebody_who_was_being_demoted() {
+    let (mut server, mut model, _) = under_full_state();
+    let join = [server.send(&mut model, member(BOB, BOB, "join")).unwrap()];
+    let profile = json!({"membership": "join", "displayname": "Rob"});
+    server.send(&mut model, draft(BOB, "m.room.member", Some(BOB), profile)).unwrap();
+    let demotion = model.add_after(model.levels(FOUNDER, json!({})), &join, &[]);
+    let kick = model.add_after(member(MALLORY, BOB, "leave"), &join, &[]);
+
+    for event in [kick, demotion] {
         server.push(&model, &event);
     }
 

@@ -49,11 +49,12 @@ impl Engine {
             return Ok(Outcome::Undecided);
         }
         let (kick, meta) = (self.buffer.event(kick)?, self.buffer.meta(kick)?);
-        // The kick's own date is by another clock than ours.
         let cited = AuthEvents::load(&self.buffer, &kick.auth)?;
-        let ended = cited.in_slot(Slot::member(user)).map(|it| it.origin_server_ts());
-        let is_return = Some(join.origin_server_ts()) > ended.max(Some(kick.origin_server_ts()))
-            || self.is_or_replaces(self.buffer.event(join.index)?, kick.index)?;
+        let Some(ended) = cited.in_slot(Slot::member(user)) else { return Ok(Outcome::IsVoid) };
+        // The kick's own date is by another clock than ours. A kept join lies beside the one that it ended.
+        let is_return = join.origin_server_ts()
+            > ended.origin_server_ts().max(kick.origin_server_ts())
+            || self.is_or_replaces(self.buffer.event(join.index)?, ended.index)?;
         let stands = !is_return
             && meta.under_full_state.is_some()
             && !meta.is_rejected()
