@@ -10,8 +10,9 @@ and each path that a membership could take needed a case of its own.
 [senders_who_were_out.rs](../../crates/wade-rooms/src/engine/receive/senders_who_were_out.rs) can compare the membership that the message cites, the one that hid it, and the present one:
 
 - If the stay that it cites had ended, that end must have lost in resolution, and its sender be joined. After our return we must have seen it lose, since a resident may merely lack it.
-- If its sender's join had only lost, they must have been let in or invited since. A message that comes after such an invite was always shown.
-- Nobody may have removed its sender since the join that it cites, and the power levels of both times must allow it.
+  They may have left and come back beside a removal that has lost, but not beside a leave of their own.
+- If its sender's join had only lost, they must have been let in or invited since. A message that comes after a first invite was always shown.
+- Nobody may have removed its sender since the join that it cites, and the power levels of both times must allow it, unless the earlier ones have lost along with the membership.
 
 **The tests.** Those in [tests/hidden_while_out.rs](../../crates/wade-rooms/src/tests/hidden_while_out.rs), and the stories `a_return_shows_a_message_that_evaded_a_mute` and
 `a_return_does_not_show_a_kicked_users_message_whose_join_came_back`.
@@ -20,3 +21,9 @@ and each path that a membership could take needed a case of its own.
 
 **What is left.** A kicked user's message stays hidden if the join that it cites never counts, since anybody can make such a join on old parents. So does a message whose sender's ban lost while we were out,
 as it always has: the state at our return does not say whether the ban has lost or is only missing (`a_message_is_shown_if_its_senders_ban_loses_while_we_are_out`).
+
+## A stay that is made up
+
+A user's server chooses which member event their knock or leave cites. So it can put a line in force that has a join on old parents, and the messages under that join are then shown, as they were before this fix
+(`so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents`). A knock can also omit the kick. To count only a join or an invite that is in force would stop that. But the same line is made by
+an honest user who got in, spoke and left, and their message would be lost, which is worse.

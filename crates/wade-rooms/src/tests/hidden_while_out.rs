@@ -64,6 +64,13 @@ impl Scene {
         self.hides(user, &join)
     }
 
+    /// That has crossed all that she did since Bob joined.
+    fn hears_that_mallory_was_demoted(&mut self) {
+        let demotion = self.model.add_after(self.model.levels(FOUNDER, json!({})), &self.stay, &[]);
+        self.server.push(&self.model, &demotion);
+        self.server.fetch_all(&self.model);
+    }
+
     /// Ada leaves, and returns after `drafts`.
     fn misses(&mut self, drafts: impl IntoIterator<Item = Draft>) {
         leaves(&mut self.server, &mut self.model, ADA);
@@ -213,4 +220,64 @@ fn a_message_is_shown_though_an_invite_took_the_place_of_a_join_that_had_lost_fo
     follow(&mut server, &model, start);
 
     assert!(server.shown(Display::Quiet).contains(&hello[0]));
+}
+
+#[test]
+fn a_message_is_shown_once_a_ban_and_a_mute_have_both_lost() {
+    let mut scene = Scene::after(member(MALLORY, BOB, "ban"));
+    scene.hears([scene.model.levels(MALLORY, json!({MALLORY: 50, BOB: -1}))]);
+    let hello = scene.hides_one_backdated_to_his_stay();
+
+    scene.hears_that_mallory_was_demoted();
+
+    assert!(scene.shows(&hello));
+}
+
+#[test]
+fn so_it_is_once_a_ban_has_lost_though_its_sender_has_left_and_come_back_beside_it() {
+    let mut scene = Scene::after(member(MALLORY, BOB, "ban"));
+    let hello = scene.hides_one_backdated_to_his_stay();
+    let leave = scene.model.add_after(member(BOB, BOB, "leave"), std::slice::from_ref(&hello), &[]);
+    scene.stay = vec![scene.model.add_after(member(BOB, BOB, "join"), &[leave], &[])];
+
+    scene.hears_that_mallory_was_demoted();
+
+    assert!(scene.shows(&hello));
+}
+
+#[test]
+fn one_that_evaded_a_kick_or_a_ban_stays_hidden_if_its_sender_declines_an_invite_by_a_false_line() {
+    for exit in ["leave", "ban"] {
+        let mut scene = Scene::after(member(FOUNDER, BOB, exit));
+        let early = scene.hides_one_backdated_to_his_stay();
+        scene.hears([
+            rule("invite"),
+            member(FOUNDER, BOB, "leave"),
+            member(FOUNDER, BOB, "invite"),
+        ]);
+        let late = scene.hides_one_backdated_to_his_stay();
+
+        let heads = scene.model.heads();
+        let leave = scene.model.add_after(member(BOB, BOB, "leave"), &heads, &scene.stay);
+        scene.server.push(&scene.model, &leave);
+        scene.misses([]);
+
+        assert!(!scene.shows(&early) && !scene.shows(&late), "{exit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a made-up stay counts once a knock cites it")]
+fn so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    let spam = [scene.hides_one_that_crosses_the_closing(BOB)];
+    let closing = Vec::from_iter(scene.model.heads().into_iter().filter(|it| *it != spam[0]));
+    let start = scene.model.order.len();
+    let knocking = scene.model.add_after(rule("knock"), &closing, &[]);
+    let leave = scene.model.add_after(member(BOB, BOB, "leave"), &spam, &[]);
+    scene.model.add_after(member(BOB, BOB, "knock"), &[knocking], &[leave]);
+
+    follow(&mut scene.server, &scene.model, start);
+
+    assert!(!scene.shows(&spam[0]), "known issue: a made-up stay counts once a knock cites it");
 }

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use ruma::events::StateEventType;
 use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Entry, Event, EventIndex, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
@@ -84,7 +85,8 @@ impl Engine {
                 index < self.log.start() && !has_one_lost && then.has_exit_unknown_to(&now);
             if !may_be_behind
                 && evaded_nothing(&cited, &then, &now)
-                && self.would_pass_if_joined(&message, state)?
+                && (self.would_pass_if_joined(&message, state)?
+                    || has_one_lost && self.have_levels_lost(state)?)
                 && self.would_pass_if_joined(&message, current)?
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
@@ -92,6 +94,14 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether the power levels of `then` have lost in resolution, rather than been changed since.
+    fn have_levels_lost(&self, then: State) -> Result<bool> {
+        let levels = Slot::of(StateEventType::RoomPowerLevels);
+        let now = self.current.state().event(&self.buffer, levels)?;
+        let Some((now, then)) = now.zip(then.get(&self.buffer, levels)?) else { return Ok(false) };
+        Ok(!self.is_or_replaces(now, then.event)?)
     }
 
     /// The hidden message in `row`, and the current state when it came, if that had its sender out.
@@ -143,9 +153,10 @@ fn evaded_nothing(cited: &Line, then: &Line, now: &Line) -> bool {
     }
     let is = |membership, member: &Arc<Event>| member.membership() == Some(membership);
     if then.has_exit_unknown_to(cited) || then.has_exit_unknown_to(now) {
-        // That exit must have lost to a join. Whoever has left can make it lose to another exit.
+        // That exit must have lost to a join. Whoever has left can make their own lose to another exit.
+        let was_removed = then.since(now).iter().any(|it| is_removal(it));
         stay.first().is_some_and(|it| is(Membership::Join, it))
-            && !news.iter().any(|it| is_exit(it))
+            && !news.iter().any(|it| is_exit(it) && (!was_removed || then.has(it.index)))
     } else {
         // Its sender's join had lost, to a join rule for instance, and they have been let in since.
         stay.iter().any(|it| is(Membership::Join, it) || is(Membership::Invite, it))

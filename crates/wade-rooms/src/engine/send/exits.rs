@@ -114,7 +114,7 @@ impl Engine {
     }
 
     /// For a member event or power levels, each of which cites the one before it.
-    pub(super) fn is_or_replaces(
+    pub(crate) fn is_or_replaces(
         &self,
         mut event: Arc<Event>,
         earlier: EventIndex,
