@@ -160,15 +160,7 @@ impl Remote {
         test: Test,
     ) -> Result<Testimony> {
         let regard = self.regard(server, room.id(), event.sender()).await;
-        // Most join rules let a member join again. To know the state at the join is then no sign of counting
-        // it, since the join may be set aside. Under partial state we may simply have yet to hear why.
-        let is_barred =
-            matches!(regard, MembershipAtPeer::Barred) && !room.status().state.is_partial() && {
-                let user = event.sender().to_owned();
-                room.read(move |view| view.is_joined(&user)).await?
-                    && (room.read(lets_members_join_again).await?
-                        || self.says_we_are_out(server, room).await)
-            };
+        let is_barred = matches!(regard, MembershipAtPeer::Barred);
         match regard {
             MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {
                 return Ok(Testimony::Abstains);
@@ -181,10 +173,17 @@ impl Remote {
             }
             MembershipAtPeer::Welcome(_) | MembershipAtPeer::Barred => {}
         }
+        // To know the state at the join is no sign of counting it, since the join may be set aside. Most
+        // join rules let a member join again. Under partial state we may simply have yet to hear why.
+        let user = event.sender().to_owned();
+        let is_set_aside = !room.status().state.is_partial()
+            && room.read(move |view| view.is_joined(&user)).await?
+            && (is_barred && room.read(lets_members_join_again).await?
+                || self.says_we_are_out(server, room).await);
         // Only the status is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
         Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
-            Ok(_) if is_barred => Testimony::NotInGraph,
+            Ok(_) if is_set_aside => Testimony::NotInGraph,
             Ok(_) => Testimony::InGraph,
             Err(failure) => match failure.status().map(u16::from) {
                 Some(403 | 404) => Testimony::NotInGraph,

@@ -140,8 +140,33 @@ async fn a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_
     has_left(&home.user, room).await;
 }
 
-/// The same, but three servers have confirmed the join before any of them hears of the ban. The user may
-/// have set a `join_rule` by then.
+/// The hub sets the join aside with the ban of its authoriser, but would authorise another itself.
+#[tokio::test]
+async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them() {
+    let Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+    let space = &hub.user.create_public_room().await;
+    for member in [other, home] {
+        member.user.join(space, hub.name()).await;
+    }
+    converge(&other.user, &hub.user, space).await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    hub.user.set_state(room, "m.room.join_rules", rule).await;
+    promote(&hub.user, room, &other.user.id).await;
+    converge(&other.user, &hub.user, room).await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &other.user).await.ok();
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    has_membership(&home.user, room, &other.user, "ban").await;
+    has_membership(&hub.user, room, &home.user, "join").await;
+}
+
+/// Three servers have confirmed an invited user's join before any of them hears of the inviter's ban. The
+/// user may have set a `join_rule` by then.
 async fn a_confirmed_join_is_set_aside(join_rule: Option<&str>) {
     let Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
     let (third, fourth) =
