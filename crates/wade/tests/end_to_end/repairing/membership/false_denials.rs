@@ -82,6 +82,28 @@ async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
     is_denied(&resident, &home, &room, 20).await;
 }
 
+#[tokio::test]
+async fn nor_can_it_by_saying_that_we_are_out() {
+    let world = World::new();
+    let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
+    home.set("federation.rejoin_after_s", 1);
+    let (resident, home) = tokio::join!(Member::new(&world, Speaks::Wade), home.started());
+    let (mut home, room) = (Member::of(home, gate).await, resident.user.create_public_room().await);
+    home.user.join(&room, resident.name()).await;
+    home.server.logs("the room's servers count our join").await;
+    let join =
+        home.user.state(&room).await[&("m.room.member".into(), home.user.id.clone())].clone();
+    resident.gate.falsify("/make_join/", move |offer| {
+        offer["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != join);
+    });
+    resident.gate.falsify(".heads/", |answer| answer["is_caller_out"] = json!(true));
+
+    home.server.crash_and_restart().await;
+
+    home.server.logs("nobody has our join in their graph").await;
+    is_denied(&resident, &home, &room, 5).await;
+}
+
 /// Under this join rule nobody is given a template, not even a member.
 #[tokio::test]
 async fn a_user_stays_in_a_room_that_turns_private_while_their_join_is_watched() {
