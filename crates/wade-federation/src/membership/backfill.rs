@@ -197,9 +197,10 @@ impl Remote {
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
                     let outcome =
                         async { self.fill_from(&source, participation, page?).await }.await;
-                    // The page is stored, but who may read it is not known yet.
-                    has_tried_store |=
-                        has_page && outcome.is_err() && !self.stuck.has_had_its_time(place);
+                    if has_page && let Err(failure) = &outcome {
+                        self.silent.note(failure);
+                        self.stuck.record_unchecked_page(room.id(), &source.server, began);
+                    }
                     if outcome.as_ref().err().is_none_or(is_denial) {
                         self.stuck.record_answer(room.id(), &source.server);
                         unheard.retain(|server| *server != source.server);
@@ -222,8 +223,14 @@ impl Remote {
                     }
                 }
             }
+            // A page that is stored, and whose readers are not known yet, is the last resort.
+            let is_overdue = |server: &_| {
+                unasked.as_slice().is_empty()
+                    && (is_given_up(server) || self.stuck.has_had_its_time(place))
+            };
             // A server's answer comes first, since it also says which events it has rejected.
-            if !mem::replace(&mut has_tried_store, true)
+            if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
+                && !mem::replace(&mut has_tried_store, true)
                 && let Some(events) = room.backfill_from_store(participation).await?
             {
                 drop(asking);

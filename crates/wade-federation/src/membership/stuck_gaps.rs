@@ -30,11 +30,19 @@ struct Stuck {
     is_lost: bool,
 }
 
+/// The attempts in a row that a server has not answered.
+#[derive(Clone, Copy)]
+struct Outage {
+    first: Instant,
+    last: Instant,
+    /// In one of them it gave a page, and then not the states that say who may read that.
+    owes_a_state: bool,
+}
+
 #[derive(Clone)]
 pub(super) struct StuckGaps {
     places: Arc<Cache<Place, Stuck>>,
-    /// The first and the last of the attempts in a row that a server has not answered.
-    outages: Arc<Cache<(OwnedRoomId, OwnedServerName), (Instant, Instant)>>,
+    outages: Arc<Cache<(OwnedRoomId, OwnedServerName), Outage>>,
     /// The events of a frontier that could not be stored, and when we went on from their parents.
     passed: Arc<Cache<OwnedEventId, Instant>>,
 }
@@ -70,14 +78,33 @@ impl StuckGaps {
         self.get(place).is_some_and(|stuck| stuck.is_lost)
     }
 
-    fn outage(&self, room: &RoomId, server: &ServerName) -> Option<Instant> {
-        let (first, last) = self.outages.get(&(room.to_owned(), server.to_owned()))?;
-        (last.elapsed() < ONE_OUTAGE).then_some(first)
+    fn outage(&self, room: &RoomId, server: &ServerName) -> Option<Outage> {
+        let outage = self.outages.get(&(room.to_owned(), server.to_owned()));
+        outage.filter(|outage| outage.last.elapsed() < ONE_OUTAGE)
     }
 
     pub(super) fn record_silence(&self, room: &RoomId, server: &ServerName, began: Instant) {
-        let first = self.outage(room, server).unwrap_or(began);
-        self.outages.insert((room.to_owned(), server.to_owned()), (first, Instant::now()));
+        self.record_outage(room, server, began, self.owes_a_state(room, server));
+    }
+
+    pub(super) fn record_unchecked_page(&self, room: &RoomId, server: &ServerName, began: Instant) {
+        self.record_outage(room, server, began, true);
+    }
+
+    fn record_outage(
+        &self,
+        room: &RoomId,
+        server: &ServerName,
+        began: Instant,
+        owes_a_state: bool,
+    ) {
+        let first = self.outage(room, server).map_or(began, |outage| outage.first);
+        let outage = Outage { first, last: Instant::now(), owes_a_state };
+        self.outages.insert((room.to_owned(), server.to_owned()), outage);
+    }
+
+    pub(super) fn owes_a_state(&self, room: &RoomId, server: &ServerName) -> bool {
+        self.outage(room, server).is_some_and(|outage| outage.owes_a_state)
     }
 
     pub(super) fn record_answer(&self, room: &RoomId, server: &ServerName) {
@@ -86,7 +113,7 @@ impl StuckGaps {
 
     /// Whether `server` has been out of reach for minutes, wherever in the room's history that was.
     pub(super) fn is_given_up(&self, room: &RoomId, server: &ServerName) -> bool {
-        self.outage(room, server).is_some_and(|first| first.elapsed() >= PATIENCE)
+        self.outage(room, server).is_some_and(|outage| outage.first.elapsed() >= PATIENCE)
     }
 
     pub(super) fn record_passed(&self, event: OwnedEventId) {

@@ -1,9 +1,11 @@
 //! What was said under a history visibility that lost in resolution, in a history too long to fetch ahead.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use super::{Pen, pdu, promote, public_room, push, scroll_back};
-use crate::harness::{Gate, Puppet, Server, User, World};
+use crate::harness::{Gate, Puppet, Server, User, World, escape};
 
 struct Scene {
     _hub: Server,
@@ -71,16 +73,41 @@ async fn a_newcomer_does_not_read_what_was_said_under_a_setting_that_lost() {
     assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
 }
 
+/// The hub's answers for states are lost during Bob's first page, and those to `then` during his second.
+async fn a_scroll_through_failures(then: &str) {
+    let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
+    let mut from = String::new();
+
+    for failing in ["/state_ids/", then] {
+        gate.lose_answers(failing);
+        let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50{from}")).await.ok();
+        assert!(!page.to_string().contains("A secret"));
+        from = format!("&from={}", escape(page["end"].as_str().expect("the history goes on")));
+    }
+
+    gate.release();
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
+}
+
 #[tokio::test]
 async fn nor_does_he_if_the_request_for_a_state_fails_at_first() {
+    a_scroll_through_failures("/state_ids/").await;
+}
+
+#[tokio::test]
+async fn nor_does_he_if_the_peer_then_fails_to_give_the_page_again() {
+    a_scroll_through_failures("/backfill/").await;
+}
+
+#[tokio::test]
+#[ignore = "waits out two minutes of failures"]
+async fn a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_page() {
     let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
     gate.lose_answers("/state_ids/");
 
-    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await;
-    gate.release();
+    let bodies = tokio::time::timeout(Duration::from_mins(3), scroll_back(bob, room)).await;
 
-    assert!(!page.body.to_string().contains("A secret"));
-    assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
+    assert_eq!(bodies.expect("the scroll ends")[0], "Hello");
 }
 
 #[tokio::test]
