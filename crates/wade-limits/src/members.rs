@@ -36,10 +36,8 @@ pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 
 /// One server's users who have receipts in a room though its partial state omits them.
+/// A total would let others hold up an honest server's queue.
 pub const UNCONFIRMED_READERS: usize = 20_000;
-
-/// The same once the room has a great many. A total would let others hold up an honest server's queue.
-pub const UNCONFIRMED_READERS_IN_A_CROWD: usize = 1000;
 
 /// Each room's pushed events that still wait, but only on disk, since the room has gone on without them.
 /// Beyond this they stay in memory, and so go on counting as [`PENDING`].

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, ServerName};
 use wade_graph::{Membership, Slot};
 use wade_http::{MatrixError, Result};
-use wade_limits::members::{UNCONFIRMED_READERS, UNCONFIRMED_READERS_IN_A_CROWD};
+use wade_limits::members::UNCONFIRMED_READERS;
 use wade_rooms::{Room, View};
 use wade_store::{Batch, Store};
 use wade_tasks::spawn_worker;
@@ -23,8 +23,6 @@ use super::PER_COMMIT;
 
 /// It is set while a room has such receipts, so that a restart does not forget them.
 const FIELD: &str = "has unconfirmed receipts";
-/// So many such users in one room are a crowd.
-const CROWD: usize = 100_000;
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Cheap to clone.
@@ -40,7 +38,6 @@ struct Readers {
     /// The hashes of their IDs, which are far shorter.
     by_server: HashMap<OwnedServerName, HashSet<u64>>,
     hasher: RandomState,
-    total: usize,
     is_watched: bool,
 }
 
@@ -49,15 +46,10 @@ impl Readers {
     fn add(&mut self, server: &ServerName, users: &[OwnedUserId]) -> bool {
         let known = self.by_server.entry(server.to_owned()).or_default();
         for user in users.iter().map(|user| self.hasher.hash_one(user)) {
-            let most = if self.total < CROWD {
-                UNCONFIRMED_READERS
-            } else {
-                UNCONFIRMED_READERS_IN_A_CROWD
-            };
-            if known.len() >= most && !known.contains(&user) {
+            if known.len() >= UNCONFIRMED_READERS && !known.contains(&user) {
                 return false;
             }
-            self.total += usize::from(known.insert(user));
+            known.insert(user);
         }
         true
     }
@@ -143,19 +135,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn servers_that_make_a_crowd_leave_a_small_share_to_each_other_one() {
+    fn servers_that_use_up_their_shares_take_nothing_from_another() {
         let mut readers = Readers::default();
         let mut add = |server: &str, count| {
             let users = (0..count).map(|n| format!("@{n}:{server}").try_into().unwrap());
             readers.add(server.try_into().unwrap(), &Vec::from_iter(users))
         };
 
-        for number in 0..CROWD / UNCONFIRMED_READERS {
+        for number in 0..10 {
             assert!(!add(&format!("rogue{number}"), UNCONFIRMED_READERS + 1));
         }
 
-        assert!(add("honest", UNCONFIRMED_READERS_IN_A_CROWD));
-        assert!(!add("honest", UNCONFIRMED_READERS_IN_A_CROWD + 1));
+        assert!(add("honest", UNCONFIRMED_READERS));
+        assert!(!add("honest", UNCONFIRMED_READERS + 1));
         assert!(add("honest", 1), "a user who was counted may read on");
     }
 }
