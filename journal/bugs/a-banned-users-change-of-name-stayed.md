@@ -4,7 +4,8 @@
 
 **The cause.** An old event that was pushed went into the sync timeline, and a change of state that had been there [was never held back](../which-old-events-are-history.md#what-failed).
 
-**The fix.** Under partial state, a change of state that is both shallower and older than our join is history, whether it was pushed or fetched. It goes to `/messages` and not into the timeline, and the usual rule holds it back.
+**The fix.** Under partial state, a change of state that is both shallower and older than our join goes to `/messages` and not into the timeline, and the usual rule holds it back.
+If it was pushed it still goes to bridges and notifies, since it may be an honest kick or invite.
 One that follows our join, or what has come since, is news whatever it claims. At first it was kept out too, and `what_a_banned_user_slipped_into_a_partial_state_is_withdrawn` failed.
 
 **The test.** `a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn`.

@@ -374,6 +374,8 @@ fn a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn()
 
         server.resync(&model);
 
+        let goes_to_bridges = server.shown(Display::Late).contains(&side[0]);
+        assert_eq!(goes_to_bridges, !is_banned);
         assert_eq!(count_shown(&server, &side), usize::from(!is_banned));
     }
 }

@@ -214,13 +214,16 @@ impl Engine {
         {
             return Ok(Display::Hidden);
         }
+        let is_old = self.log.join_boundary().is_after(event);
+        let is_history = is_old && arrival == Arrival::Fetched;
         // A client takes a change of state in its timeline for state, and this one may prove to be backdated.
-        let is_doubtful =
-            event.state_key().is_some() && self.join.is_partial() && self.is_below_join(event)?;
-        let is_history = self.log.join_boundary().is_after(event)
-            && (arrival == Arrival::Fetched || is_doubtful);
+        let is_doubtful = is_old
+            && event.state_key().is_some()
+            && self.join.is_partial()
+            && self.is_below_join(event)?;
         // Our own join is always shown, even if it is shallower than the user's earlier events.
         let is_late = is_history
+            || is_doubtful
             || self.heads.behind().contains(&event.hash())
             || self.is_lost_and_overtaken(event)
             || self.author(event) == Author::Theirs && self.predates_senders_rejoin(event)?
