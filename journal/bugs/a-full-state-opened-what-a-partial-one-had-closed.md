@@ -6,6 +6,7 @@
 because a peer had supplied it or re-authorization had passed it, the server's place in our partial state decided, and that lacked the ban.
 
 **The fix.** Such a message is withheld until our own state is full (`awaits_full_state_for`). It is not redacted, since the server may have come back.
+A page of `/backfill` that would have it is refused until then, or the asker would take the message for lost.
 
 **The test.** `so_it_does_if_the_full_state_before_the_message_is_known_already`.
 

@@ -94,7 +94,7 @@ pub(crate) async fn backfill(
         let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
-            if view.is_kept_until_witnesses_are_heard(server, &event)? {
+            if view.is_withheld_for_now(server, &event)? {
                 return Err(wade_rooms::Error::PartialState.into());
             }
             if hears_verdicts && view.meta(event.index)?.is_rejected() {

@@ -199,6 +199,10 @@ fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
         assert!(!is_ever_given(&server, "rogue", &secret));
         assert_eq!(is_ever_sent(&server, "rogue", &secret), [false; 2]);
         assert!(server.serves("hub", &secret));
+        let view = server.view();
+        let event = view.find(&secret).unwrap().unwrap();
+        let must_ask_again = view.is_withheld_for_now(server_name!("rogue"), &event);
+        assert!(must_ask_again.unwrap(), "a page of history must not pass over it");
 
         let last = match comes_back {
             true => model.add(member("@new:rogue", "@new:rogue", "join")),

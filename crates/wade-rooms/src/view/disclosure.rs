@@ -329,9 +329,7 @@ impl View {
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
             || meta.is_rejected();
-        let must_wait = was_there
-            && (self.is_kept_until_witnesses_are_heard(server, event)?
-                || self.awaits_full_state_for(server, event)?);
+        let must_wait = was_there && self.is_withheld_for_now(server, event)?;
         let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
@@ -347,17 +345,14 @@ impl View {
         })
     }
 
-    /// Whether `server` must ask for `event` again once the room no longer
+    /// Whether `server` must ask for `event` again once the room has full state and no longer
     /// [awaits witnesses](Status::awaits_witnesses).
-    pub fn is_kept_until_witnesses_are_heard(
-        &self,
-        server: &ServerName,
-        event: &Event,
-    ) -> Result<bool> {
+    pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
         let meta = self.meta(event.index)?;
         Ok(meta.log_index.is_some()
             && !is_about(server, event)
-            && self.awaits_witnesses_for(server, event, meta.state_before())?)
+            && self.awaits_witnesses_for(server, event, meta.state_before())?
+            || self.awaits_full_state_for(server, event)?)
     }
 
     /// Whether `event` is a message that only its history visibility could open to `server`, while
