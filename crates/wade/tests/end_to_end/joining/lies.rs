@@ -476,6 +476,9 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     let remark = cleo.say(room, "Good riddance").await;
     if hub_hides == Hides::TheBan {
         scene.falsify(ban, fays_join);
+    } else if hub_hides == Hides::NothingAndBansEmil {
+        let emil = json!({ "user_id": format!("@emil:{}", hub.name()) });
+        ada.post(&format!("/rooms/{room}/ban"), emil).await.ok();
     }
     for _ in 0..12 {
         ada.say(room, "Meanwhile").await;
@@ -502,6 +505,7 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
 #[derive(PartialEq, Eq)]
 enum Hides {
     Nothing,
+    NothingAndBansEmil,
     TheBan,
 }
 
@@ -511,6 +515,12 @@ async fn one_question_covers_every_supplied_state_unless_the_resident_lied_about
     // The fork is the older supplied state, and once it is corrected there is no need to ask about
     // the other.
     assert_eq!(tokio::join!(honest, lying), (1, 2));
+}
+
+/// Emil is joined on the fork and banned at the join, which is how a hidden ban would look.
+#[tokio::test]
+async fn a_state_whose_members_decide_who_reads_gets_a_question_of_its_own() {
+    assert_eq!(questions_about_a_ragged_join(Hides::NothingAndBansEmil).await, 2);
 }
 
 /// The hub is the liar here too, and Bob joins through Cleo's server.
