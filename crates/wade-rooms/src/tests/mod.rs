@@ -19,6 +19,7 @@ mod false_pasts;
 mod false_states;
 mod forged_gaps;
 mod forks;
+mod full_pool;
 mod gaps;
 mod hearsay;
 mod hidden_while_out;

@@ -14,7 +14,7 @@ use super::{
     quotas::{MISSING_WEIGHT, weight},
 };
 use crate::{
-    Error, MissingEvent, NeededAs, Result,
+    MissingEvent, NeededAs, Result,
     engine::{Demand, Engine, backfill::history::MOST_UNASKED, display::Finding},
 };
 
@@ -89,29 +89,6 @@ impl Engine {
                 self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
             }
             new.inspect(|id| self.pending.overdraw(id));
-        }
-        Ok(())
-    }
-
-    /// Strangers have no overdraft, since they could fill that for good too. An event that does not
-    /// go straight into the graph is refused. If it needs a costly merge, that is ready for its next try.
-    fn take_without_waiting(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
-        for event in events {
-            let (id, hash) = (event.id().to_owned(), event.hash());
-            if !self.is_to_be_added(&event)? {
-                continue;
-            }
-            let known = self.pending.get(&id).map(Waiting::is_acknowledged);
-            if known == Some(false) {
-                return Err(Error::Busy);
-            }
-            self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
-            self.advance(&id)?;
-            if known.is_none() && self.pending.get(&id).is_some() {
-                self.pending.drop_refused(&id);
-                self.tips.remove_waiting(hash);
-                return Err(Error::Busy);
-            }
         }
         Ok(())
     }
@@ -193,7 +170,7 @@ impl Engine {
     }
 
     /// Whether an event that comes as news is one that the graph still needs.
-    fn is_to_be_added(&mut self, event: &Verified) -> Result<bool> {
+    pub(super) fn is_to_be_added(&mut self, event: &Verified) -> Result<bool> {
         if let Some(index) = self.stored_copy(event)? {
             let is_in_graph = self.mode().auth_result(&self.buffer.meta(index)?).is_some();
             // It is in the state that we joined with, or in history. Adding it to the graph would
@@ -274,7 +251,7 @@ impl Engine {
         self.refresh_current()
     }
 
-    fn advance(&mut self, id: &EventId) -> Result<()> {
+    pub(super) fn advance(&mut self, id: &EventId) -> Result<()> {
         self.faults.clone().unless_failing(id, || self.take_further(id))
     }
 

@@ -9,6 +9,7 @@ mod early_order;
 pub(super) mod early_readers;
 pub(super) mod faults;
 pub(super) mod filled_gaps;
+mod full_pool;
 pub(super) mod heads;
 mod holes;
 pub(super) mod intake;

@@ -18,8 +18,8 @@ use crate::{
     spare_tips::SpareTips,
 };
 
-/// Who pays for the tips of all servers that the room does not know. Only those are ever given up.
-fn strangers() -> &'static ServerName {
+/// Who pays for all servers that the room does not know. Only their tips are ever given up.
+pub(super) fn strangers() -> &'static ServerName {
     server_name!("strangers.invalid")
 }
 
