@@ -5,7 +5,7 @@
 **The cause.** One server is asked at a time, since the answer is huge. Each has 45 s to five minutes to begin it, since Synapse builds it whole first.
 
 **The fix.** From the second timeout on, each timeout begins a *roll call* (`fetch/state/roll_call.rs`): all servers are asked for their version, 128 at once, with 10 s to answer.
-Those that answer are asked for the state first. While the call lasts nobody else is, and afterwards anybody, so a server that is merely slow still has its turn.
+Those that answer are asked for the state first. While the call lasts nobody else is, and afterwards anybody, so a server that is merely slow [still has its turn](a-roll-call-starved-the-absent.md).
 
 To ask many for the state at once was not built. When an outage of our own ended, they would all answer together.
 

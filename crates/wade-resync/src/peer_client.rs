@@ -58,6 +58,8 @@ pub struct PeerClients {
     recoveries: content_recovery::Recoveries,
     keyless_since: unusable::KeylessSince,
     listed: Arc<RateLimiter<(OwnedRoomId, OwnedServerName)>>,
+    /// Held for a moment before each request of a roll call, in whichever room.
+    roll_calls: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl PeerClients {
@@ -85,6 +87,7 @@ impl PeerClients {
             keyless_since: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),
             listed: RateLimiter::new(members::LISTED_BYTES, RateLimits::Enforced).into(),
+            roll_calls: Arc::default(),
         }
     }
 

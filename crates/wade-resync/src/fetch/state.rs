@@ -20,7 +20,10 @@ use std::{
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_rooms::Resync;
 
-use self::{roll_call::RollCall, search::Search};
+use self::{
+    roll_call::{Choice, RollCall},
+    search::Search,
+};
 use super::{agenda::Agenda, sources::Sources};
 
 /// An event needs no state if its parents arrive, which costs far less than a plain server's answer.
@@ -293,21 +296,24 @@ impl StateSearches {
         let (search, call) = (self.searches.get_mut(&event)?, &mut self.roll_calls[lane as usize]);
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
         let is_in_lane = |server: &ServerName| (self.speaks_wade)(server) == (lane == Lane::Wade);
-        let is_present = |server: &ServerName| call.present.contains(server);
-        let present = (!call.present.is_empty())
-            .then(|| search.choose(lane, is_present, resident, sources))
-            .flatten();
-        if present.is_none() && call.is_under_way() {
-            self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
-            return None;
-        }
-        // One that has missed the roll call may only be slow.
-        let Some(server) = present.or_else(|| search.choose(lane, is_in_lane, resident, sources))
-        else {
+        let may_be_asked = |server: &OwnedServerName| {
+            Some(server) == resident || search.may_ask(server, lane, sources)
+        };
+        let server = match call.choose(may_be_asked, |it| search.goes_out_of_turn(it), sources) {
+            Choice::Present(server) => {
+                search.has_had_its_turn(&server);
+                Some(server)
+            }
+            Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
+            Choice::NobodyYet => {
+                self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
+                return None;
+            }
+        };
+        let Some(server) = server else {
             self.pause(now, lane, &event, 1);
             return None;
         };
-        call.present.remove(&server);
         let timeout = search.timeout(lane);
         self.in_flight[lane as usize].insert(event.clone());
         Some(Request { event, server, lane, timeout })
@@ -357,7 +363,7 @@ impl StateSearches {
             sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
         let servers = if self.awaits_first_state && is_cheap { in_lane.clone().count() } else { 1 };
         if self.awaits_first_state && outcome == Outcome::TimedOut {
-            self.roll_calls[lane as usize].record_timeout(in_lane.cloned());
+            self.roll_calls[lane as usize].record_timeout(in_lane.cloned(), sources);
         }
         self.pause(now, lane, &event, servers);
         let is_at_join = self.awaits_first_state && !self.is_premature(&event);

@@ -18,6 +18,10 @@ use wade_net::{FederationRequest, Limits};
 use wade_rooms::{KeySearch, NeededAs, View};
 
 use super::PeerClient;
+
+/// A resident can list any names, and many rooms can lack their state at once. So their roll calls
+/// together make at most 100 requests a second, and hold at most 1,000 of our sockets.
+const BETWEEN_CALLS: Duration = Duration::from_millis(10);
 use crate::failure::{Failure, Result};
 
 /// Most chains and gaps are short. One that goes on for longer than this is asked for whole.
@@ -177,6 +181,9 @@ impl PeerClient {
 
     /// Whether the server answers at all. A proxy whose server is down answers with a server error.
     pub(crate) async fn is_up(&self, timeout: Duration) -> bool {
+        let turn = self.clients.roll_calls.lock().await;
+        tokio::time::sleep(BETWEEN_CALLS).await;
+        drop(turn);
         let (transport, request) =
             (self.clients.transport.in_passing(), get_server_version::v1::Request::new());
         let answer = transport.send_raw(&self.server, request, Limits { timeout, max_bytes: 4096 });

@@ -93,6 +93,21 @@ impl Search {
         }
     }
 
+    pub(super) fn goes_out_of_turn(&self, server: &OwnedServerName) -> bool {
+        self.witnesses.contains(server)
+    }
+
+    /// For a server that a roll call has chosen.
+    pub(super) fn has_had_its_turn(&mut self, server: &OwnedServerName) {
+        self.witnesses.retain(|witness| witness != server);
+    }
+
+    /// Whether `server` is still in the room, and its word would be taken.
+    pub(super) fn may_ask(&self, server: &OwnedServerName, lane: Lane, sources: &Sources) -> bool {
+        sources.members().binary_search(server).is_ok()
+            && (*server != self.origin || self.may_ask_origin(lane, sources))
+    }
+
     /// An event's origin could make up a state to suit it, so its word is taken only when nobody
     /// else can be asked, and never against a denial. There are two exceptions. Our user chose the
     /// servers of the join's `via`, and a witness may be the only one old enough to know.

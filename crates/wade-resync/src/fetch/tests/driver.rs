@@ -1,13 +1,21 @@
 //! A real driver on a real room, under a clock that the test moves.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
-use ruma::{OwnedEventId, OwnedServerName, owned_user_id};
+use futures_util::future::{BoxFuture, join_all};
+use ruma::{OwnedEventId, OwnedServerName, ServerName, owned_user_id};
 use serde_json::json;
 use tokio::time;
 use wade_graph::{Draft, Identity, Membership, RoomVersion, Unverified};
 use wade_keys::{KeyRing, verify::Verifier};
-use wade_net::Transport;
+use wade_net::{Network, Settings, Stream, Transport};
 use wade_rooms::{Arrival, Room, Rooms};
 use wade_store::Store;
 
@@ -41,19 +49,24 @@ async fn left_room_with_a_gap(rooms: &Rooms) -> Room {
     room
 }
 
-/// A new driver would begin each search again without a pause, whenever a push is repeated.
-#[tokio::test]
-async fn a_driver_keeps_its_searches_and_their_back_off_while_we_are_out_of_the_room() {
+async fn room_and_peers(settings: Settings) -> (Room, PeerClients, tempfile::TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let us = Arc::new(Identity::from_seed(server("127.0.0.1:1"), "1".into(), &[1; 32]));
     let store = Store::open_in(folder.path()).unwrap();
     let room = left_room_with_a_gap(&Rooms::open(store.clone(), us.clone()).await.unwrap()).await;
-    let transport = Transport::new(us.clone(), Default::default()).unwrap();
+    let transport = Transport::new(us.clone(), settings).unwrap();
     let keys =
         KeyRing::open(us.clone(), store.clone(), transport.clone(), vec![], Default::default());
     let (keys, snapshots) = (keys.await.unwrap(), Snapshots::new(us, folder.path(), 0));
     let verifier = Verifier::new(keys.clone());
     let peers = PeerClients::new(store, transport, keys, verifier, snapshots, folder.path());
+    (room, peers, folder)
+}
+
+/// A new driver would begin each search again without a pause, whenever a push is repeated.
+#[tokio::test]
+async fn a_driver_keeps_its_searches_and_their_back_off_while_we_are_out_of_the_room() {
+    let (room, peers, _folder) = room_and_peers(Settings::default()).await;
 
     time::pause();
     let driver = tokio::spawn(Driver::new(room, peers, Arc::new(NoRepair)).run());
@@ -62,4 +75,31 @@ async fn a_driver_keeps_its_searches_and_their_back_off_while_we_are_out_of_the_
     }
 
     assert!(!driver.is_finished());
+}
+
+/// Counts the connections that are begun.
+#[derive(Debug, Default)]
+struct Silence(AtomicUsize);
+
+impl Network for Silence {
+    fn connect(&self, _: &ServerName) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        Box::pin(std::future::pending())
+    }
+}
+
+#[tokio::test]
+async fn the_roll_calls_of_all_rooms_together_make_a_hundred_requests_a_second() {
+    let silence = Arc::new(Silence::default());
+    let settings = Settings { network: Some(silence.clone()), ..Settings::default() };
+    let (room, peers, _folder) = room_and_peers(settings).await;
+    let call = async |number| {
+        peers.source(&room, server(&format!("s{number}"))).is_up(Duration::from_secs(10)).await
+    };
+
+    time::pause();
+    time::timeout(Duration::from_secs(5), join_all((0..2000).map(call))).await.ok();
+
+    let begun = silence.0.load(Ordering::Relaxed);
+    assert!((400..=500).contains(&begun), "{begun}");
 }

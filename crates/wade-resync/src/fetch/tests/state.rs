@@ -216,6 +216,57 @@ fn a_server_that_misses_the_roll_call_is_still_asked_for_the_state() {
     assert_eq!(effects, [Effect::Ask(Request { timeout, ..request("parent", "resident") })]);
 }
 
+/// Whether each of six servers is asked for the state within a day, though only the resident ever
+/// answers a roll call. Its own requests end in `outcome`.
+fn are_the_absent_asked(outcome: Outcome) -> bool {
+    let mut unasked = vec!["a", "b", "c", "x", "y", "z"];
+    let mut story = Story::joined_through(&["resident"], &unasked);
+    let mut effects = story.boundary_event("parent", "resident");
+    let end = story.now + Duration::from_hours(24);
+    while story.now < end && !unasked.is_empty() {
+        let input = match effects.pop() {
+            Some(Effect::Ask(request)) if request.server == "resident" => {
+                story.now += request.timeout * u32::from(outcome == Outcome::TimedOut);
+                Input::Ended(request, outcome)
+            }
+            Some(Effect::Ask(request)) => {
+                unasked.retain(|name| request.server != *name);
+                story.now += request.timeout;
+                Input::Ended(request, Outcome::TimedOut)
+            }
+            Some(Effect::Call(server)) => {
+                Input::Called { has_answered: server == "resident", server }
+            }
+            Some(_) => continue,
+            None => {
+                effects = story.wait();
+                continue;
+            }
+        };
+        effects.extend(story.step(input));
+    }
+    unasked.is_empty()
+}
+
+#[test]
+fn so_it_is_while_a_server_that_is_always_present_denies_the_state_or_stalls() {
+    assert_eq!([Outcome::Denied, Outcome::TimedOut].map(are_the_absent_asked), [true; 2]);
+}
+
+#[test]
+fn a_server_that_the_user_named_is_called_before_the_names_that_the_resident_lists() {
+    let names = Vec::from_iter((0..50_000).map(|number| format!("s{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut story = Story::joined_through(&["resident", "honest"], &names);
+    story.boundary_event("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));
+    story.wait();
+
+    let calls = story.step(Input::Ended(request("parent", "honest"), Outcome::TimedOut));
+
+    assert!(calls.contains(&Effect::Call(server("honest"))));
+}
+
 /// Nothing tells such a server from a Synapse that is building its answer.
 #[test]
 #[should_panic(expected = "known issue: servers that stall are waited for one after another")]
