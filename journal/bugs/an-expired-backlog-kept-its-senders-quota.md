@@ -13,3 +13,4 @@ At first they were counted and not weighed, so that 170 large ones could fill th
 
 **The cost.** A smaller backlog keeps its place, which is a tenth of a member's quota or so. Each restart reads the shelved one again.
 The events that are still asked about keep theirs too, so `a_backlog_whose_states_have_expired_gives_its_senders_quota_back` is still expected to fail.
+Only a pending event is asked about. To shelve these too would end the search, and a server that came back with their state could no longer have a redaction in the backlog take effect.
