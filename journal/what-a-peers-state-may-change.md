@@ -23,6 +23,7 @@ asked. A witness is believed beyond a stranger only about the states at our join
 
 ## Where this departs from the ruling, and why
 
+- *A witness's omission can remove one kind of entry:* one that is [newer than the event](bugs/no-witness-could-undo-a-later-leave.md), and that we have from elsewhere.
 - *It replays by depth, or failing that by time, and not in resolution's order.* That order puts the power events first. Whoever joined during a gap at whose
   end the room was closed would be dropped, and so would the topic of a moderator who was later demoted.
 - *It does not always take our current state.* That has changes which the event does not descend from. An honest event beside a

@@ -14,4 +14,4 @@ The rule is in [state_at_join.rs](../../crates/wade-rooms/src/engine/partial_sta
 
 **The cost.** If the witnesses' state rests on an event that the rest of the room rejects, we go on counting it until the whole history shows that. A state event that is about to be rejected costs a search of those that cite it.
 
-**What is left.** Such a lie can still reject an old event that the state at our join does not rest on, such as a message from a user who has left since.
+**What is left.** Such a lie can still reject an old event that the state at our join does not rest on, such as a message from a user who has left since, [until a witness is heard](no-witness-could-undo-a-later-leave.md).

@@ -2,9 +2,10 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::{EventIndex, RoomVersion};
+use wade_graph::{Draft, EventIndex, RoomVersion, Trust};
 
 use super::{
+    cases::Case,
     expiry,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow},
     model::{FOUNDER, Model, draft, member, message, reissued},
@@ -152,15 +153,155 @@ fn nor_does_it_replace_the_state_before_the_first_event_that_is_kept() {
     past.assert_unharmed();
 }
 
-/// A witness can only add to a state, so the later leave stays in it.
+fn is_rejected(server: &Server, id: &OwnedEventId) -> bool {
+    let view = server.view();
+    view.meta(view.find(id).unwrap().unwrap().index).unwrap().is_rejected()
+}
+
+fn hear_a_witness(server: &mut Server, model: &Model) {
+    server.compare(model, Trust::Vouched, |id| model[id].before.clone());
+}
+
 #[test]
-#[should_panic(expected = "known issue: a false past rejects an old message")]
-fn a_later_leave_in_a_false_state_does_not_reject_an_old_message() {
+fn a_witness_takes_out_a_later_leave_that_has_rejected_an_old_message() {
     Past::each(|past| {
         past.lie(past.closing[0].clone(), past.state());
 
-        let view = past.server.view();
-        let said = view.meta(view.find(&past.closing[0]).unwrap().unwrap().index).unwrap();
-        assert!(!said.is_rejected(), "known issue: a false past rejects an old message");
+        hear_a_witness(&mut past.server, &past.model);
+
+        assert!(!is_rejected(&past.server, &past.closing[0]));
     });
+}
+
+/// Ada joins beside `branch`, which is shallower than her join. Gives its events.
+fn ada_joins_beside(branch: impl IntoIterator<Item = Draft>) -> (Server, Model, Vec<OwnedEventId>) {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    for user in [MALLORY, BO, SPAMMER] {
+        model.add(member(user, user, "join"));
+    }
+    let mut trunk = model.add(model.levels(FOUNDER, json!({BO: 50})));
+    let branch = Vec::from_iter(branch.into_iter().map(|it| model.add(it)));
+    for it in ["One", "Two", "Three"].map(|it| message(FOUNDER, it)) {
+        trunk = model.add_after(it, &[trunk], &[]);
+    }
+    let join = model.add_after(member(ADA, ADA, "join"), &[trunk], &[]);
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join);
+    server.resync(&model);
+    (server, model, branch)
+}
+
+#[test]
+fn and_one_that_has_rejected_a_ban_beside_our_join() {
+    for lied_about in 0..2 {
+        let (mut server, mut model, branch) =
+            ada_joins_beside([message(FOUNDER, "Spam!"), member(BO, SPAMMER, "ban")]);
+        let leave = model.add_after(member(BO, BO, "leave"), &model.heads()[..1], &[]);
+        let merge = model.add(message(FOUNDER, "All together"));
+        let mut lie = model[&branch[lied_about]].before.clone();
+        lie.extend(model.oracle.state_of([leave.clone()]));
+        [&leave, &branch[lied_about], &merge].iter().for_each(|id| server.push(&model, id));
+        server.fetch_all(&model);
+        assert!(server.is_told_state(&model, &branch[lied_about], &lie, "rogue"));
+        server.resync(&model);
+
+        hear_a_witness(&mut server, &model);
+
+        server.assert_agrees(&model);
+    }
+}
+
+/// Mallory's message follows a ban, and claims to be as old as can be.
+#[test]
+fn a_lying_witness_takes_out_no_ban_that_we_have_only_from_that_state() {
+    for is_parent_of_join in [true, false] {
+        let (mut server, mut model, ban) = ada_joins_beside([member(BO, SPAMMER, "ban")]);
+        let said = model.sign_after(message(MALLORY, "Hello"), &ban, &[]);
+        let said = reissued(RoomVersion::V11, &said, "depth", json!(2));
+        let said = model.adopt(reissued(RoomVersion::V11, &said, "origin_server_ts", json!(1)));
+        let next = model.add(member(ADA, ADA, "join"));
+        if is_parent_of_join {
+            server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+            server.join(&model, &next);
+        } else {
+            server.push(&model, &next);
+        }
+        server.resync(&model);
+        assert!(
+            server.view().events_with_supplied_state().unwrap().iter().any(|it| it.id() == said)
+        );
+
+        server.compare(&model, Trust::Vouched, |_| model[&ban[0]].before.clone());
+
+        server.assert_agrees(&model);
+    }
+}
+
+/// In a large room a witness is asked only there, unless it disagrees.
+#[test]
+fn no_common_descendant_stands_for_a_state_that_has_rejected_a_message() {
+    for lied_about in 0..2 {
+        let (mut server, mut model, branch) =
+            ada_joins_beside([message(FOUNDER, "Who is there?"), message(BO, "Me")]);
+        let merge = model.add(message(FOUNDER, "All together"));
+        let mut lie = model[&branch[lied_about]].before.clone();
+        lie.retain(|(_, key), _| key != BO);
+        [&branch[lied_about], &merge].iter().for_each(|id| server.push(&model, id));
+        server.fetch_all(&model);
+        assert!(server.is_told_state(&model, &branch[lied_about], &lie, "rogue"));
+
+        let view = server.view();
+        let supplied = view.events_with_supplied_state().unwrap();
+        let supplied = Vec::from_iter(supplied.iter().map(|it| it.index));
+        assert_eq!(
+            view.common_descendant(&supplied).unwrap().unwrap().event.id(),
+            branch[lied_about]
+        );
+    }
+}
+
+/// We have the leave only from supplied states, so no witness may take it out of one.
+#[test]
+#[should_panic(expected = "known issue: a false past rejects an event beside our join")]
+fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
+    let (mut server, mut model, branch) =
+        ada_joins_beside([message(BO, "Goodbye"), member(BO, BO, "leave")]);
+    let merge = model.add(message(FOUNDER, "All together"));
+    server.push(&model, &merge);
+    server.resync(&model);
+    let bait = model.add_after(message(MALLORY, "Hello"), &[merge, branch[0].clone()], &[]);
+    let mut lie = model[&branch[0]].before.clone();
+    lie.extend(model.oracle.state_of([branch[1].clone()]));
+    server.push(&model, &bait);
+    server.fetch_all(&model);
+    server.is_told_state(&model, &branch[0], &lie, "rogue");
+    server.resync(&model);
+
+    hear_a_witness(&mut server, &model);
+
+    assert!(
+        !is_rejected(&server, &branch[0]),
+        "known issue: a false past rejects an event beside our join"
+    );
+}
+
+/// By truly forking from before the ban, Mallory would have resolution undo it on every server.
+#[test]
+#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
+fn a_stale_state_across_a_gap_undoes_no_ban_when_its_sender_is_demoted_later() {
+    let (mut server, mut model, _) = ada_joins_beside([]);
+    let ban = model.add(member(BO, SPAMMER, "ban"));
+    let [_, bait] = ["Withheld", "Hello"].map(|it| model.add(message(MALLORY, it)));
+    let demotion =
+        model.add_after(model.levels(FOUNDER, json!({})), std::slice::from_ref(&ban), &[]);
+    [&ban, &bait].iter().for_each(|id| server.push(&model, id));
+
+    server.is_told_state(&model, &bait, &model[&ban].before, "rogue");
+    server.push(&model, &demotion);
+
+    let ours = server.whole(&model, server.engine.status().state.known());
+    assert!(
+        ours == model.current(),
+        "known issue: a stale state undoes a ban once its sender is demoted"
+    );
 }

@@ -109,7 +109,7 @@ impl View {
         Ok(edits)
     }
 
-    fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {
+    pub(super) fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {
         let Some(ours) = ours else { return Ok(false) };
         Ok(cites(self, ours, theirs)?
             || seems_newer(&*self.event(ours.event)?, &*self.event(theirs.event)?))
@@ -165,7 +165,7 @@ impl View {
     }
 
     /// What has expired is as good as older than our join.
-    fn row_of_join(&self) -> LogIndex {
+    pub(super) fn row_of_join(&self) -> LogIndex {
         LogIndex::start_of(self.status.log_end.participation()).max(self.status.horizon.kept_from)
     }
 

@@ -1,6 +1,7 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
 mod across_a_gap;
+mod anachronisms;
 mod chains;
 mod disclosure;
 mod heads;

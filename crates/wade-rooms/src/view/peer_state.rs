@@ -145,7 +145,9 @@ impl View {
         // An event that we have rejected since we were told of it must not keep its slot.
         let (changes, mut dropped) = (ours.diff(scratch, theirs, Prefix::ALL)?, Edits::new());
         for old in changes.iter().filter_map(|change| change.old) {
-            dropped.extend(self.meta(old.event)?.is_rejected().then_some((old.slot, None)));
+            let must_go = self.meta(old.event)?.is_rejected()
+                || trust == Trust::Vouched && self.is_anachronism(old, &at)?;
+            dropped.extend(must_go.then_some((old.slot, None)));
         }
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
         let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;

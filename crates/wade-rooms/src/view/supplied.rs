@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use roaring::{MultiOps, RoaringBitmap};
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph};
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use crate::{
     Result, View,
@@ -35,10 +35,19 @@ impl View {
     }
 
     /// The first event that clients are shown which descends from as many of `supplied` as any does.
-    /// Failing that it is the oldest of them, alone. `None` only if there are none.
+    /// Failing that it is the oldest of them, alone. So is one whose state rejects an old event, since no
+    /// later state shows whether a message was accepted. `None` only if there are none.
     pub fn common_descendant(&self, supplied: &[EventIndex]) -> Result<Option<CommonDescendant>> {
         let supplied = self.oldest_first(supplied.iter().copied())?;
         let Some(oldest) = supplied.first() else { return Ok(None) };
+        let alone = |event: &Arc<Event>| {
+            Ok(Some(CommonDescendant { event: event.clone(), supplied: vec![event.clone()] }))
+        };
+        for event in &supplied {
+            if is_old_and_rejected(&self.meta(event.index)?) {
+                return alone(event);
+            }
+        }
         // For each event, the positions in `supplied` of the states behind it.
         let mut behind = HashMap::new();
         for (position, supplied_at) in (0..).zip(&supplied) {
@@ -58,6 +67,9 @@ impl View {
                 continue;
             }
             let reached = event.prev_events().iter().filter_map(|id| behind.get(id)).union();
+            if let Some(first) = reached.min().filter(|_| is_old_and_rejected(&meta)) {
+                return alone(&supplied[first as usize]);
+            }
             if row.display != Display::Hidden && reached.len() > covered.len() {
                 (best, covered) = (event.clone(), reached.clone());
             }
@@ -93,4 +105,9 @@ impl View {
         events.sort_by_key(|event| event.depth());
         Ok(events)
     }
+}
+
+/// By the state before it, which derives from a peer's word alone.
+fn is_old_and_rejected(meta: &EventMeta) -> bool {
+    meta.below_join && meta.is_rejected() && !meta.fails_auth_events
 }

@@ -1,0 +1,53 @@
+//! Entries that a peer has put into a state from before they were made.
+//!
+//! What a witness omits removes nothing (ruling 9). But a member can tell an old state with a later
+//! leave in it, which rejects what that user truly did, and no addition takes a later event out. So a
+//! witness may take out what seems newer than the event, if we have it from elsewhere and cannot lose it.
+
+use wade_graph::{Entry, Event, Graph};
+use wade_store::rooms::LogIndex;
+
+use crate::{
+    Result, View,
+    join_boundary::{own_state_after, seems_newer},
+};
+
+/// Beyond this many, any event may be one from which the state at our join is worked out.
+const MAX_TRACED: usize = 256;
+
+impl View {
+    /// Whether a witness that lacks `entry` may take it out of the state that was supplied before `event`.
+    pub(super) fn is_anachronism(&self, entry: Entry, event: &Event) -> Result<bool> {
+        if !seems_newer(&*self.event(entry.event)?, event) {
+            return Ok(false);
+        }
+        let Some(at_join) = self.state_at_join()? else { return Ok(false) };
+        let held = at_join.get(self, entry.slot)?;
+        let is_safe = held == Some(entry)
+            || self.is_later(held, entry)?
+            || own_state_after(&self.meta(entry.event)?, self.row_of_join()).is_some();
+        Ok(is_safe && !self.may_lead_to_state_at_join(event)?)
+    }
+
+    /// The depth and time of such an event are only claims, and must not cost that state an entry.
+    fn may_lead_to_state_at_join(&self, event: &Event) -> Result<bool> {
+        let start = LogIndex::start_of(self.status.log_end.participation());
+        let row = self.meta(event.index)?.log_index;
+        if row.is_some_and(|row| row.participation() < start.participation()) {
+            return Ok(true);
+        }
+        let join = self.store().log_row(self.number(), start)?;
+        let (mut traced, mut next) = (Vec::from_iter(join.map(|row| row.event)), 0);
+        while let Some(&index) = traced.get(next) {
+            if index == event.index || next == MAX_TRACED {
+                return Ok(true);
+            } else if self.meta(index)?.supplied_state.is_none() {
+                for parent in self.event(index)?.prev_events() {
+                    traced.extend(self.cache.find(parent)?.filter(|it| !traced.contains(it)));
+                }
+            }
+            next += 1;
+        }
+        Ok(false)
+    }
+}
