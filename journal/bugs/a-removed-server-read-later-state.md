@@ -10,7 +10,10 @@ And the authorization rules allow the creator's first join in every state, which
 
 **The tests.** Those in `tests/removed_readers.rs`.
 
-**The cost.** A server whose join we never counted gets most of a state redacted, as it already got the single events.
+**The cost.** A server whose join has lost gets redacted whatever was set while the room was not public, such as its creator's name.
+
+**What the fix broke.** At first it got the whole state redacted, so one whose join crossed a closing or a ban was given no member's name. Now a change of state is given in full if the room was public before it
+(`a_join_that_crossed_the_closing_earns_the_state_of_the_public_room_in_full`). Single events are still redacted for it.
 
 **What is left.** Redacted member events still name their users. Within 256 events of a room's closing, any server can earn those by a join on old parents. It looks just like one whose join crossed the closing,
 and which [must be shown why it is out](../who-is-in-the-room.md) (`an_outsider_does_not_learn_who_has_been_invited_since_the_closing`).

@@ -75,6 +75,24 @@ fn so_is_an_outsider() {
     assert!(given.contains("m.room.topic") && !given.contains("A secret"));
 }
 
+/// It would keep the redacted copies, also after an invite.
+#[test]
+fn a_join_that_crossed_the_closing_earns_the_state_of_the_public_room_in_full() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, old) = (model.order.len(), [model.add(topic(FOUNDER, "Welcome"))]);
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    follow(&mut server, &model, start);
+
+    let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);
+
+    assert!(!given.contains("A secret"));
+    assert!(
+        state_for(&server, server_name!("outside"), &model.order[start + 1]).contains("Welcome")
+    );
+}
+
 /// It looks just like a server whose join crossed the closing, and which must be shown why it is out.
 #[test]
 #[should_panic(

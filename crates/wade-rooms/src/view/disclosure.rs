@@ -118,7 +118,8 @@ impl StateAccess {
             }
             Some((server, removal))
                 if !is_about(server, event)
-                    && !self.view.is_from_before(removal, server, event)? =>
+                    && !self.view.is_from_before(removal, server, event)?
+                    && !self.view.was_public_before(event)? =>
             {
                 Ok(Disclosed(event.redacted(self.view.version())))
             }

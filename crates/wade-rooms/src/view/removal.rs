@@ -6,7 +6,9 @@ use ruma::{OwnedServerName, ServerName};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 
 use crate::{
-    Removal, Result, Status, View, engine::has_left_by_itself, join_boundary::seems_newer,
+    Removal, Result, Status, View,
+    engine::{has_left_by_itself, is_public_in},
+    join_boundary::seems_newer,
 };
 
 /// For how many users of a server the end of their last stay is sought, and how far back.
@@ -115,6 +117,13 @@ impl View {
             // An outlier is needed as an auth event.
             (None, None) => event.state_key().is_some(),
         })
+    }
+
+    /// Then any server could have had that change of state by joining. One whose join has lost would
+    /// keep a redacted copy, also once it is let in.
+    pub(super) fn was_public_before(&self, event: &Event) -> Result<bool> {
+        let before = self.meta(event.index)?.under_full_state.map(|it| it.before);
+        before.map_or(Ok(false), |state| is_public_in(self, state))
     }
 
     /// Whether we are out of the room, and `event` is a message whose own state has put `server` out.
