@@ -113,8 +113,10 @@ pub(super) struct StateSearches {
     roll_calls: [RollCall; 2],
     /// When a request to a Wade server last came to nothing.
     last_wade_failure: Option<Instant>,
-    /// Until then, or until the first state, we ask only about the join and its parents.
-    others_wait_until: Option<Instant>,
+    /// Until then, or until the first state, a lane asks only about the join and its parents.
+    others_wait_until: [Option<Instant>; 2],
+    /// By lane: whether the join and its parents go before other events that are due.
+    is_joins_turn: [bool; 2],
     resync: Option<Resync>,
     /// The join's parents whose state the room has not yet asked for.
     unseen: Vec<OwnedEventId>,
@@ -132,7 +134,8 @@ impl StateSearches {
             in_flight: Default::default(),
             roll_calls: Default::default(),
             last_wade_failure: None,
-            others_wait_until: None,
+            others_wait_until: [None; 2],
+            is_joins_turn: [false; 2],
             resync: None,
             unseen: Vec::new(),
             awaits_first_state: false,
@@ -189,8 +192,10 @@ impl StateSearches {
         effects
     }
 
+    /// The join and its parents get every second turn, but not all. If nobody knows their state,
+    /// it may yet be worked out from an older one.
     fn pop_due(&mut self, now: Instant, lane: Lane) -> Option<OwnedEventId> {
-        let resync = self.resync.iter().filter(|_| self.awaits_first_state);
+        let resync = self.resync.iter().filter(|_| self.is_joins_turn[lane as usize]);
         let at_join = resync.flat_map(|it| it.join_parents.iter().chain([&it.join]));
         let agenda = &mut self.agendas[lane as usize];
         agenda.pop_due_among(now, at_join).or_else(|| agenda.pop_due(now))
@@ -219,6 +224,7 @@ impl StateSearches {
             self.close(&ended.join);
         }
         self.awaits_first_state = self.resync.is_some();
+        self.is_joins_turn = [self.awaits_first_state; 2];
         self.unseen = self.resync.iter().flat_map(|resync| resync.join_parents.clone()).collect();
         self.ask_about_join(now + JOIN_PARENTS_MAY_COME);
     }
@@ -288,7 +294,7 @@ impl StateSearches {
         sources: &mut Sources,
     ) -> Option<Request> {
         if self.must_wait(now, lane, self.searches.get(&event)?, sources)
-            || self.is_premature(&event) && Some(now) < self.others_wait_until
+            || self.is_premature(&event) && Some(now) < self.others_wait_until[lane as usize]
         {
             self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
             return None;
@@ -299,22 +305,24 @@ impl StateSearches {
         let may_be_asked = |server: &OwnedServerName| {
             Some(server) == resident || search.may_ask(server, lane, sources)
         };
-        let server = match call.choose(may_be_asked, |it| search.goes_out_of_turn(it), sources) {
-            Choice::Present(server) => {
-                search.has_had_its_turn(&server);
-                Some(server)
-            }
-            Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
-            Choice::NobodyYet => {
-                self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
-                return None;
-            }
-        };
+        let server =
+            match call.choose(may_be_asked, |it| search.goes_out_of_turn(lane, it), sources) {
+                Choice::Present(server) => {
+                    search.has_had_its_turn(lane, &server);
+                    Some(server)
+                }
+                Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
+                Choice::NobodyYet => {
+                    self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
+                    return None;
+                }
+            };
         let Some(server) = server else {
             self.pause(now, lane, &event, 1);
             return None;
         };
         let timeout = search.timeout(lane);
+        self.is_joins_turn[lane as usize] = self.is_premature(&event);
         self.in_flight[lane as usize].insert(event.clone());
         Some(Request { event, server, lane, timeout })
     }
@@ -349,7 +357,7 @@ impl StateSearches {
             }
             // That need not be the server's fault.
             Outcome::Unusable if self.is_premature(&event) => {
-                self.others_wait_until = Some(now + AFTER_A_WASTED_DOWNLOAD);
+                self.others_wait_until[lane as usize] = Some(now + AFTER_A_WASTED_DOWNLOAD);
             }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied => {}
@@ -369,7 +377,7 @@ impl StateSearches {
         let is_at_join = self.awaits_first_state && !self.is_premature(&event);
         let search = self.searches.get_mut(&event)?;
         if is_at_join && outcome == Outcome::Unusable {
-            search.turn_to_witnesses(&server, sources);
+            search.turn_to_witnesses(lane, &server, sources);
         }
         search.record(now, lane, server, outcome);
         // Without the first state there is nothing to go on with.

@@ -35,22 +35,22 @@ pub(super) struct Search {
     failures: usize,
     first_denied: Option<Instant>,
     deniers: BTreeSet<OwnedServerName>,
-    /// Each is asked once, out of turn.
-    witnesses: Vec<OwnedServerName>,
 }
 
 #[derive(Default)]
 struct Attempts {
     /// The servers that have been asked in this round.
     tried: Vec<OwnedServerName>,
+    /// Each is asked once, out of turn.
+    witnesses: Vec<OwnedServerName>,
     timeouts: u32,
     first_failed: Option<Instant>,
 }
 
 impl Search {
     pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
-        let (attempts, deniers, witnesses) = Default::default();
-        Self { began, origin, attempts, failures: 0, first_denied: None, deniers, witnesses }
+        let (attempts, deniers) = Default::default();
+        Self { began, origin, attempts, failures: 0, first_denied: None, deniers }
     }
 
     /// The server to ask next, among those that are `in_lane`: the resident, then whoever has been
@@ -65,8 +65,9 @@ impl Search {
         let origin = self.may_ask_origin(lane, sources).then_some(&self.origin);
         let may_ask =
             |it: &OwnedServerName| in_lane(it) && (*it != self.origin || origin.is_some());
-        if let Some(position) = self.witnesses.iter().position(may_ask) {
-            return Some(self.witnesses.remove(position));
+        let witnesses = &mut self.attempts[lane as usize].witnesses;
+        if let Some(position) = witnesses.iter().position(may_ask) {
+            return Some(witnesses.remove(position));
         }
         // A resident that has failed waits for the next round, or each of a wide graph's boundary
         // events would sit out the same time-out in turn.
@@ -86,20 +87,26 @@ impl Search {
         Some(server)
     }
 
-    /// `server` has given an unusable state. If it is no witness, the witnesses may do better.
-    pub(super) fn turn_to_witnesses(&mut self, server: &OwnedServerName, sources: &Sources) {
+    /// `server` has given an unusable state. If it is no witness, the witnesses may do better. The other
+    /// lane is left alone, or it might begin with the first of them again and again.
+    pub(super) fn turn_to_witnesses(
+        &mut self,
+        lane: Lane,
+        server: &OwnedServerName,
+        sources: &Sources,
+    ) {
         if !sources.is_witness(server) {
-            self.witnesses = sources.witnesses().to_vec();
+            self.attempts[lane as usize].witnesses = sources.witnesses().to_vec();
         }
     }
 
-    pub(super) fn goes_out_of_turn(&self, server: &OwnedServerName) -> bool {
-        self.witnesses.contains(server)
+    pub(super) fn goes_out_of_turn(&self, lane: Lane, server: &OwnedServerName) -> bool {
+        self.attempts[lane as usize].witnesses.contains(server)
     }
 
     /// For a server that a roll call has chosen.
-    pub(super) fn has_had_its_turn(&mut self, server: &OwnedServerName) {
-        self.witnesses.retain(|witness| witness != server);
+    pub(super) fn has_had_its_turn(&mut self, lane: Lane, server: &OwnedServerName) {
+        self.attempts[lane as usize].witnesses.retain(|witness| witness != server);
     }
 
     /// Whether `server` is still in the room, and its word would be taken.

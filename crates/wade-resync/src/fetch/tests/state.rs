@@ -362,6 +362,94 @@ fn other_events_and_servers_still_get_turns_if_no_witness_has_a_usable_state_at_
     assert!(["via", "b"].iter().all(|member| asked.contains(&request("parent", member))));
 }
 
+/// How long it takes until a request is `Supplied`, if under ten minutes. Both lanes run side by side.
+/// `conduct` says how each request ends, and after how many seconds. All servers answer a roll call.
+fn time_until_supplied(
+    story: &mut Story,
+    mut effects: Vec<Effect>,
+    conduct: impl Fn(&Request) -> (Outcome, u64),
+) -> Option<Duration> {
+    let (began, mut ends) = (story.now, Vec::new());
+    while story.now < began + Duration::from_mins(10) {
+        for effect in effects {
+            match effect {
+                Effect::Ask(request) => match conduct(&request) {
+                    (Outcome::Supplied, _) => return Some(story.now - began),
+                    (outcome, seconds) => ends.push((
+                        story.now + Duration::from_secs(seconds),
+                        Input::Ended(request, outcome),
+                    )),
+                },
+                Effect::Call(server) => {
+                    ends.push((story.now, Input::Called { server, has_answered: true }))
+                }
+                Effect::Cancel(_) | Effect::SetAside(_) => {}
+            }
+        }
+        story.now += Duration::from_millis(100);
+        let ended = ends.extract_if(.., |(end, _)| *end <= story.now).next();
+        effects = story.step(ended.map_or(Input::Woke, |(_, input)| input));
+    }
+    None
+}
+
+#[test]
+fn unusable_states_from_a_wade_server_do_not_keep_us_at_one_plain_witness() {
+    for witnesses in [&["a"][..], &["a", "b"]] {
+        for outcome in [Outcome::Failed, Outcome::TimedOut] {
+            let mut story = Story::joined_through(&["resident"], &["a", "b", "wade"]);
+            story
+                .sources
+                .set_witnesses(Vec::from_iter(witnesses.iter().map(|it| server(it))).iter());
+            let effects = story.boundary_event("parent", "resident");
+
+            let time = time_until_supplied(&mut story, effects, |it| match it.server.as_str() {
+                "wade" => (Outcome::Unusable, 1),
+                "a" => (outcome, it.timeout.as_secs()),
+                "b" if it.event == event("parent") => (Outcome::Supplied, 0),
+                _ => (Outcome::Failed, 0),
+            });
+
+            assert!(time.is_some(), "{witnesses:?} {outcome:?}");
+        }
+    }
+}
+
+/// The resident has died before telling anybody of our join or its parent. Their state can still be
+/// worked out from that before an older event.
+#[test]
+fn a_lying_wade_server_does_not_keep_plain_ones_from_being_asked_about_other_events() {
+    let mut story = Story::joined_through(&["resident"], &["a", "b", "wade"]);
+    let effects = story.boundary_event("parent", "resident");
+    story.boundary_event("older", "resident");
+
+    let time = time_until_supplied(&mut story, effects, |it| match it.server.as_str() {
+        "resident" => (Outcome::Failed, 1),
+        _ if it.event != event("older") => (Outcome::Denied, 1),
+        "wade" => (Outcome::Unusable, 1),
+        _ => (Outcome::Supplied, 1),
+    });
+
+    assert!(time.is_some_and(|it| it.as_secs() < 60), "{time:?}");
+}
+
+#[test]
+fn other_events_get_turns_while_many_servers_deny_the_state_at_the_join_and_its_parent() {
+    let names = Vec::from_iter((0..200).map(|number| format!("s{number}")));
+    let mut story =
+        Story::joined_through(&["resident"], &Vec::from_iter(names.iter().map(|it| &**it)));
+    story.boundary_event("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
+    story.frustrate(DENYING * 2, Outcome::Denied);
+    let effects = story.boundary_event("older", "resident");
+
+    let time = time_until_supplied(&mut story, effects, |it| {
+        (if it.event == event("older") { Outcome::Supplied } else { Outcome::Denied }, 1)
+    });
+
+    assert!(time.is_some_and(|it| it.as_secs() < 10), "{time:?}");
+}
+
 #[test]
 fn a_server_that_runs_out_of_time_makes_us_give_the_next_one_longer() {
     let mut story = Story::just_joined();
