@@ -26,3 +26,7 @@ But ruling 2 is about verdicts on the same event, and Synapse accepts the one th
 What follows such a change goes by its redacted form, in which anybody may invite. On Synapse a moderator gets that by sending the whole event and redacting it. So the copy counts only if its sender may send redactions
 (`nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted`). If they may not, and somebody else has redacted it, it is still rejected.
 To store the event as it was sent would be worse: a newcomer lacks the redaction, and would reject all that only the redacted form allows.
+
+**What is left.** A moderator keeps `invite` at 100 while the founder lowers it on a fork. When the two are merged, her change raises it as it was sent, and loses. Its redacted copy only removes it, and wins.
+Before, a server with the copy agreed here by chance, as it rejected every such change. To judge the copy by a guess where it passes as it is would reject what Synapse accepts, and fail for an unusual value.
+`a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted` is expected to fail.

@@ -173,3 +173,36 @@ fn a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones(
         "known issue: a moderator's redacted levels reject a change that keeps `invite`"
     );
 }
+
+/// A moderator keeps `invite` while the founder lowers it. Replayed after that, her change raises it
+/// as it was sent, and only removes it as a redacted copy.
+#[test]
+#[should_panic(expected = "known issue: a redacted change of the levels wins a fork")]
+fn a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted() {
+    let mut model = Model::new(RoomVersion::V10, 1);
+    let mut add = |sender, invite: i32, parent: Option<&OwnedEventId>| {
+        let parents =
+            [parent.cloned().unwrap_or_else(|| model.add(member(MALLORY, MALLORY, "join")))];
+        let mut levels = model.levels(sender, json!({MALLORY: 50}));
+        levels.content.insert("invite".into(), ruma::Int::from(invite).into());
+        model.add_after(levels, &parents, &parents)
+    };
+    let earlier = add(FOUNDER, 100, None);
+    let change = add(MALLORY, 100, Some(&earlier));
+    add(FOUNDER, 0, Some(&earlier));
+
+    let [whole, redacted] = [Server::push, Server::push_redacted].map(|push_change| {
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+        let mut server = Server::founding(&store, "watcher", &model);
+        for id in &model.order {
+            if *id == change {
+                push_change(&mut server, &model, id)
+            } else {
+                server.push(&model, id)
+            }
+        }
+        counts(&server, &model, &change)
+    });
+
+    assert_eq!(whole, redacted, "known issue: a redacted change of the levels wins a fork");
+}
