@@ -7,7 +7,7 @@ Every server ended with that topic, which resolution would have dropped.
 Nobody else knew that state, and all took this server's word for it.
 
 **The fix.** The guess leaves out those changes by the kick's target that are neither shallower nor earlier than the kick. Resolution then weighs them against it. Other users' changes need no such care,
-since the kick takes no right from them. Whoever backdates a kick in order to undo its target's changes could do the same on old parents.
+since the kick takes no right from them. A change also stays [unless the kick was allowed just before it](a-new-moderator-undid-older-changes.md), so whoever backdates a kick could do the same on old parents.
 
 **The test.** `such_a_kick_undoes_only_what_its_target_has_changed_since`.
 

@@ -28,6 +28,7 @@ mod history_states;
 mod hostile;
 mod import;
 mod kicks;
+mod kicks_across_a_gap;
 mod known_issues;
 mod late_boundary_events;
 mod latecomers;

@@ -6,7 +6,8 @@
 
 use ruma::{ServerName, api::Direction};
 use wade_graph::{
-    Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve, without_forbidden,
+    AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve,
+    without_forbidden,
 };
 use wade_store::rooms::{Display, LogIndex};
 
@@ -92,8 +93,10 @@ impl View {
 
     /// The edits that take out of `state` those changes by the target of `removal` that are neither
     /// shallower nor earlier than it. Resolution must weigh them against it, as on other servers.
+    /// Depth and time are only claims, so a change stays unless the removal was allowed just before it.
     pub(crate) fn undo_changes_since(&self, removal: &Event, state: State) -> Result<Edits> {
         let (rows, mut edits) = (self.row_of_join()..self.status.log_end, Edits::new());
+        let Ok(slots) = removal.auth_slots(self.version()) else { return Ok(edits) };
         for row in self.log(rows, Direction::Backward, Display::Hidden, MAX_SEARCHED)? {
             if let Some((entry, before)) = row.event.entry().zip(row.state.full())
                 && Some(row.event.sender()) == removal.target()
@@ -102,6 +105,9 @@ impl View {
                 && row.event.origin_server_ts() >= removal.origin_server_ts()
                 && !removal.auth.contains(&entry.event)
                 && *edits.get(&entry.slot).unwrap_or(&state.get(self, entry.slot)?) == Some(entry)
+                && AuthEvents::select(self, row.state, &slots, &AuthEvents::default())?
+                    .check(self.version(), removal)
+                    .is_ok()
             {
                 edits.insert(entry.slot, before.state().get(self, entry.slot)?);
             }
