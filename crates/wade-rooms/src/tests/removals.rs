@@ -54,28 +54,59 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
     assert_eq!(due(&server), None);
 }
 
-/// It is to check its state with us, and so find out that its resident had the wrong one.
-#[test]
-fn once_we_have_left_a_kick_from_beside_our_join_closes_what_follows_it() {
+/// Mallory is kicked on a branch that is shallower than Ada's join. Gives the kick and a later message.
+pub(super) fn a_kick_beside_our_join(has_left: bool) -> (Server, Model, [OwnedEventId; 2]) {
     let mut model = room();
     let fork = model.heads();
     chatter(&mut model);
     model.add(member("@bob:far", "@bob:far", "join"));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    has_left.then(|| server.send(&mut model, member(ADA, ADA, "leave")).unwrap());
     let kick = model.add_after(member(FOUNDER, MALLORY, "leave"), &fork, &[]);
     let secret = model.add_after(message(FOUNDER, "He has gone"), std::slice::from_ref(&kick), &[]);
 
     server.push(&model, &kick);
     server.supply_state(&model, &kick);
     server.push(&model, &secret);
+    (server, model, [kick, secret])
+}
+
+#[test]
+fn once_we_have_left_a_kick_from_beside_our_join_closes_what_follows_it() {
+    let (mut server, mut model, [kick, secret]) = a_kick_beside_our_join(true);
 
     assert!(server.view().status().destinations.contains(server_name!("rogue")));
     assert!(server.serves("far", &secret) && server.serves("rogue", &kick));
     assert!(!server.serves("rogue", &secret));
+
+    // The branch grows deeper than our join.
+    let mut last = secret;
+    for _ in 0..15 {
+        last = model.add_after(message(FOUNDER, "For good"), &[last], &[]);
+        server.push(&model, &last);
+        assert!(server.serves("far", &last) && !server.serves("rogue", &last));
+    }
 }
 
+/// Nobody else need have that message.
+#[test]
+fn but_a_kick_that_has_counted_and_lost_closes_nothing() {
+    let (mut server, mut model) = scene();
+    let levels = [model.add(model.levels(FOUNDER, json!({MALLORY: 50, ADA: 75})))];
+    server.push(&model, &levels[0]);
+    server.send(&mut model, member(ADA, MALLORY, "leave")).unwrap();
+    let said = server.send(&mut model, message(ADA, "She has gone")).unwrap();
+    let demotion = model.add_after(model.levels(FOUNDER, json!({MALLORY: 50})), &levels, &[]);
+    server.push(&model, &demotion);
+    assert!(server.serves("rogue", &said));
+
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    assert!(server.serves("rogue", &said));
+}
+
+/// It is to check its state with us, and so find out that its resident had the wrong one.
 #[test]
 fn a_server_whose_join_we_reject_may_have_the_state_before_it() {
     let (mut server, mut model) = scene();

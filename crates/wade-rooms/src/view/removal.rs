@@ -8,7 +8,7 @@ use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 use crate::{
     Removal, Result, Status, View,
     engine::{has_left_by_itself, is_public_in},
-    join_boundary::seems_newer,
+    join_boundary::{own_state_after, seems_newer},
 };
 
 /// For how many users of a server the end of their last stay is sought, and how far back.
@@ -136,7 +136,15 @@ impl View {
         if self.status.local_members > 0 || event.state_key().is_some() {
             return Ok(false);
         }
-        let Some(state) = self.meta(event.index)?.state_before() else { return Ok(false) };
+        let meta = self.meta(event.index)?;
+        let Some(state) = meta.state_before() else { return Ok(false) };
+        // If the message has counted, so has the removal, which must then have lost.
+        if own_state_after(&meta, self.row_of_join()).is_some()
+            && !meta.is_rejected()
+            && !self.is_from_outside(event.index)?
+        {
+            return Ok(false);
+        }
         let members = state.known_on(self, server)?;
         Ok(members.entries > 0 && members.joined == 0 && self.has_gone_for_good(server, state)?)
     }
