@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
 use wade_graph::{FullState, HistoryVisibility, RoomState, Verified};
@@ -77,6 +78,10 @@ impl PeerClient {
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
+        // What is no history may yet be added as a missing parent, and nobody then asks for it.
+        let boundary = room.status().join_boundary;
+        let news = verified.iter().filter(|copy| !boundary.is_after(copy));
+        join_all(news.map(|copy| self.recover_content_later(copy))).await;
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
         Ok(History { events: ids, disowned, unusable, ..History::default() })

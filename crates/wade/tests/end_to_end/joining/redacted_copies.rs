@@ -1,8 +1,11 @@
 //! Events whose first copy came without its content.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use serde_json::{Value, json};
@@ -319,4 +322,75 @@ async fn so_does_history_that_was_held_without_its_content_before_it_was_added()
     converge(&bob, &ada, &room).await;
 
     assert_eq!(scroll_back(&bob, &room).await, ["Mark my words", "I will"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a crash during a scroll leaves a message blank")]
+async fn history_gets_its_content_though_we_crash_while_we_ask_for_that() {
+    let world = World::new();
+    let plain = || world.gated(Speaks::PlainMatrix);
+    let ((hub, gate), (author, authors_gate), mut home) =
+        tokio::join!(plain(), plain(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    let words = cleo.say(&room, "Mark my words").await;
+    ada.sees(&room, &words).await;
+    ada.say(&room, "I will").await;
+    gate.falsify("/backfill/", |page| {
+        let events = page["pdus"].as_array_mut().unwrap().iter_mut();
+        let hers = events.filter(|event| event["content"]["body"] == "Mark my words");
+        hers.for_each(|event| event["content"] = json!({}));
+    });
+    let for_content = format!("v=%24{}", &words[1..]);
+    authors_gate.hold(&for_content);
+    let scroll = async {
+        bob.join(&room, hub.name()).await;
+        scroll_back(&bob, &room).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        _ = authors_gate.is_asked(&for_content) => {}
+        () = scroll => {}
+    }
+
+    home.crash_and_restart().await;
+    authors_gate.release();
+
+    let is_whole = async || (scroll_back(&bob, &room).await.len() == 2).then_some(());
+    let wait = tokio::time::timeout(Duration::from_secs(5), eventually("it is whole", is_whole));
+    assert!(wait.await.is_ok(), "known issue: a crash during a scroll leaves a message blank");
+}
+
+/// A check of a state fetches such pages too.
+#[tokio::test]
+async fn a_missing_parent_gets_its_content_though_a_page_of_history_brought_it_without() {
+    let world = World::new();
+    let plain = || world.gated(Speaks::PlainMatrix);
+    let ((hub, gate), (home, homes_gate), puppet) =
+        tokio::join!(plain(), plain(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    let greeting = ada.say(&room, "Welcome").await;
+    bob.sees(&room, &greeting).await;
+    homes_gate.shut_out(hub.name());
+    let words = pen.message("Mark my words", &greeting);
+    let mut blank = pdu(&words);
+    blank["content"] = json!({});
+    gate.falsify("/backfill/", move |page| {
+        page["pdus"].as_array_mut().unwrap().push(blank.clone())
+    });
+    gate.release();
+    scroll_back(&bob, &room).await;
+    push(&puppet, &hub, &[pdu(&words)]).await.ok();
+
+    push(&puppet, &home, &[pdu(&pen.message("I will", words.id().as_str()))]).await.ok();
+
+    let id = escape(words.id().as_str());
+    let body = async || bob.event(&room, &id).await.body["content"]["body"].take();
+    eventually("the content is there", async || (body().await == "Mark my words").then_some(()))
+        .await;
 }
