@@ -290,3 +290,39 @@ fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
         assert!(server.serves("far", &waiting[0]) && server.serves("rogue", secret));
     }
 }
+
+#[test]
+fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
+    let (mut model, mut server) = partial_room();
+    let enters = |model: &mut Model, server: &mut Server, time: u32| {
+        let join = model.add(member(BOB, BOB, "join"));
+        server.push(model, &join);
+        server.engine.record_entry_times(MilliSecondsSinceUnixEpoch(time.into()));
+        server.run();
+    };
+    enters(&mut model, &mut server, u32::MAX);
+    let leave = model.add(member(BOB, BOB, "leave"));
+    server.push(&model, &leave);
+    let secret = ada_says(&mut model, &mut server);
+
+    enters(&mut model, &mut server, 0);
+    server.restart();
+
+    assert!(server.serves("rogue", &secret) && !server.ever_serves("far", &secret));
+    assert_eq!(is_ever_sent(&server, "far", &secret), [false; 2]);
+}
+
+/// Only the list says that Bob's server is in the room.
+#[test]
+fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_says() {
+    let (mut model, mut server) = partial_room();
+    server.engine.add_listed_servers(server_name!("hub"), &[owned_server_name!("far")]).unwrap();
+    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
+    server.run();
+    server.restart();
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(server.serves("far", &said));
+    assert_eq!(is_sent(&server, "far", &said), [true; 2]);
+}

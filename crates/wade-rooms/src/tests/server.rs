@@ -97,8 +97,12 @@ impl Server {
 
     /// Joins as a resident would let it: with all the state but the members.
     pub(super) fn join(&mut self, model: &Model, join: &EventId) {
+        self.join_on(model, join, model[join].before.clone());
+    }
+
+    /// The same, where the resident takes `state` for the one before the join.
+    pub(super) fn join_on(&mut self, model: &Model, join: &EventId, mut state: WholeState) {
         let joiner = model[join].event.state_key();
-        let mut state = model[join].before.clone();
         state
             .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
         self.store_outliers(model, model[join].event.authorizers(model.oracle.version));

@@ -10,6 +10,7 @@ use crate::tests::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     later_servers::a_message_behind_a_missing_ban,
     model::{FOUNDER, draft, member, message},
+    removals::a_kick_beside_our_join,
     returns::under_full_state,
     unused_states::{a_join_beside_branches, unchecked},
 };
@@ -121,4 +122,14 @@ fn a_server_whose_leave_the_resident_hid_is_given_no_message() {
 
     let is_served = server.serves("rogue", &said);
     assert!(!is_served, "known issue: a resident passes off a server that has left as a member");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a kick on a shallow branch closes nothing")]
+fn a_kick_from_beside_our_join_closes_what_follows_it_while_we_are_in_the_room() {
+    let (server, _, [_, secret]) = a_kick_beside_our_join(false);
+
+    assert!(server.serves("far", &secret));
+    let is_served = server.serves("rogue", &secret);
+    assert!(!is_served, "known issue: a kick on a shallow branch closes nothing");
 }
