@@ -172,8 +172,8 @@ fn a_branch_that_turns_up_after_its_ancestors_were_fetched_comes_after_them() {
     assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
 }
 
-#[test]
-fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
+/// A message with a false depth comes late, and so does its parent. Gives them and their child in order.
+fn late_with_a_false_depth() -> (Server, [OwnedEventId; 3]) {
     let (mut server, mut model, _) = under_full_state();
     let parent = model.add(message(FOUNDER, "First"));
     let lie = model.add_at_depth(message(MALLORY, "Second"), 1);
@@ -182,9 +182,38 @@ fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
     server.supply_state(&model, &bridge);
 
     [&parent, &lie].into_iter().for_each(|id| server.push(&model, id));
+    (server, [parent, lie, bridge])
+}
+
+#[test]
+fn a_late_message_with_a_false_depth_comes_after_its_late_parent() {
+    let (server, in_order) = late_with_a_false_depth();
+
+    assert!(read(&server, everything(&server), Direction::Forward).ends_with(&in_order));
+}
+
+/// The rank of a row that an older build has moved is the depth that its event claims.
+#[test]
+#[should_panic(expected = "known issue: what an older build misplaced stays where it is")]
+fn so_it_does_if_an_older_build_has_placed_them() {
+    let (mut server, in_order) = late_with_a_false_depth();
+    let (view, mut batch) = (server.view(), wade_store::Batch::default());
+    let all = HistoryIndex::before(LogIndex::MIN)..HistoryIndex::before(LogIndex::MAX);
+    let latest = view.history(&everything(&server), all, Direction::Backward, 10).unwrap();
+    for (place, entry) in &latest.entries[1..3] {
+        batch.move_row(view.number(), HistoryIndex { rank: entry.event.depth(), ..*place });
+    }
+    view.store().commit_blocking(batch).unwrap();
+
+    server.restart();
+    server.run();
 
     let history = read(&server, everything(&server), Direction::Forward);
-    assert!(history.ends_with(&[parent, lie, bridge]));
+    assert!(in_order.iter().all(|id| history.contains(id)));
+    assert!(
+        history.ends_with(&in_order),
+        "known issue: what an older build misplaced stays where it is"
+    );
 }
 
 /// The first of the `links` between the two has another parent, which never comes.

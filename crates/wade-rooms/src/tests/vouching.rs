@@ -9,7 +9,7 @@ use wade_graph::{Draft, EventIndex};
 use super::{
     backdated::{count_shown, joined, scroll_back},
     latecomers::{ADA, MALLORY, chatter, is_redacted, room},
-    model::{FOUNDER, Model, draft, member, message, topic},
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
 use crate::Display;
@@ -198,6 +198,42 @@ fn so_has_one_who_answers_the_end_of_a_long_branch_while_our_state_is_partial() 
 
         assert_eq!(count_shown(&server, &side), 30);
     }
+}
+
+/// How many of three old messages are shown, if a member's answer came as news under partial state, and
+/// we restarted without the `lacking` records.
+fn shown_after_a_restart(lacking: &[&str]) -> usize {
+    let mut model = room();
+    let fork = model.heads();
+    ban(&mut model);
+    let Story { mut server, side, .. } =
+        joined_later(&mut model, &Vec::from_iter(spam(0..3)), &fork);
+    let answer = model.sign_after(message(FOUNDER, "Enough"), &side[2..], &[]);
+    let answer = model.adopt(reissued(model.oracle.version, &answer, "depth", json!(1000)));
+    server.push(&model, &answer);
+    server.fetch_all(&model);
+    scroll_back(&mut server, &model, 0);
+    let (view, mut batch) = (server.view(), wade_store::Batch::default());
+    lacking.iter().for_each(|name| batch.remove_room_field(view.number(), name));
+    view.store().commit_blocking(batch).unwrap();
+
+    server.restart();
+    server.resync(&model);
+    scroll_back(&mut server, &model, 0);
+
+    count_shown(&server, &side)
+}
+
+#[test]
+#[should_panic(expected = "known issue: an answer that an older build took in vouches for nothing")]
+fn so_has_one_whose_answer_came_before_an_upgrade() {
+    assert_eq!(shown_after_a_restart(&[]), 3);
+
+    let newer_records =
+        ["cites old events 0", "first unsettled old event", "awaited anchored events"];
+    let shown = shown_after_a_restart(&newer_records);
+
+    assert_eq!(shown, 3, "known issue: an answer that an older build took in vouches for nothing");
 }
 
 /// She spoke beside our first join and after it, and was kicked while we were away.

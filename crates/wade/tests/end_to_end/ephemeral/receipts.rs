@@ -2,6 +2,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use wade_limits::members::UNCONFIRMED_READERS;
+use wade_store::{Database, Sqlite};
 
 use super::{Scene, ephemeral, offer_edu, send_edu};
 use crate::harness::{Gate, Puppet, Server, User, World, content, eventually};
@@ -22,7 +23,10 @@ struct Partial {
 
 impl Partial {
     async fn new() -> Self {
-        let world = World::new();
+        Self::in_world(World::new()).await
+    }
+
+    async fn in_world(world: World) -> Self {
         let (home, (hub, gate), peer) =
             tokio::join!(world.wade(), world.gated_wade(), Puppet::new(&world));
         let (ada, room) =
@@ -195,6 +199,31 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
         eventually("the invented user's receipt is gone", is_gone).await;
         assert!(is_shown("@puppet:").await);
     }
+}
+
+/// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.
+#[tokio::test]
+#[should_panic(expected = "known issue: an invented user's receipt is shown with the full state")]
+async fn no_sync_has_both_the_full_state_and_the_receipt_of_an_invented_user() {
+    let mut scene = Partial::in_world(World::on_sqlite()).await;
+    send_edu(&scene.peer, &scene.home, "m.receipt", scene.read_by(["invented".into()])).await;
+    scene.home.kill();
+    let trigger =
+        "CREATE TRIGGER held BEFORE DELETE ON receipts BEGIN SELECT RAISE(ABORT, 'held'); END";
+    let database = Sqlite::open(&scene.home.data_dir().join(Sqlite::FILE)).unwrap();
+    database.transaction(&mut |it| it.execute(trigger, &[])).unwrap();
+    drop(database);
+    scene.home.start().await;
+    let Partial { ada, room, gate, .. } = &scene;
+
+    gate.release();
+    ada.state(room).await;
+
+    let receipts = ephemeral(&ada.sync(None).await, room, "m.receipt").to_string();
+    assert!(
+        !receipts.contains("@invented:"),
+        "known issue: an invented user's receipt is shown with the full state"
+    );
 }
 
 #[tokio::test]

@@ -140,10 +140,8 @@ async fn a_user_whose_join_everybody_else_has_set_aside_does_not_stay_joined_at_
     has_left(&home.user, room).await;
 }
 
-/// The hub sets the join aside with the ban of its authoriser, but would authorise another itself.
-#[tokio::test]
-async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them() {
-    let Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+/// Opens the room only to the members of a space, which all three users are in.
+async fn restrict(Scene { room, hub, other, home, .. }: &Scene) {
     let space = &hub.user.create_public_room().await;
     for member in [other, home] {
         member.user.join(space, hub.name()).await;
@@ -152,6 +150,13 @@ async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them(
     let allow = json!([{ "type": "m.room_membership", "room_id": space }]);
     let rule = json!({ "join_rule": "restricted", "allow": allow });
     hub.user.set_state(room, "m.room.join_rules", rule).await;
+}
+
+/// The hub sets the join aside with the ban of its authoriser, but would authorise another itself.
+#[tokio::test]
+async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them() {
+    let scene @ Scene { room, hub, other, home, .. } = &Scene::new(Speaks::Wade).await;
+    restrict(scene).await;
     promote(&hub.user, room, &other.user.id).await;
     converge(&other.user, &hub.user, room).await;
     [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
@@ -165,16 +170,26 @@ async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them(
     has_membership(&hub.user, room, &home.user, "join").await;
 }
 
-/// Three servers have confirmed an invited user's join before any of them hears of the inviter's ban. The
-/// user may have set a `join_rule` by then.
-async fn a_confirmed_join_is_set_aside(join_rule: Option<&str>) {
-    let Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Entry {
+    Invited,
+    Authorised,
+}
+
+/// Three servers have confirmed a user's join before any of them hears of the ban of whoever let them in.
+/// The user may have set a `join_rule` by then. Says whether their server comes to agree with the hub.
+async fn agrees_once_a_confirmed_join_is_set_aside(entry: Entry, join_rule: Option<&str>) -> bool {
+    let scene @ Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
     let (third, fourth) =
         &tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
     for member in [third, fourth] {
         member.user.join(room, hub.name()).await;
     }
-    hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    if entry == Entry::Invited {
+        hub.user.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    } else {
+        restrict(scene).await;
+    }
     promote(&hub.user, room, &other.user.id).await;
     if join_rule.is_some() {
         promote(&hub.user, room, &home.user.id).await;
@@ -187,9 +202,14 @@ async fn a_confirmed_join_is_set_aside(join_rule: Option<&str>) {
         hub.user.say(room, "The ban will be deeper than the join").await;
     }
     hub.user.act(room, "ban", &other.user).await.ok();
-    other.user.act(room, "invite", &home.user).await.ok();
+    if entry == Entry::Invited {
+        other.user.act(room, "invite", &home.user).await.ok();
+    }
     home.user.join(room, other.name()).await;
-    home.server.logs("the room's servers count our join").await;
+    let is_confirmation =
+        |line: &str| line.contains("servers count our join") && line.contains(room);
+    let is_confirmed = async || home.server.log().lines().any(is_confirmation).then_some(());
+    eventually("the join is confirmed", is_confirmed).await;
     if let Some(rule) = join_rule {
         home.user.set_state(room, "m.room.join_rules", json!({ "join_rule": rule })).await;
     }
@@ -206,17 +226,27 @@ async fn a_confirmed_join_is_set_aside(join_rule: Option<&str>) {
         eventually("the join is set aside", is_out).await;
     }
     // Three times as long as a join that is still watched may be denied.
-    let leaves = tokio::time::timeout(Duration::from_secs(12), has_left(&home.user, room));
-    let is_agreed = leaves.await.is_ok() || is_joined_at(hub).await;
-    assert!(is_agreed, "a join that is set aside once it is confirmed stays at home");
+    let is_out = async || {
+        let rooms = home.user.get("/joined_rooms").await.ok();
+        (!rooms["joined_rooms"].as_array().unwrap().contains(&json!(room))).then_some(())
+    };
+    let leaves = tokio::time::timeout(Duration::from_secs(12), eventually("they leave", is_out));
+    leaves.await.is_ok() || is_joined_at(hub).await
 }
 
 #[tokio::test]
 async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
-    a_confirmed_join_is_set_aside(None).await;
+    assert!(agrees_once_a_confirmed_join_is_set_aside(Entry::Invited, None).await);
 }
 
 #[tokio::test]
 async fn nor_if_that_user_has_made_the_room_admit_nobody() {
-    a_confirmed_join_is_set_aside(Some("private")).await;
+    assert!(agrees_once_a_confirmed_join_is_set_aside(Entry::Invited, Some("private")).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a user who would be let in again stays joined at home")]
+async fn nor_if_the_others_would_authorise_another_join() {
+    let agrees = agrees_once_a_confirmed_join_is_set_aside(Entry::Authorised, None).await;
+    assert!(agrees, "known issue: a user who would be let in again stays joined at home");
 }
