@@ -89,7 +89,9 @@ enum Done {
     Asked(missing_events::Request, Result<Answer, Failure>),
     StateRequest(state::Request, state::Outcome),
     Called(state::Input),
-    /// The room has been given something, and took this long.
+    /// The room has been given an answer's events, and took this long.
+    Given(wade_rooms::Result<()>, Duration),
+    /// The same for any other change.
     Changed(wade_rooms::Result<()>, Duration),
     Derived(wade_rooms::Result<()>),
     /// The servers that have gone, among so many members.
@@ -362,6 +364,10 @@ impl Driver {
                 self.step_states(state::Input::Ended(request, outcome));
             }
             Done::Called(input) => self.step_states(input),
+            Done::Given(outcome, took) => {
+                self.gaps.unstored -= 1;
+                self.conclude(Done::Changed(outcome, took));
+            }
             // The room goes on lacking it, so the machines will ask again.
             Done::Changed(Err(error), _) | Done::Derived(Err(error)) => {
                 tracing::warn!(room = %self.room.id(), "{error}")
@@ -379,9 +385,11 @@ impl Driver {
 
     fn give_to_room(&mut self, events: Vec<Verified>, origin: OwnedServerName) {
         if !events.is_empty() {
-            let room = self.room.clone();
-            self.tasks
-                .spawn(change(async move { room.receive(events, origin, Arrival::Fetched).await }));
+            let (room, began) = (self.room.clone(), Instant::now());
+            self.gaps.unstored += 1;
+            self.tasks.spawn(async move {
+                Done::Given(room.receive(events, origin, Arrival::Fetched).await, began.elapsed())
+            });
         }
     }
 }

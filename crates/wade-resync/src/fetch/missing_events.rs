@@ -23,7 +23,7 @@ use crate::peer_client::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 /// One server that is slow on purpose must not slow the search at all the others.
 const SLOWEST_SAMPLE: Duration = Duration::from_secs(2);
 /// How long the room has to take an event that we found, before we look for it again.
-const STORING: Duration = Duration::from_secs(5);
+pub(super) const STORING: Duration = Duration::from_secs(5);
 pub(super) const MAX_PER_SERVER: usize = 24;
 const MAX_IN_FLIGHT: usize = 256;
 /// When this many requests are open they are slow because of us, or of the keys that their answers
@@ -124,6 +124,8 @@ pub(super) struct Gaps {
     /// A server that is overloaded finds everything late, and must not answer by asking for more.
     storing: Smoothed,
     answering: Smoothed,
+    /// How many answers the room has been given and has yet to take. With none, `storing` is history.
+    pub(super) unstored: usize,
 }
 
 /// A duration's recent average.
@@ -154,6 +156,7 @@ impl Gaps {
             wants_former_servers: false,
             storing: Smoothed::default(),
             answering: Smoothed::default(),
+            unstored: 0,
         }
     }
 
@@ -193,7 +196,7 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
-            if let Some(until) = self.searches.get(&event).and_then(|it| self.put_off(now, it)) {
+            if let Some(until) = self.put_off(now, &event) {
                 self.agenda.set(&event, until);
                 continue;
             }
@@ -204,8 +207,13 @@ impl Gaps {
         effects
     }
 
-    /// When to look again at a search for a parent that is likely to come by itself.
-    fn put_off(&self, now: Instant, search: &Search) -> Option<Instant> {
+    /// When to look again at a search for an event that is likely to come by itself.
+    fn put_off(&mut self, now: Instant, event: &EventId) -> Option<Instant> {
+        let search = self.searches.get_mut(event)?;
+        let storing = if self.unstored > 0 { self.storing.0 } else { Duration::ZERO };
+        if let Some(until) = search.goes_on_waiting(now, storing) {
+            return Some(until);
+        }
         let is_parent = search.want.needed_as == NeededAs::Parent;
         let holds = |until: Option<Instant>, longest| {
             until.filter(|&until| is_parent && now < until && now < search.since + longest)
@@ -336,6 +344,7 @@ impl Gaps {
                 search.first_denied.get_or_insert(now);
             }
             if search.is_eager() {
+                search.for_the_room = None;
                 self.agenda.set(&wanted, now);
             }
         }
@@ -352,7 +361,8 @@ impl Gaps {
                 for event in brought {
                     if let Some(search) = self.searches.get_mut(&event) {
                         search.first_denied = None;
-                        self.agenda.set(&event, now + STORING + 3 * self.storing.0);
+                        let due = search.wait_for_the_room(now + STORING, self.storing.0);
+                        self.agenda.set(&event, due);
                     }
                     self.trails.insert(event, Trail { steps, longest_walk, ..trail });
                 }

@@ -1,11 +1,14 @@
 //! The search for one event: what to ask next, and of whom.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use ruma::{EventId, OwnedServerName};
 use wade_rooms::{MissingEvent, NeededAs};
 
-use super::{MAX_PER_SERVER, Trail};
+use super::{MAX_PER_SERVER, STORING, Trail};
 use crate::{
     fetch::Sources,
     peer_client::{Copies, Question},
@@ -41,6 +44,8 @@ pub(super) struct Search {
     pub(super) want: MissingEvent,
     pub(super) trail: Trail,
     pub(super) since: Instant,
+    /// The most time that it gives a slow room to come to the event in its own queue.
+    pub(super) for_the_room: Option<Range<Instant>>,
     pub(super) attempts: u32,
     pub(super) tried: Vec<OwnedServerName>,
     pub(super) outstanding: Vec<OwnedServerName>,
@@ -53,19 +58,37 @@ impl Search {
     /// `storing` is how long our own room has been taking over events.
     pub(super) fn new(now: Instant, want: MissingEvent, trail: Trail, storing: Duration) -> Self {
         let may_be_coming = want.needed_as == NeededAs::Parent && trail.steps == 0;
-        // A parent may be queued behind its sender's previous transaction, and then have its own.
-        let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
         let (tried, outstanding) = (Vec::new(), Vec::new());
-        Self {
+        let mut search = Self {
             want,
             trail,
-            since,
+            since: now,
+            for_the_room: None,
             attempts: 0,
             tried,
             outstanding,
             first_denied: None,
             last_resorts: 0,
+        };
+        // A parent may be queued behind its sender's previous transaction, and then have its own.
+        if may_be_coming {
+            search.since = search.wait_for_the_room(now + OVERTAKING, storing);
         }
+        search
+    }
+
+    /// Says when to see whether the room is still as slow. It may have got through its queue by then.
+    pub(super) fn wait_for_the_room(&mut self, from: Instant, storing: Duration) -> Instant {
+        self.for_the_room = Some(from..from + 3 * storing);
+        from + STORING.min(3 * storing)
+    }
+
+    /// When to look again, if that wait goes on now that the room takes `storing` over events.
+    pub(super) fn goes_on_waiting(&mut self, now: Instant, storing: Duration) -> Option<Instant> {
+        let wait = self.for_the_room.take()?;
+        let until = Some(wait.end.min(wait.start + 3 * storing)).filter(|&until| now < until)?;
+        self.for_the_room = Some(wait);
+        Some(until.min(now + STORING))
     }
 
     pub(super) fn is_eager(&self) -> bool {

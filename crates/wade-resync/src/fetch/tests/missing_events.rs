@@ -248,6 +248,43 @@ fn a_server_that_is_slow_itself_waits_longer_for_a_parent() {
     assert!(story.gaps.next_due().unwrap() > story.now + 2 * slow);
 }
 
+/// The room takes a minute over each answer. One parent is in its queue, and another may be.
+fn with_a_long_queue() -> Story {
+    let mut story = Story::in_a_big_room();
+    story.want("brought", NeededAs::Parent, "child");
+    let request = only_request(story.wait());
+    story.gaps.unstored = 1;
+    (0..20).for_each(|_| drop(story.step(Input::Stored(Duration::from_mins(1)))));
+    story.step(Input::Ended(
+        request,
+        Outcome::Answered { size: 1, brought: vec![event("brought")] },
+    ));
+    story.want("unseen", NeededAs::Parent, "other");
+    for _ in 0..60 {
+        story.now += Duration::from_secs(1);
+        assert_eq!(story.step(Input::Woke), []);
+    }
+    story
+}
+
+#[test]
+fn a_wait_for_a_slow_room_ends_when_its_queue_is_empty_or_fast_again() {
+    let empty = |story: &mut Story| story.gaps.unstored = 0;
+    let fast = |story: &mut Story| {
+        (0..20).for_each(|_| assert_eq!(story.step(Input::Stored(Duration::ZERO)), []));
+    };
+    for recover in [empty, fast] {
+        let mut story = with_a_long_queue();
+        recover(&mut story);
+
+        let (recovered, mut asked) = (story.now, 0);
+        while asked < 2 {
+            asked += story.wait().len();
+        }
+        assert!(story.now <= recovered + STORING, "after {:?}", story.now - recovered);
+    }
+}
+
 #[test]
 fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
     let mut story = Story::in_a_big_room();
