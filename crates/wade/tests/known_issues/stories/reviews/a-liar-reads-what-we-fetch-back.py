@@ -1,12 +1,12 @@
 """No peer is trusted alone (ruling 9).
 
 History is for `joined` members. The liar joins after a secret, with an old depth and date. After an empty disk Alice returns through it, and it
-hides the setting. The founder's server gives us the secret back, as it must, and has yet to be asked for the state.
+hides the setting. The founder's server gives us the secret back, as it must, and has yet to tell the state at the join. It knows no older one.
 """
 
 import asyncio
 
-from _plain import PlainRoom, empty_the_disk, hold, is_full, scroll
+from _plain import PlainRoom, empty_the_disk, is_full
 from case import expect, run
 from events import MEMBER, escape, event_id, make_event, now
 from world import need, refusal, succeeded, until
@@ -37,7 +37,14 @@ async def story(world):
 
     liar.routes.update({piece: lying(route) for piece, route in founder.routes.items() if "/key/" not in piece})
     room.route("backfill", room.backfill)
-    hold(founder, ["/state"], asyncio.Event())
+    old = set(map(event_id, room.history[:-1]))
+
+    async def withhold(request, _):
+        if request.query["event_id"] not in old:
+            await asyncio.Event().wait()
+        return refusal(404, "M_NOT_FOUND")
+
+    founder.routes.update({piece: withhold for piece in founder.routes if "/state" in piece})
     succeeded(await alice.try_join(room.id, liar.name), "Alice's return")
     need(await until(lambda: is_full(alice, room.id), 60), "the state did not become full")
 
