@@ -204,6 +204,11 @@ impl Gaps {
             effects.extend(self.attempt(now, event.clone(), sources).map(Effect::Ask));
             effects.extend(self.last_resort(now, event, sources).map(Effect::Ask));
         }
+        // A search that is given a place may not use it, and then no request is left to give one up.
+        if self.total_in_flight == 0 {
+            let waiting = self.crowded_out.drain(..).filter(|it| self.searches.contains_key(it));
+            waiting.for_each(|event| self.agenda.set(&event, now));
+        }
         effects
     }
 
@@ -380,7 +385,9 @@ impl Gaps {
             _ => drop(self.in_flight.remove(server)),
         }
         let mut waiting = std::iter::from_fn(|| self.crowded_out.pop_front());
-        if let Some(event) = waiting.find(|event| self.searches.contains_key(event)) {
+        // One that waits for the room is on the agenda already.
+        let needs_it = |search: &Search| search.for_the_room.is_none();
+        if let Some(event) = waiting.find(|event| self.searches.get(event).is_some_and(needs_it)) {
             self.agenda.set(&event, now);
         }
     }

@@ -1,4 +1,7 @@
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use wade_rooms::{MissingEvent, NeededAs};
 
@@ -236,6 +239,41 @@ fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
         answered += 1;
     }
     assert_eq!(answered, 1000);
+}
+
+/// The origin's places are all taken, as many searches wait for one, and the "last" is behind them.
+/// Ends each request with the events that `brings` says for its number, and gives what the machine did.
+fn crowded(brings: fn(usize) -> Range<usize>) -> (Story, Vec<Effect>) {
+    let mut story = Story::new(sources(&[], &["origin"]));
+    let want = |n: usize| story.want(&n.to_string(), NeededAs::Auth, "message");
+    let in_flight = Vec::from_iter((0..2 * MAX_PER_SERVER).flat_map(want));
+    assert_eq!(story.want("last", NeededAs::Auth, "message"), []);
+
+    let mut done = Vec::new();
+    for (number, effect) in in_flight.into_iter().enumerate() {
+        let brought = Vec::from_iter(brings(number).chain([number]).map(|n| event(&n.to_string())));
+        let outcome = Outcome::Answered { size: brought.len(), brought };
+        done.extend(story.step(Input::Ended(only_request(vec![effect]), outcome)));
+    }
+    (story, done)
+}
+
+#[test]
+fn a_free_place_passes_over_the_searches_whose_events_are_in_the_rooms_queue() {
+    let (_, done) = crowded(|_| MAX_PER_SERVER..2 * MAX_PER_SERVER);
+
+    assert_eq!(only_request(done).question, one("last"));
+}
+
+#[test]
+fn a_search_that_was_crowded_out_goes_on_though_every_place_went_to_one_that_needed_none() {
+    let (mut story, mut done) = crowded(|n| MAX_PER_SERVER + n..MAX_PER_SERVER + n + 1);
+
+    for n in 0..2 * MAX_PER_SERVER {
+        done.extend(story.step(Input::Met(event(&n.to_string()))));
+    }
+
+    assert_eq!(only_request(done).question, one("last"));
 }
 
 #[test]
