@@ -59,6 +59,7 @@ async fn a_forgery_is_withdrawn_when_the_keys_owner_returns_and_its_true_events_
         room: room.clone(),
         auth_events,
         depth: 1000,
+        date: None,
     };
     let true_name = state_ids(&ada, &room, &[("m.room.name", "")]).await.remove(0);
     let false_name = pen.event("m.room.name", Some(""), json!({ "name": "Forged" }), &welcome);

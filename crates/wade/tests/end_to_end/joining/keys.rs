@@ -60,6 +60,7 @@ async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
         room: room.clone(),
         auth_events,
         depth: 1000,
+        date: None,
     };
     let forged = forger.message("Forged", &bob.say(&room, "Hello").await);
     let key_queries = || gate.requests().iter().filter(|line| line.contains("/query")).count();

@@ -368,7 +368,14 @@ async fn an_event_that_the_resident_showed_to_us_alone_is_handed_to_the_rest_of_
     let (identity, sender) = (hub.identity(), ada.id.clone());
     let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
     let auth_events = state_ids(ada, room, &cites).await;
-    let pen = Pen { identity: &identity, sender, room: room.clone(), auth_events, depth: 1000 };
+    let pen = Pen {
+        identity: &identity,
+        sender,
+        room: room.clone(),
+        auth_events,
+        depth: 1000,
+        date: None,
+    };
     let fork = ada.say(room, "Before").await;
     let secret = pen.event("m.room.topic", Some(""), json!({ "topic": "For Bob" }), &fork);
     let copy = pdu(&secret);

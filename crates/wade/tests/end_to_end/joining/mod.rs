@@ -50,6 +50,8 @@ pub(crate) struct Pen<'a> {
     room: String,
     auth_events: Vec<String>,
     depth: u64,
+    /// Without one, each event has the time at which it is signed.
+    date: Option<MilliSecondsSinceUnixEpoch>,
 }
 
 impl<'a> Pen<'a> {
@@ -64,7 +66,14 @@ impl<'a> Pen<'a> {
         let cites = [("m.room.power_levels", ""), ("m.room.member", sender)];
         let cites = cites.iter().filter_map(|&(kind, key)| state.get(&(kind.into(), key.into())));
         let (sender, room) = (sender.to_owned(), room.to_owned());
-        Self { identity, sender, room, auth_events: cites.cloned().collect(), depth: 1000 }
+        Self {
+            identity,
+            sender,
+            room,
+            auth_events: cites.cloned().collect(),
+            depth: 1000,
+            date: None,
+        }
     }
 
     /// Cites `event` in place of the power levels.
@@ -88,11 +97,22 @@ impl<'a> Pen<'a> {
         let sender = puppet.user().to_string();
         let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
         let auth_events = state_ids(member, room, &cites).await;
-        Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events, depth: 1000 }
+        Self {
+            identity: &puppet.identity,
+            sender,
+            room: room.to_owned(),
+            auth_events,
+            depth: 1000,
+            date: None,
+        }
     }
 
     pub(crate) fn at_depth(self, depth: u64) -> Self {
         Self { depth, ..self }
+    }
+
+    pub(crate) fn dated(self, date: MilliSecondsSinceUnixEpoch) -> Self {
+        Self { date: Some(date), ..self }
     }
 
     /// As a member event must.
@@ -139,7 +159,7 @@ impl<'a> Pen<'a> {
             prev_events: parents.iter().map(|id| id.parse().unwrap()).collect(),
             auth_events: self.auth_events.iter().map(|id| id.parse().unwrap()).collect(),
             depth: self.depth,
-            origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+            origin_server_ts: self.date.unwrap_or_else(MilliSecondsSinceUnixEpoch::now),
         };
         let room = self.room.as_str().try_into().unwrap();
         draft.sign(RoomVersion::V12, Some(room), &citations, self.identity).unwrap()

@@ -82,6 +82,7 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
         room: room.clone(),
         auth_events,
         depth: 1000,
+        date: None,
     };
     let parent = ada.say(&room, "Anyone?").await;
     let join = pen.event("m.room.member", Some(&sender), json!({ "membership": "join" }), &parent);

@@ -1,5 +1,6 @@
 //! A message that comes too late for the timeline is not kept from anybody.
 
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::{Value, json};
 use wade_graph::Verified;
 
@@ -36,7 +37,9 @@ impl Scene {
         let sam = Pen::of(&sams_server, &hub, &ada, &room).await;
         let grace = Pen::of(&other, &hub, &ada, &room).await;
         let start = ada.say(&room, "Go").await;
-        let [one, two, aside] = ["One", "Two", "Aside"].map(|text| sam.message(text, &start));
+        let [one, two] = ["One", "Two"].map(|text| sam.message(text, &start));
+        let sam = sam.dated(MilliSecondsSinceUnixEpoch::now());
+        let aside = sam.message("Aside", &start);
         let parents = [one.id().as_str(), two.id().as_str()];
         let three =
             sam.at_depth(1001).merge("m.room.message", None, json!({ "body": "Three" }), &parents);
@@ -157,7 +160,8 @@ async fn so_it_does_if_a_late_message_has_no_descendant_to_be_put_before() {
     follower.sync().await;
     let since = follower.since.clone().unwrap();
     ada.say(room, "Five").await;
-    // It is older than "Three" by its depth and time, and nothing that we hold descends from it.
+    // It is shallower than "Three", and nothing that we hold descends from it. It has the same time: an
+    // earlier one would put it into the gap before "Three".
     push(sams_server, hub, &[pdu(&scene.aside)]).await.ok();
 
     let entry = follower.sync().await;
