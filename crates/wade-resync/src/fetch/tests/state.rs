@@ -433,6 +433,32 @@ fn a_lying_wade_server_does_not_keep_plain_ones_from_being_asked_about_other_eve
     assert!(time.is_some_and(|it| it.as_secs() < 60), "{time:?}");
 }
 
+/// How long the first state takes if only an older one is to be had, and only from the last server.
+/// Those before it answer for that state with `others`.
+fn time_to_an_older_state(others: Outcome) -> Option<Duration> {
+    let mut story = Story::joined_through(&["resident"], &["a", "b", "c"]);
+    let effects = story.boundary_event("parent", "resident");
+    story.boundary_event("older", "resident");
+
+    time_until_supplied(&mut story, effects, |it| match it.server.as_str() {
+        _ if it.event != event("older") => (Outcome::Denied, 1),
+        "c" => (Outcome::Supplied, 1),
+        _ => (others, 1),
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: each liar delays an older state by two minutes")]
+fn a_false_older_state_delays_the_first_state_hardly_more_than_a_denial() {
+    let [after_denials, after_lies] = [Outcome::Denied, Outcome::Unusable]
+        .map(|others| time_to_an_older_state(others).expect("the state comes"));
+
+    assert!(
+        after_lies < after_denials + Duration::from_mins(1),
+        "known issue: each liar delays an older state by two minutes"
+    );
+}
+
 #[test]
 fn other_events_get_turns_while_many_servers_deny_the_state_at_the_join_and_its_parent() {
     let names = Vec::from_iter((0..200).map(|number| format!("s{number}")));

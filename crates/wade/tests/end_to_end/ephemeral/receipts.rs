@@ -238,3 +238,18 @@ async fn a_server_that_invents_too_many_readers_is_refused_until_the_state_is_fu
     scene.ada.state(&scene.room).await;
     assert_eq!(send().await, 200);
 }
+
+/// A partial state cannot tell these readers from true ones, of which a large server may have as many.
+#[tokio::test]
+#[should_panic(expected = "known issue: very many omitted readers hold up their server's queue")]
+async fn a_server_with_very_many_omitted_readers_is_still_heard() {
+    let scene = Partial::new().await;
+    let readers = scene.read_by((0..UNCONFIRMED_READERS).map(|number| number.to_string()));
+    send_edu(&scene.peer, &scene.home, "m.receipt", readers).await;
+
+    let true_reader = scene.read_by(["puppet".into()]);
+    let status = offer_edu(&scene.peer, &scene.home, "m.receipt", &true_reader).await.status;
+
+    assert!(status != 429, "known issue: very many omitted readers hold up their server's queue");
+    assert_eq!(status, 200);
+}

@@ -1,11 +1,11 @@
 //! What was said under a history visibility that lost in resolution, in a history too long to fetch ahead.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use serde_json::json;
 
 use super::{Pen, pdu, promote, public_room, push, scroll_back};
-use crate::harness::{Gate, Puppet, Server, User, World, escape};
+use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
 
 struct Scene {
     _hub: Server,
@@ -108,6 +108,23 @@ async fn a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_
     let bodies = tokio::time::timeout(Duration::from_mins(3), scroll_back(bob, room)).await;
 
     assert_eq!(bodies.expect("the scroll ends")[0], "Hello");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a page waits for a peer that never tells a state")]
+async fn nor_does_it_hold_up_the_first_page() {
+    let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
+    gate.hold("/state_ids/");
+    let mut scroll = pin!(scroll_back(bob, room));
+
+    let is_prompt = tokio::time::timeout(Duration::from_secs(4), &mut scroll).await.is_ok();
+
+    if !is_prompt {
+        eventually("the hub is asked for a state", async || gate.waiting().pop()).await;
+        gate.release();
+        assert_eq!(scroll.await, the_open_messages(30));
+    }
+    assert!(is_prompt, "known issue: a page waits for a peer that never tells a state");
 }
 
 #[tokio::test]
