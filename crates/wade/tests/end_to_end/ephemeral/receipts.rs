@@ -247,8 +247,8 @@ async fn a_server_with_very_many_omitted_readers_is_still_heard() {
     let readers = scene.read_by((0..UNCONFIRMED_READERS).map(|number| number.to_string()));
     send_edu(&scene.peer, &scene.home, "m.receipt", readers).await;
 
-    let true_reader = scene.read_by(["puppet".into()]);
-    let status = offer_edu(&scene.peer, &scene.home, "m.receipt", &true_reader).await.status;
+    let one_more = scene.read_by(["last".into()]);
+    let status = offer_edu(&scene.peer, &scene.home, "m.receipt", &one_more).await.status;
 
     assert!(status != 429, "known issue: very many omitted readers hold up their server's queue");
     assert_eq!(status, 200);

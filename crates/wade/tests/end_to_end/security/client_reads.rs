@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::attacker::{Member, event, push};
-use crate::harness::{Puppet, Server, User, World};
+use crate::harness::{Puppet, Server, User, World, eventually};
 
 /// It is in everything that Cleo must not see.
 const SECRET: &str = "hushhush";
@@ -117,6 +117,43 @@ async fn no_way_of_reading_shows_a_user_what_was_said_while_they_were_out_of_the
     cleo.join(&room, scene.server.name()).await;
     scene.assert_cleo_learns_nothing(&seen).await;
     cleo.event(&room, &seen).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: `prev_content` shows state from before a user's join")]
+async fn nor_does_the_state_that_a_change_has_replaced() {
+    let Scene { server, ada, cleo, room, .. } = &Scene::new().await;
+    let secret = ada.set_topic(room, SECRET).await;
+    ada.set_topic(room, "Nothing").await;
+
+    cleo.join(room, server.name()).await;
+
+    cleo.event(room, &secret).await.refused(404, "M_NOT_FOUND");
+    let topic = cleo.content(room, "m.room.topic?format=event").await.ok();
+    let is_shown = topic.to_string().contains(SECRET);
+    assert!(!is_shown, "known issue: `prev_content` shows state from before a user's join");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a thread's count includes hidden replies")]
+async fn nor_does_a_threads_count_tell_how_much_was_said() {
+    let mut scene = Scene::new().await;
+    let (cleo, room) = (scene.cleo.clone(), scene.room.clone());
+    cleo.join(&room, scene.server.name()).await;
+    let root = scene.ada.say(&room, "An open word").await;
+    cleo.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+    scene.whisper_about(&root).await;
+    cleo.join(&room, scene.server.name()).await;
+    let relation = json!({ "rel_type": "m.thread", "event_id": root });
+    let reply = cleo.send(&room, "m.room.message", json!({ "m.relates_to": relation })).await;
+
+    let count = async || {
+        let thread = &cleo.event(&room, &root).await.ok()["unsigned"]["m.relations"]["m.thread"];
+        thread["count"].as_u64().filter(|_| thread["latest_event"]["event_id"] == reply)
+    };
+    let count = eventually("the thread has her reply", count).await;
+
+    assert_eq!(count, 1, "known issue: a thread's count includes hidden replies");
 }
 
 #[tokio::test]
