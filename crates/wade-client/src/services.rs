@@ -116,6 +116,7 @@ impl Services {
         appservices.start_feeds(&wade_appservices::Sources {
             rooms: rooms.clone(),
             typing: typing.clone(),
+            receipts: receipts.clone(),
             presence: presence.clone(),
             one_time_keys: encryption.one_time_keys.clone(),
             present: appservices::present,
@@ -126,6 +127,7 @@ impl Services {
                 encryption: EncryptionSync::new(&encryption),
                 notifications: notifications.clone(),
                 presence: presence.clone(),
+                receipts: receipts.clone(),
                 typing: typing.clone(),
             },
             sessions: Sessions::new(

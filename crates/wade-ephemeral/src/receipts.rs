@@ -15,9 +15,9 @@ use wade_edus::EduHandlers;
 use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result, each_field};
 use wade_rooms::{LogIndex, Room, View};
-use wade_store::{Batch, Store, receipts::Receipt};
+use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 
-use self::unconfirmed::Unconfirmed;
+use self::unconfirmed::{Unconfirmed, is_no_member};
 use crate::sharing::{Sharing, is_remote_member, require_own_user};
 
 const EDU_TYPE: &str = "m.receipt";
@@ -65,6 +65,30 @@ impl Receipts {
     /// Fails unless `user`, who is one of ours, is in the room.
     pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
         self.sharing.joined_room(room, user).await.map(drop)
+    }
+
+    /// Those of `receipts` that may be given out with their rooms as they were at `position`: not
+    /// those of users who were invented while a state was partial, if it was full by then. This blocks.
+    pub fn without_invented(
+        &self,
+        receipts: Vec<Receipt>,
+        position: StreamPosition,
+    ) -> wade_rooms::Result<Vec<Receipt>> {
+        let mut kept = Vec::new();
+        for of_room in receipts.chunk_by(|one, next| one.room_id == next.room_id) {
+            let id = &of_room[0].room_id;
+            let room = self.unconfirmed.may_be_in(id).then(|| self.sharing.room(id)).flatten();
+            let view = room.map(|room| room.view());
+            let mark = view.as_ref().map(|view| view.mark(position)).transpose()?.flatten();
+            let full = view.zip(mark.map(|mark| mark.state).filter(|state| !state.is_partial()));
+            for receipt in of_room {
+                match &full {
+                    Some((view, state)) if is_no_member(view, *state, &receipt.user_id)? => {}
+                    _ => kept.push(receipt.clone()),
+                }
+            }
+        }
+        Ok(kept)
     }
 
     /// One of our users has read up to `event`.

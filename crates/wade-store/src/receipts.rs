@@ -47,11 +47,6 @@ impl Store {
         Ok(self.rows(sql, params![user, room])?.into_iter().map(receipt).collect())
     }
 
-    pub fn users_with_public_receipts(&self, room: &RoomId) -> Result<Vec<OwnedUserId>> {
-        let sql = "SELECT DISTINCT user_id FROM receipts WHERE room_id = ?1 AND is_private = 0";
-        Ok(self.rows(sql, params![room])?.into_iter().map(|(user,)| user).collect())
-    }
-
     /// For each room, the oldest `limit` public receipts that came after `since`, and the others of
     /// the last one's commit. Also gives the earliest position after which a room may have more.
     pub fn page_of_public_receipts<'r>(

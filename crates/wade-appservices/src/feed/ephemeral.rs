@@ -4,15 +4,17 @@ use std::collections::{BTreeSet, HashSet};
 
 use ruma::{OwnedRoomId, RoomId, presence::PresenceState};
 use serde_json::json;
-use wade_ephemeral::{Presence, Typing};
+use wade_ephemeral::{Presence, Receipts, Typing};
 use wade_limits::reading::RECEIPTS_PER_ROOM;
+use wade_rooms::Result;
 use wade_store::{
-    Result, Store,
+    Store,
     change_index::{Kind, Kinds},
     receipts::Receipt,
 };
 
 use super::{
+    Sources,
     changes::Changes,
     transaction::{Section, Step, raw},
 };
@@ -20,14 +22,16 @@ use crate::Appservice;
 
 pub(super) struct Ephemeral {
     typing: Typing,
+    receipts: Receipts,
     presence: Presence,
     /// The rooms in which the service was last told that somebody is typing.
     with_typists: HashSet<OwnedRoomId>,
 }
 
 impl Ephemeral {
-    pub(super) fn new(typing: Typing, presence: Presence) -> Self {
-        Self { typing, presence, with_typists: HashSet::new() }
+    pub(super) fn new(sources: &Sources) -> Self {
+        let Sources { typing, receipts, presence, .. } = sources.clone();
+        Self { typing, receipts, presence, with_typists: HashSet::new() }
     }
 
     /// `rooms` are those among the `changes` that the service is interested in.
@@ -43,8 +47,9 @@ impl Ephemeral {
         rooms_with(Kind::Typing).for_each(|room| self.add_typing(room, step));
 
         let since = changes.since.position;
-        let (mut receipts, _) =
+        let (public, _) =
             store.page_of_public_receipts(rooms_with(Kind::Receipts), since, RECEIPTS_PER_ROOM)?;
+        let mut receipts = self.receipts.without_invented(public, changes.until.position)?;
         for (user, _) in users_with(Kind::Receipts) {
             receipts.extend(store.receipts_of(user, since)?.into_iter().filter(|it| it.is_private));
         }

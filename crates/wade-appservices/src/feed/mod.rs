@@ -22,7 +22,7 @@ use ruma::MilliSecondsSinceUnixEpoch;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout};
 use wade_encryption::OneTimeKeys;
-use wade_ephemeral::{Presence, Typing};
+use wade_ephemeral::{Presence, Receipts, Typing};
 use wade_graph::Event;
 use wade_rooms::{Result, Rooms, View};
 use wade_store::{
@@ -52,6 +52,7 @@ pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
 pub struct Sources {
     pub rooms: Rooms,
     pub typing: Typing,
+    pub receipts: Receipts,
     pub presence: Presence,
     pub one_time_keys: OneTimeKeys,
     pub present: Present,

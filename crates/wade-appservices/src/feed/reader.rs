@@ -45,7 +45,7 @@ impl Reader {
     pub(super) fn new(appservice: Appservice, sources: Sources, cursor: AppserviceCursor) -> Self {
         Self {
             interest: Interest::new(appservice.clone()),
-            ephemeral: Ephemeral::new(sources.typing.clone(), sources.presence.clone()),
+            ephemeral: Ephemeral::new(&sources),
             appservice,
             sources,
             since: Cursor { position: cursor.position, ..Cursor::default() },

@@ -143,6 +143,8 @@ impl<'a> Answer<'a> {
             false => (self.account_data.changes_in(id), self.receipts.changes_in(id)),
         };
         receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
+        let receipts =
+            self.sources.receipts.without_invented(receipts, self.snapshot.now.position)?;
         let has_new_counts = receipts.iter().any(|receipt| receipt.user_id == *user);
         let changed = self.snapshot.changed.in_room(id);
         let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);

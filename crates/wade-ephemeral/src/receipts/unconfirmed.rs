@@ -1,22 +1,26 @@
 //! Receipts of users whom a partial state omits, and whom their server may have invented.
 //!
 //! They are shown, since most are true. But a server may name only so many such users, and those whom
-//! the full state lacks lose their receipts.
+//! the full state lacks lose their receipts. To delete those takes a while, so they are also left out
+//! of whatever is read.
 
 use std::{
     collections::{HashMap, HashSet},
     hash::{BuildHasher, RandomState},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, ServerName};
-use wade_graph::{Membership, Slot};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use wade_graph::{Membership, RoomState, Slot};
 use wade_http::{MatrixError, Result};
 use wade_limits::members::UNCONFIRMED_READERS;
 use wade_rooms::{Room, View};
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Store, StreamPosition, receipts::Receipt};
 use wade_tasks::spawn_worker;
 
 use super::PER_COMMIT;
@@ -29,7 +33,11 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(super) struct Unconfirmed {
     store: Store,
+    /// A room keeps its entry until the server stops, since a sync may hold receipts that it read
+    /// before they were deleted.
     rooms: Arc<Mutex<HashMap<OwnedRoomId, Readers>>>,
+    /// Whether `rooms` has those from before the start.
+    has_all_rooms: Arc<AtomicBool>,
 }
 
 /// Those of one room.
@@ -58,7 +66,7 @@ impl Readers {
 impl Unconfirmed {
     /// Takes up again those of `rooms` that had such receipts when the server stopped.
     pub(super) fn start(store: Store, rooms: Vec<Room>) -> Self {
-        let unconfirmed = Self { store, rooms: Arc::default() };
+        let unconfirmed = Self { store, rooms: Arc::default(), has_all_rooms: Arc::default() };
         let ours = unconfirmed.clone();
         spawn_worker("unconfirmed receipts", async move {
             for room in rooms {
@@ -67,8 +75,14 @@ impl Unconfirmed {
                     ours.watch(room);
                 }
             }
+            ours.has_all_rooms.store(true, SeqCst);
         });
         unconfirmed
+    }
+
+    /// Whether any receipt that has been read from `room` may be an invented user's.
+    pub(super) fn may_be_in(&self, room: &RoomId) -> bool {
+        !self.has_all_rooms.load(SeqCst) || self.rooms.lock().contains_key(room)
     }
 
     /// Has `batch` note that it has receipts of `users`, or refuses them if their server has too many.
@@ -95,7 +109,7 @@ impl Unconfirmed {
         let ours = self.clone();
         spawn_worker("unconfirmed receipts", async move {
             room.until(|status| !status.state.is_partial() || !status.is_live()).await;
-            ours.rooms.lock().remove(room.id());
+            ours.rooms.lock().insert(room.id().to_owned(), Readers::default());
             if let Err(error) = ours.sift(&room).await {
                 tracing::warn!(room = %room.id(), %error, "receipts stay until the next start");
             }
@@ -103,31 +117,47 @@ impl Unconfirmed {
     }
 
     async fn sift(&self, room: &Room) -> wade_rooms::Result<()> {
-        let (number, users) =
-            room.read(|view| no_members(view).map(|it| (view.number(), it))).await?;
-        for some in users.chunks(PER_COMMIT) {
-            let mut batch = Batch::default();
-            some.iter().for_each(|user| batch.remove_receipts(user, room.id()));
-            self.store.commit(batch).await?;
+        let mut next = Some(StreamPosition::default());
+        while let Some(after) = next {
+            let batch;
+            (batch, next) = room.read(move |view| sift_page(view, after)).await?;
+            if !batch.is_empty() {
+                self.store.commit(batch).await?;
+            }
         }
-        let mut batch = Batch::default();
-        batch.remove_room_field(number, FIELD);
-        Ok(self.store.commit(batch).await.map(drop)?)
+        Ok(())
     }
 }
 
-/// The other servers' users who have receipts, and whom the state lacks or bans.
-fn no_members(view: &View) -> wade_rooms::Result<Vec<OwnedUserId>> {
-    let (status, mut found) = (view.status(), Vec::new());
-    for user in view.store().users_with_public_receipts(view.id())? {
-        let entry = status.state.known().get(view, Slot::member(&user))?;
-        if user.server_name() != status.us
-            && entry.is_none_or(|it| it.membership == Some(Membership::Ban))
-        {
-            found.push(user);
+/// Each name has a share of its own, so a room's receipts may be more than fit in memory. Also gives
+/// where the next page begins.
+fn sift_page(
+    view: &View,
+    after: StreamPosition,
+) -> wade_rooms::Result<(Batch, Option<StreamPosition>)> {
+    let (page, next) =
+        view.store().page_of_public_receipts([view.id()], after, PER_COMMIT as u32)?;
+    let mut batch = Batch::default();
+    for Receipt { user_id, .. } in page {
+        if is_no_member(view, view.status().state, &user_id)? {
+            batch.remove_receipts(&user_id, view.id());
         }
     }
-    Ok(found)
+    if next.is_none() {
+        batch.remove_room_field(view.number(), FIELD);
+    }
+    Ok((batch, next))
+}
+
+/// Whether `user` is another server's, and `state` lacks or bans them.
+pub(super) fn is_no_member(
+    view: &View,
+    state: RoomState,
+    user: &UserId,
+) -> wade_rooms::Result<bool> {
+    let entry = state.known().get(view, Slot::member(user))?;
+    Ok(user.server_name() != view.status().us
+        && entry.is_none_or(|it| it.membership == Some(Membership::Ban)))
 }
 
 #[cfg(test)]

@@ -164,7 +164,7 @@ fn receipts(
     rooms: &Scope,
     unsent_after: &mut Option<StreamPosition>,
 ) -> Result<ByRoom> {
-    let Context { store, snapshot, request, since, .. } = context;
+    let Context { store, sources, snapshot, request, since, .. } = context;
     let (user, since) = (&request.session.user_id, since.map(|since| since.position));
     let is_followed = |id: &RoomId| rooms.get(id) == Some(&false);
     let changes = since
@@ -174,13 +174,15 @@ fn receipts(
         (changes.transpose()?.unwrap_or_default(), ReceiptsUpdate::all(store, user, &new)?);
     *unsent_after = changes.unsent_after().into_iter().chain(all.unsent_after()).min();
 
-    let events = rooms.iter().filter_map(|(&id, &is_new)| {
+    let mut events = BTreeMap::new();
+    for (&id, &is_new) in rooms {
         let mut receipts = if is_new { &all } else { &changes }.changes_in(id);
         receipts.retain(|receipt| !context.ignored.contains(&receipt.user_id));
+        let receipts = sources.receipts.without_invented(receipts, snapshot.now.position)?;
         let [well_formed, _] = receipts::events(receipts);
-        well_formed.map(|event| (id.to_owned(), event))
-    });
-    Ok(ByRoom { rooms: events.collect() })
+        events.extend(well_formed.map(|event| (id.to_owned(), event)));
+    }
+    Ok(ByRoom { rooms: events })
 }
 
 /// A room that comes back into the window may have a list from before, which must be replaced.

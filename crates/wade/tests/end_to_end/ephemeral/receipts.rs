@@ -203,10 +203,15 @@ async fn receipts_of_invented_users_are_gone_once_the_state_is_full() {
 
 /// A trigger refuses the commit that removes the receipt, so that the moment before it lasts.
 #[tokio::test]
-#[should_panic(expected = "known issue: an invented user's receipt is shown with the full state")]
 async fn no_sync_has_both_the_full_state_and_the_receipt_of_an_invented_user() {
     let mut scene = Partial::in_world(World::on_sqlite()).await;
-    send_edu(&scene.peer, &scene.home, "m.receipt", scene.read_by(["invented".into()])).await;
+    send_edu(
+        &scene.peer,
+        &scene.home,
+        "m.receipt",
+        scene.read_by(["invented", "puppet"].map(String::from)),
+    )
+    .await;
     scene.home.kill();
     let trigger =
         "CREATE TRIGGER held BEFORE DELETE ON receipts BEGIN SELECT RAISE(ABORT, 'held'); END";
@@ -219,11 +224,26 @@ async fn no_sync_has_both_the_full_state_and_the_receipt_of_an_invented_user() {
     gate.release();
     ada.state(room).await;
 
-    let receipts = ephemeral(&ada.sync(None).await, room, "m.receipt").to_string();
-    assert!(
-        !receipts.contains("@invented:"),
-        "known issue: an invented user's receipt is shown with the full state"
-    );
+    let body = json!({ "room_subscriptions": { room: {} }, "extensions": { "receipts": { "enabled": true } } });
+    let sliding = ada.post("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync", body);
+    let (sliding, plain) = (sliding.await.ok(), ada.sync(None).await);
+    for receipts in [&sliding["extensions"]["receipts"], ephemeral(&plain, room, "m.receipt")] {
+        let receipts = receipts.to_string();
+        assert!(receipts.contains("@puppet:") && !receipts.contains("@invented:"), "{receipts}");
+    }
+}
+
+#[tokio::test]
+async fn invented_users_receipts_leave_the_disk_however_many_they_are() {
+    let scene = Partial::in_world(World::on_sqlite()).await;
+    let names = (0..1700).map(|number| number.to_string()).chain(["puppet".into()]);
+    send_edu(&scene.peer, &scene.home, "m.receipt", scene.read_by(names)).await;
+
+    scene.gate.release();
+
+    let database = Sqlite::open(&scene.home.data_dir().join(Sqlite::FILE)).unwrap();
+    let left = || database.query("SELECT user_id FROM receipts", &[]).unwrap().len();
+    eventually("one receipt is left", async || (left() == 1).then_some(())).await;
 }
 
 #[tokio::test]
