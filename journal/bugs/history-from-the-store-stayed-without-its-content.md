@@ -10,4 +10,4 @@
 
 **The cost.** Such a scroll waits for the content as any other does, for up to 10 s.
 
-**What is left.** The search is noted on disk only after the first servers have been asked, so a crash in those seconds loses it.
+**What was left.** A crash in those seconds [lost the search](a-crash-during-a-scroll-left-a-message-blank.md).

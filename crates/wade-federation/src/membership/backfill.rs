@@ -7,12 +7,13 @@ use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
+use wade_graph::EventHash;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
     peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, Precedent},
 };
-use wade_rooms::{Gap, History, Room, Stop, SuppliedState};
+use wade_rooms::{Gap, History, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
 use super::{Remote, stuck_gaps::Place};
@@ -101,6 +102,16 @@ fn is_denial(failure: &Failure) -> bool {
         let is_partial = refusal.errcode.as_ref().is_some_and(|it| it.contains("PARTIAL_STATE"));
         matches!(refusal.status.as_u16(), 400 | 403..=405 | 501) && !is_partial
     })
+}
+
+fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<Vec<EventHash>> {
+    let mut found = Vec::new();
+    for id in events {
+        if !view.has_intact(id)? {
+            found.extend(EventHash::of(id));
+        }
+    }
+    Ok(found)
 }
 
 impl Remote {
@@ -348,7 +359,9 @@ impl Remote {
         others: &[OwnedServerName],
     ) -> Result<()> {
         let (room, events) = (&source.room, Arc::new(events));
-        let mut asked = vec![source.server.clone(), room.status().us];
+        let (us, page) = (room.status().us, events.clone());
+        let mut noted = room.read(move |view| without_content(view, &page)).await?;
+        let mut asked = vec![source.server.clone(), us.clone()];
         loop {
             let events = events.clone();
             let lacking = room.read(move |view| view.lacking_content(&events)).await?;
@@ -359,6 +372,11 @@ impl Remote {
                 next.filter(|_| !lacking.is_empty() && asked.len() < MAX_ASKED_FOR_CONTENT)
             else {
                 join_all(lacking.iter().map(|event| source.note_redacted_copy(event.hash()))).await;
+                // For what came from the store, the room's note is the very one that is needed.
+                if source.server == us {
+                    noted.retain(|hash| lacking.iter().all(|event| event.hash() != *hash));
+                }
+                source.forget_rooms_notes(noted).await;
                 return Ok(());
             };
             let from = lacking.iter().map(|event| event.id().to_owned());

@@ -141,6 +141,18 @@ impl PeerClient {
         self.clients.source(&self.room, self.server.clone()).attend(ticket, is_saved);
     }
 
+    /// The room has noted, under our own name, each event that it added to history without its content.
+    /// Those notes are only for after a crash. This drops them for `events`, which have been seen to.
+    pub async fn forget_rooms_notes(&self, events: impl IntoIterator<Item = EventHash>) {
+        let (mut batch, us) = (Batch::default(), self.room.status().us);
+        for event in events {
+            batch.forget_redacted_copy(&Ticket::new(event, &us, self.room.id()));
+        }
+        if !batch.is_empty() {
+            self.clients.recoveries.store.commit(batch).await.ok();
+        }
+    }
+
     /// A disk that fails here may still take the copy, so the search goes on without it.
     async fn save(&self, ticket: &Ticket) -> bool {
         let mut batch = Batch::default();

@@ -196,7 +196,8 @@ impl Destination {
         // The resident may lack content that our user may read, as one who was invited. Any of these
         // may be shown later, whether or not it is history yet.
         let source = self.peer_clients.source(&self.room, self.resident.clone());
-        join_all(bare.into_iter().map(|message| source.note_redacted_copy(message))).await;
+        join_all(bare.iter().map(|&message| source.note_redacted_copy(message))).await;
+        source.forget_rooms_notes(bare).await;
         Ok(())
     }
 

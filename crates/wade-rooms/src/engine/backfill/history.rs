@@ -8,9 +8,10 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, api::Direction::Backward, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventHash, FullState, Graph, PartialState, RoomState, State};
+use wade_graph::{Body, Event, EventHash, FullState, Graph, PartialState, RoomState, State};
 use wade_store::{
     Batch,
+    parked::Ticket,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
@@ -501,6 +502,11 @@ impl Engine {
         let (id, shown, has_state) = (event.id(), display != Display::Hidden, !state.is_partial());
         tracing::debug!(%id, shown, has_state, "added an event to history");
         self.shelf_quota.refund(event.index);
+        // No scroll asks for it again, so the next start must seek its content if we crash now.
+        if matches!(self.buffer.find_copy(id)?, Some((_, Body::Redacted))) {
+            let ticket = Ticket::new(event.hash(), &self.identity.server_name, &self.cache().id);
+            self.buffer.batch.note_redacted_copy(&ticket);
+        }
         // A hidden one too, since it may be hidden for what it cites.
         self.record_reliance(event, log_index)?;
         if display == Display::Hidden && self.buffer.meta(event.index)?.log_index.is_some() {

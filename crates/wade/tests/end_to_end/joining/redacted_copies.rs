@@ -1,11 +1,8 @@
 //! Events whose first copy came without its content.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use serde_json::{Value, json};
@@ -325,7 +322,6 @@ async fn so_does_history_that_was_held_without_its_content_before_it_was_added()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a crash during a scroll leaves a message blank")]
 async fn history_gets_its_content_though_we_crash_while_we_ask_for_that() {
     let world = World::new();
     let plain = || world.gated(Speaks::PlainMatrix);
@@ -359,8 +355,7 @@ async fn history_gets_its_content_though_we_crash_while_we_ask_for_that() {
     authors_gate.release();
 
     let is_whole = async || (scroll_back(&bob, &room).await.len() == 2).then_some(());
-    let wait = tokio::time::timeout(Duration::from_secs(5), eventually("it is whole", is_whole));
-    assert!(wait.await.is_ok(), "known issue: a crash during a scroll leaves a message blank");
+    eventually("it is whole", is_whole).await;
 }
 
 /// A check of a state fetches such pages too.
