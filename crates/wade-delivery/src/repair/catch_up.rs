@@ -47,6 +47,7 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Even at the first attempt a slow peer has this long to name its heads, however soon others do.
+/// It does not get that again whenever their answers make us ask once more.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
 
 /// Whose heads an attempt has brought us.
@@ -58,6 +59,16 @@ enum LevelWith {
     Some,
     /// All who answered, or else the room has no other server.
     All,
+}
+
+/// Whom an attempt asks, and how long it waits.
+struct Asking {
+    most: usize,
+    time_to_answer: Duration,
+    /// How long the room may then stand still. It is also all the time that the `silent` have.
+    timeout: Duration,
+    /// Those that kept the last attempt waiting in vain, while others helped.
+    silent: HashSet<OwnedServerName>,
 }
 
 /// Clones take turns in asking.
@@ -87,8 +98,10 @@ impl CatchUp {
             let (began, seen_all) = (Instant::now(), Notify::new());
             // The other peers still have their time, since they may have more.
             let has_seen_enough = future::join(seen_all.notified(), time::sleep(timeout));
+            let asking =
+                Asking { most: ASKED, time_to_answer: timeout, timeout, silent: HashSet::new() };
             let level = tokio::select! {
-                level = this.attempt(&room, (ASKED, timeout), timeout, &seen_all) => level,
+                ended = this.attempt(&room, asking, &seen_all) => ended.map(|(level, _)| level),
                 _ = has_seen_enough => Ok(LevelWith::Some),
             };
             let (room, took) = (room.id(), began.elapsed());
@@ -126,7 +139,7 @@ impl CatchUp {
     }
 
     async fn until_caught_up(self, room: Room) -> Room {
-        let mut was_level_with_some = false;
+        let (mut was_level_with_some, mut silent) = (false, HashSet::new());
         let has_news = |status: &Status| {
             status.destinations.servers().next().is_some()
                 || status.catching_up != Some(CatchingUp::default())
@@ -138,9 +151,15 @@ impl CatchUp {
             // The peers that our old state lists may not be those that have the event, and its
             // ancestors may bring others. But those may be lost too, so this wait has an end.
             let is_following = began.elapsed() >= FETCH_TIMEOUT || is_in_graph(&room, as_of).await;
-            let asking = (ASKED_WHEN_BEHIND, timeout.max(TIME_TO_ANSWER));
-            let level = self.attempt(&room, asking, timeout, &Notify::new()).await;
-            let level = level.unwrap_or(LevelWith::Nobody);
+            let time_to_answer = timeout.max(TIME_TO_ANSWER);
+            let asking = Asking { most: ASKED_WHEN_BEHIND, time_to_answer, timeout, silent };
+            let level;
+            (level, silent) = match self.attempt(&room, asking, &Notify::new()).await {
+                // We may have been cut off ourselves, and then nobody has had a chance.
+                Ok((LevelWith::Nobody, _)) | Err(_) => (LevelWith::Nobody, HashSet::new()),
+                Ok(ended) => ended,
+            };
+            tracing::debug!(room = %room.id(), ?level, is_following, ?silent, "asked for heads");
             // A peer whose heads we cannot get may be slow or busy, and gets more chances. But it
             // may be lying, and must not silence our users for good.
             let is_enough = match level {
@@ -158,26 +177,27 @@ impl CatchUp {
         room
     }
 
-    /// Asks up to `most` peers for their heads, and fetches those. Each peer has `time_to_answer`,
-    /// and then the room may stand still for `timeout`.
+    /// Asks peers for their heads, and fetches those. Also gives the peers that were silent.
     async fn attempt(
         &self,
         room: &Room,
-        (most, time_to_answer): (usize, Duration),
-        timeout: Duration,
+        Asking { most, time_to_answer, timeout, silent }: Asking,
         seen_all: &Notify,
-    ) -> Result<LevelWith> {
+    ) -> Result<(LevelWith, HashSet<OwnedServerName>)> {
         let mut peers = self.peers_in_order(room, most).await?;
         if peers.is_empty() {
-            return Ok(LevelWith::All);
+            return Ok((LevelWith::All, HashSet::new()));
         }
         let known = HashSet::<_>::from_iter(peers.iter().cloned());
         peers.truncate(most);
         let mut turn = self.turns.acquire_many(peers.len() as u32).await.ok();
-        let ask = |peer| async move {
+        let ask = async |peer| {
+            let time = if silent.contains(&peer) { timeout } else { time_to_answer };
             let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
-            let answer = time::timeout(time_to_answer, round.heads_after_restart()).await;
-            Some((round, answer.ok()?.ok()?))
+            let asked = Instant::now();
+            let answer = time::timeout(time, round.heads_after_restart()).await;
+            // A connection can run out of time a little before the question does.
+            (round, answer.ok().and_then(Result::ok), asked.elapsed() > time / 2)
         };
         let (places, witnesses) = (&Semaphore::new(FETCHES_AT_ONCE), &Witnesses::of(room).await?);
         let fetch = |round: Round, heads: Vec<OwnedEventId>| async move {
@@ -193,16 +213,19 @@ impl CatchUp {
         let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
         let (mut fetches, mut fetched) = (FuturesUnordered::new(), Vec::new());
         let (mut lacks_own_events, mut lacks_witness) = (None, false);
+        let mut now_silent = HashSet::new();
         loop {
             tokio::select! {
                 biased;
-                Some(answer) = answers.next() => {
-                    if let Some((round, answer)) = answer {
+                Some((round, answer, was_slow)) = answers.next() => {
+                    if let Some(answer) = answer {
                         // One peer that has an event of ours outweighs those that have none.
                         lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
                         let has_ours = answer.lacks_own_events == Some(true) && witnesses.includes(&round.peer);
                         let fetch = time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads));
                         fetches.push(fetch.map(move |is_level| (is_level == Ok(true), has_ours)));
+                    } else if was_slow {
+                        now_silent.insert(round.peer);
                     }
                     if turn.take_if(|_| answers.is_empty()).is_some() && lacks_own_events == Some(false) {
                         seen_all.notify_one();
@@ -218,12 +241,13 @@ impl CatchUp {
         // A server that joined in the lost time has not been asked yet.
         let has_newcomers =
             self.peers_in_order(room, 0).await?.iter().any(|it| !known.contains(it));
-        Ok(match fetched {
+        let level = match fetched {
             _ if !fetched.contains(&true) => LevelWith::Nobody,
             _ if lacks_witness => LevelWith::NotTheWitness,
             _ if fetched.contains(&false) || has_newcomers => LevelWith::Some,
             _ => LevelWith::All,
-        })
+        };
+        Ok((level, now_silent))
     }
 
     /// Witnesses have up to half of the first `most` places, so that no crowd of names keeps them out.

@@ -1,6 +1,9 @@
 //! A server that knows that its disk is old signs nothing until it has caught up.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use super::{copy_disk, go_back_to};
 use crate::{
@@ -171,9 +174,38 @@ async fn nothing_is_signed_while_a_lost_event_that_has_come_back_waits_for_its_p
     go_back_to(&copy, &mut scene.home).await;
     scene.ada.send(&scene.room, "org.example.nudge", serde_json::json!({})).await;
     scene.home.logs("we have lost events").await;
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
 
     scene.is_refused().await;
 
     scene.goes_on_in_order().await;
+}
+
+/// What the hub has makes us ask again, twice over: Bob's lost messages, and a server that has joined since.
+#[tokio::test]
+async fn a_silent_peer_is_given_its_ten_seconds_only_once() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let ((silent, silents_gate), later) =
+        tokio::join!(scene.world.gated_wade(), scene.world.wade());
+    let (cleo, dan) = tokio::join!(silent.user("cleo"), later.user("dan"));
+    cleo.join(&scene.room, scene.hub.name()).await;
+    has_membership(&scene.bob, &scene.room, &cleo, "join").await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    scene.say_one_and_two().await;
+    scene.home.kill();
+    dan.join(&scene.room, scene.hub.name()).await;
+    silents_gate.hold("/");
+    scene.gate.shut_out(scene.home.name());
+    go_back_to(&copy, &mut scene.home).await;
+    scene.home.kill();
+    assert!(scene.home.command("restored").output().unwrap().status.success());
+    scene.gate.release();
+
+    let before_start = Instant::now();
+    scene.home.start().await;
+    let after_start = Instant::now();
+    scene.goes_on_in_order().await;
+
+    assert!(before_start.elapsed() >= Duration::from_secs(10));
+    assert!(after_start.elapsed() < Duration::from_secs(19), "{:?}", after_start.elapsed());
 }
