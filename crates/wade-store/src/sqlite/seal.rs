@@ -61,6 +61,11 @@ struct Plain {
 }
 
 static PLAIN: LazyLock<Plain> = LazyLock::new(|| {
+    // To count its memory, SQLite takes one lock for the whole process at every allocation, and all
+    // connections wait for each other. Nobody reads the count.
+    // SAFETY: the option takes one integer. Our connections are opened only after this, and if
+    // SQLite has been started by another, the call is refused.
+    unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int) };
     // SAFETY: the bundled SQLite has a default file system, which lives for ever.
     let plain = unsafe { *ffi::sqlite3_vfs_find(ptr::null()) };
     let file_size = (plain.szOsFile as usize).next_multiple_of(align_of::<Methods>());
