@@ -92,12 +92,12 @@ pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize
     let space = (u128::from(all) * u128::from(target) / u128::from(used.max(1))) as u64;
     let floors = floors(rooms, space);
     let need = |share: u64, at: usize| rooms[at].bytes.min(share.max(floors[at]));
-    // Rooms that can give nothing, however many they are, have half of the budget at most at the cost
+    // Rooms that can give nothing, however many they are, have half of the space at most at the cost
     // of the others.
     let share = highest(|share| (0..rooms.len()).map(|at| need(share, at)).sum::<u64>() <= space);
     let givers = || (0..rooms.len()).filter(|&at| rooms[at].can_give());
     let share =
-        share.max(highest(|share| givers().map(|at| need(share, at)).sum::<u64>() <= target / 2));
+        share.max(highest(|share| givers().map(|at| need(share, at)).sum::<u64>() <= space / 2));
     let over = givers().filter(|&at| rooms[at].bytes > need(share, at));
     let (at, room) = over.map(|at| (at, &rooms[at])).max_by_key(|(_, room)| room.bytes)?;
     // The rows that are shown are only a part of what it holds, so this is too few rather than too many.
@@ -180,6 +180,12 @@ mod tests {
         rooms.push(room(&[(0, 10_000)], 10_000));
         let chosen = choose(&rooms, 90_000_000, 190_000_000);
         assert_eq!(chosen, None, "what cannot expire in many rooms costs another its history");
+    }
+
+    #[test]
+    fn the_budget_is_met_though_pages_and_indexes_take_more_than_the_events() {
+        let rooms = [room(&[(0, 20_000)], 20_000)];
+        assert_eq!(choose(&rooms, 25_000_000, 100_000_000), Some((0, LogIndex(5_000))));
     }
 
     #[test]

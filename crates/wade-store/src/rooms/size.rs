@@ -9,6 +9,8 @@ use crate::{Result, Store, tables::Table, value::params};
 const SAMPLES: u64 = 64;
 /// What an event takes beside its own record: its hash, verdict, log row and index entries.
 const BYTES_BESIDE_AN_EVENT: u64 = 80;
+/// A relation's row, and its entries in three indexes.
+const BYTES_OF_A_RELATION: u64 = 250;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoomSize {
@@ -18,18 +20,23 @@ pub struct RoomSize {
 }
 
 impl Store {
-    /// It adds up every event, state node and pending event, since a few large ones would escape a
-    /// sample. That reads much of the room.
+    /// It adds up every event, state node, pending event and client's transaction, since a few large
+    /// ones would escape a sample. That reads much of the room. A transaction is in an index too.
     pub fn bytes_of_room(&self, room: RoomNumber) -> Result<u64> {
         let sql = "SELECT CAST(COALESCE(SUM(bytes), 0) AS BIGINT) FROM (
                        SELECT SUM(LENGTH(block)) + COUNT(*) * ?4 AS bytes FROM events
                            WHERE key >= ?2 AND key < ?3
                        UNION ALL SELECT SUM(LENGTH(block)) FROM state_nodes WHERE key >= ?2 AND key < ?3
                        UNION ALL SELECT SUM(LENGTH(record)) FROM pending WHERE room = ?1
+                       UNION ALL SELECT SUM(2 * OCTET_LENGTH(user_id || device_id || scope || transaction_id)
+                                            + COALESCE(LENGTH(unshortened), 0))
+                           FROM client_transactions WHERE key >= ?2 AND key < ?3
+                       UNION ALL SELECT COUNT(*) * ?5 FROM relations WHERE room = ?1
                    ) AS parts";
         let keys = room.keys();
-        let bytes = self.value(sql, params![room, keys.start, keys.end, BYTES_BESIDE_AN_EVENT])?;
-        Ok(bytes.unwrap_or(0))
+        let params =
+            params![room, keys.start, keys.end, BYTES_BESIDE_AN_EVENT, BYTES_OF_A_RELATION];
+        Ok(self.value(sql, params)?.unwrap_or(0))
     }
 
     /// The part of [`Self::bytes_in_use`] that is no room's history, such as accounts and queues.
