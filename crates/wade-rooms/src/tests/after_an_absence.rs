@@ -7,10 +7,12 @@ use serde_json::json;
 use wade_graph::Trust;
 
 use super::{
-    latecomers::{ADA, ada_joins, chatter, room},
+    history_states::visibility,
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room, scroll_back},
     model::{FOUNDER, Model, member, message, reissued, topic},
     returns::{leaves, returns, under_full_state},
     server::Server,
+    visibility::may_read,
 };
 use crate::{Display, History};
 
@@ -115,4 +117,35 @@ fn so_it_is_if_a_lie_about_its_parents_state_is_corrected() {
     server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
 
     assert!(!server.shown(Display::Quiet).contains(&forgery));
+}
+
+/// Messages have cited old ones, newest first. Those had their rows in history already, in the other order.
+#[test]
+fn a_user_whom_a_forged_ban_had_put_out_reads_what_was_said_until_they_came_back() {
+    let mut model = room();
+    let join = [model.add(member(MALLORY, MALLORY, "join"))];
+    model.add(member(MALLORY, MALLORY, "leave"));
+    model.add(visibility("joined"));
+    let old = ["1", "2", "3", "4", "5"].map(|body| model.add(message(FOUNDER, body)));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    scroll_back(&mut server, &model);
+    for cited in old.into_iter().rev() {
+        let parents = [model.heads(), vec![cited]].concat();
+        let reply = model.add_after(message(FOUNDER, "As I said"), &parents, &[]);
+        server.push(&model, &reply);
+        server.fetch_all(&model);
+    }
+    let ban = [model.add_after(member(MALLORY, ADA, "ban"), &model.heads(), &join)];
+    let said = model.add_after(message(FOUNDER, "Still there?"), &ban, &[]);
+    [&ban[0], &said].into_iter().for_each(|id| server.push(&model, id));
+    server.fetch_all(&model);
+    assert!(!model[&ban[0]].accepted && !may_read(&server, ADA, &said));
+
+    chatter(&mut model);
+    let heard = model.heads();
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+
+    assert!(may_read(&server, ADA, &said));
 }

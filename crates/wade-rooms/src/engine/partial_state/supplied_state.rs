@@ -206,7 +206,7 @@ impl Engine {
         if let Some(Provisional { join, .. }) = meta.provisional
             && meta.supplied_state.is_none()
             && meta.log_index == Some(row)
-            && (event.index == join || self.came_before_a_parent(event, join, row)?)
+            && (event.index == join || self.may_have_come_before_a_parent(event, join, row)?)
         {
             self.supplied.wanted.insert(event.index);
             self.ask_for_state_before(event);
@@ -214,16 +214,19 @@ impl Engine {
         Ok(())
     }
 
-    fn came_before_a_parent(
+    /// Re-authorization goes through the log once, and so finds no state for such an event. A parent
+    /// that was shown as history first keeps that row, which does not say when it entered the graph.
+    fn may_have_come_before_a_parent(
         &mut self,
         event: &Event,
         join: EventIndex,
         row: LogIndex,
     ) -> Result<bool> {
+        let earlier = LogIndex::start_of(row.participation())..row;
         for parent in event.prev_events() {
             let Some((_, meta)) = self.buffer.find_meta(parent)? else { return Ok(true) };
             let is_in_graph = AuthMode::Provisional { join }.auth_result(&meta).is_some();
-            if !is_in_graph || meta.log_index > Some(row) {
+            if !is_in_graph || meta.log_index.is_some_and(|it| !earlier.contains(&it)) {
                 return Ok(true);
             }
         }
