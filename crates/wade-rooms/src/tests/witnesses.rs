@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use ruma::{EventId, OwnedEventId};
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
-use wade_store::{Limits, Store, StreamPosition};
+use wade_store::{Limits, Sqlite, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
@@ -13,6 +13,7 @@ use super::{
     oracle::{WholeState, key_of},
     partial::ragged_join,
     random,
+    returns::{leaves, says},
     server::Server,
 };
 use crate::Display;
@@ -290,4 +291,31 @@ fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state(
     server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
 
     assert!(!server.shown(Display::Quiet).contains(&spam));
+}
+
+/// Ada may change the levels only in the stale state. She leaves, and comes back through the same liar.
+#[test]
+fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() {
+    let mut model = room();
+    let old_levels = [model.add(model.levels(FOUNDER, json!({ADA: 50})))];
+    let mut stale = model.current();
+    model.add(model.levels(FOUNDER, json!({})));
+    let parent = [model.add(message(FOUNDER, "She is no moderator"))];
+    let join = model.add_after(member(ADA, ADA, "join"), &parent, &old_levels);
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", &model);
+    server.join_on(&model, &join, stale.clone());
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent[0], &stale);
+    assert!(server.engine.status().awaits_witnesses);
+    let levels = model.levels(ADA, json!({ADA: 50, MALLORY: 10}));
+    let levels = server.send(&mut model, levels).unwrap();
+    let leave = [leaves(&mut server, &mut model, ADA)];
+    let back = model.add_after(member(ADA, ADA, "join"), &leave, &[]);
+    stale.extend(model.oracle.state_of([levels, leave[0].clone()]));
+    server.join_on(&model, &back, stale);
+
+    let said = says(&mut server, &mut model, ADA);
+
+    assert!(model[&said].accepted);
 }

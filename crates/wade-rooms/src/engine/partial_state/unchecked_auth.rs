@@ -55,7 +55,9 @@ impl Engine {
             return Ok(self.join.assumed_state());
         }
         let Some(row) = self.buffer.log_row(self.log.start())? else { return Ok(None) };
-        let mut is_unchecked = unchecked.contains_key(&row.event);
+        // After a short absence it is worked out from those of an earlier participation.
+        let mut is_unchecked =
+            unchecked.keys().any(|&it| it == row.event || self.supplied.is_earlier(it));
         for parent in self.buffer.event(row.event)?.prev_events() {
             is_unchecked |= self.buffer.find(parent)?.is_some_and(|it| unchecked.contains_key(&it));
         }

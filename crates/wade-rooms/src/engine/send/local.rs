@@ -212,15 +212,17 @@ impl Engine {
         let slots = self.slots_to_cite(draft)?;
         let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
-        let cited = self.without_unchecked_auth(draft, &actual)?;
+        let older = self.without_unchecked_auth(draft, &actual)?;
         // A template also tells its user's server which membership we count, so it has the true one.
         let is_template = draft.sender.server_name() != self.identity.server_name;
         let mut cited =
-            self.without_unconfirmed_auth(&cited, draft.slot().filter(|_| is_template))?;
+            self.without_unconfirmed_auth(&older, draft.slot().filter(|_| is_template))?;
         let mut event = self.sign(draft, &parents, &cited, now)?;
         // If only an unconfirmed auth event allows it, the user has no right without that one.
-        if !cited.same_as(&actual) && cited.check_cited(self.version, &event).is_err() {
-            (event, cited) = (self.sign(draft, &parents, &actual, now)?, actual);
+        for fallback in [older, actual] {
+            if !cited.same_as(&fallback) && cited.check_cited(self.version, &event).is_err() {
+                (event, cited) = (self.sign(draft, &parents, &fallback, now)?, fallback);
+            }
         }
 
         // The current state has the last word, even if it is provisional (ruling 5). If only the

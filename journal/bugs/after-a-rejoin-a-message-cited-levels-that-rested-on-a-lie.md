@@ -1,0 +1,15 @@
+# After a rejoin, a message cited levels that rested on a lie
+
+**How it showed.** In the simulator a resident gave a stale state, by which our user could change the power levels. They did, left, and came back. Their next message cited that change, and the room rejected both.
+
+**The cause.** Until the state at our join is checked, [messages cite the levels that the join cites](../cross-checking-state.md). But after a short absence we work out the state at the new join ourselves.
+No peer had supplied it, so it passed for checked, though it rested on the first one.
+
+**The fix.** It is unchecked for as long as any state of an earlier participation is. And if a message cannot do without an unconfirmed auth event, such as that join,
+it still cites the older levels. It used to give up both precautions at once.
+
+**The test.** `a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state`.
+
+**The cost.** None. A message that the older levels do not allow cites the present ones, as before.
+
+**What is left.** If the resident puts that change among the auth events of the new join, the join itself is rejected, as it is with any other false levels (limit 8).
