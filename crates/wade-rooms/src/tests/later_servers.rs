@@ -7,9 +7,9 @@ use wade_store::{Sqlite, Store};
 use super::{
     disclosure::{ada_says, is_ever_sent, is_sent, partial_room, show_early},
     history_states::visibility,
-    latecomers::{ADA, ada_joins, chatter, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
-    returns::{leaves, under_full_state},
+    returns::{descends, leaves, under_full_state},
     server::Server,
 };
 use crate::{Arrival::Pushed, Members};
@@ -325,4 +325,28 @@ fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_sa
 
     assert!(server.serves("far", &said));
     assert_eq!(is_sent(&server, "far", &said), [true; 2]);
+}
+
+/// The kick cannot be stored until the join that it ends has come, whose key may be slow.
+#[test]
+fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
+    for does_it_come in [false, true] {
+        let (mut model, mut server) = partial_room();
+        let kick = model.add(member(FOUNDER, MALLORY, "leave"));
+        let between = model.add(message(FOUNDER, "She is gone"));
+        let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+        [&join, &between, &kick].into_iter().for_each(|id| server.push(&model, id));
+        assert!(server.view().find(&kick).unwrap().is_none());
+
+        server.engine.count_join(&join, server_name!("hub")).unwrap();
+        server.run();
+        if does_it_come {
+            server.fetch_all(&model);
+        }
+        let said = ada_says(&mut model, &mut server);
+
+        let follows = descends(&model, &said, &join);
+        assert!(follows || !does_it_come);
+        assert_eq!(server.ever_serves("rogue", &said), !follows);
+    }
 }

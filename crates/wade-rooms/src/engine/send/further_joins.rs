@@ -7,13 +7,16 @@
 use std::sync::Arc;
 
 use ruma::{EventId, ServerName};
-use wade_graph::{Event, Graph, Slot};
+use wade_graph::{Event, Graph, Membership, Slot};
 use wade_store::rooms::{Provenance, Verdict};
 
 use crate::{
     Error, Result,
     engine::{Engine, receive::authorize::Basis},
 };
+
+/// Among how many of a join's ancestors a leave or a ban is sought.
+const MAX_ANCESTORS: usize = 64;
 
 impl Engine {
     /// See [`crate::Room::parents_for_a_further_join`].
@@ -50,7 +53,8 @@ impl Engine {
             Some(_) => None,
             None if !is_trusted => return Ok(false),
             None if self.join.is_partial()
-                && self.check_at(mode, &join, &join.auth, current)?.is_ok() =>
+                && self.check_at(mode, &join, &join.auth, current)?.is_ok()
+                && !self.follows_a_waiting_exit(&join)? =>
             {
                 self.bridge(&join);
                 let result = self.add_as_head(&join, Basis::firm(current))?;
@@ -73,5 +77,28 @@ impl Engine {
         self.refresh_current()?;
         self.announce()?;
         Ok(!self.current.is_interim())
+    }
+
+    /// Whether a pending ancestor of `join` puts another server's user out of a room that is not open to
+    /// all. Our present state is then known not to be the one before it. If that stood in, the messages
+    /// that follow would be given to that server.
+    fn follows_a_waiting_exit(&self, join: &Event) -> Result<bool> {
+        if self.is_surely_public()? && self.history_is_shared()? {
+            return Ok(false);
+        }
+        let mut ancestors = Vec::from_iter(join.prev_events());
+        for next in 0..MAX_ANCESTORS {
+            let Some(id) = ancestors.get(next) else { break };
+            let Some(ancestor) = self.pending.get(id).map(|it| &it.event) else { continue };
+            if matches!(ancestor.membership(), Some(Membership::Leave | Membership::Ban))
+                && ancestor.target().is_some_and(|it| it.server_name() != self.identity.server_name)
+            {
+                return Ok(true);
+            }
+            for parent in ancestor.prev_events() {
+                ancestors.extend((!ancestors.contains(&parent)).then_some(parent));
+            }
+        }
+        Ok(false)
     }
 }

@@ -164,7 +164,7 @@ impl Engine {
     }
 
     /// Whether anybody may join, both by the current state and by the last that was confirmed.
-    fn is_surely_public(&self) -> Result<bool> {
+    pub(super) fn is_surely_public(&self) -> Result<bool> {
         let confirmed = self.join.confirmed_state().map(|state| self.is_public_in(state));
         Ok(confirmed.transpose()? != Some(false) && self.is_public_in(self.state().known())?)
     }
@@ -311,7 +311,7 @@ impl Engine {
         }
     }
 
-    fn history_is_shared(&self) -> Result<bool> {
+    pub(super) fn history_is_shared(&self) -> Result<bool> {
         Ok(HistoryVisibility::in_state(&self.buffer, self.state())? >= HistoryVisibility::Shared)
     }
 }
