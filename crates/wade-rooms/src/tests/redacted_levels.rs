@@ -174,6 +174,17 @@ fn a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones(
     );
 }
 
+#[test]
+#[should_panic(expected = "known issue: a redacted change that set an odd value is rejected")]
+fn a_change_that_keeps_a_level_counts_though_it_is_redacted_and_set_an_odd_value() {
+    let fields = [json!({"invite": 100}), json!({"invite": 100, "note": "New"})];
+    let counts =
+        |is_redacted| change_counts(RoomVersion::V10, fields.clone(), [false, is_redacted]);
+
+    assert!(counts(false));
+    assert!(counts(true), "known issue: a redacted change that set an odd value is rejected");
+}
+
 /// A moderator keeps `invite` while the founder lowers it. Replayed after that, her change raises it
 /// as it was sent, and only removes it as a redacted copy.
 #[test]

@@ -285,6 +285,17 @@ fn a_true_message_that_crossed_its_senders_removal_is_shown_though_nobody_answer
 }
 
 #[test]
+#[should_panic(expected = "known issue: a message whose sender's join lost to a closing is hidden")]
+fn so_is_one_whose_senders_join_crossed_the_closing_of_the_room() {
+    let side = [member(EVE, EVE, "join"), message(EVE, "Hello")];
+    assert_eq!(shown_after(|_| {}, &side), 2);
+
+    let shown = shown_after(close, &side);
+
+    assert_eq!(shown, 2, "known issue: a message whose sender's join lost to a closing is hidden");
+}
+
+#[test]
 fn there_is_no_number_of_backdated_messages_that_gets_one_shown() {
     let mut model = room();
     let fork = model.heads();

@@ -159,6 +159,8 @@ fixed! { restarts:
 }
 
 known_issues! { returns:
+    a_send_after_a_restore_waits_for_a_shallow_head
+        => "the send after the restore waited for the shallow head",
     a_returning_user_reads_the_branch_of_their_ban
         => "the banned user read a message from the branch of her ban",
     an_emptied_server_signs_in_a_room_that_it_was_in
