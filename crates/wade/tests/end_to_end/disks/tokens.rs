@@ -18,7 +18,7 @@ const PARTIAL: &str = "org.riverbendcommons.partial_state";
 /// Bob's server has gone back to before "One", "Two" and a topic, which he was shown, and "Unseen".
 /// The hub has them all, and is out of reach.
 struct Scene {
-    _servers: [Server; 2],
+    servers: [Server; 2],
     gates: [Gate; 2],
     room: String,
     ada: User,
@@ -53,7 +53,7 @@ impl Scene {
             assert!(home.command("restored").output().unwrap().status.success());
             home.start().await;
         }
-        Self { _servers: [hub, home], gates, room, ada, bob, token }
+        Self { servers: [hub, home], gates, room, ada, bob, token }
     }
 
     async fn sync(&mut self) -> Value {
@@ -100,6 +100,23 @@ async fn a_lost_token_gets_a_restored_room_once_that_has_caught_up_and_nothing_t
     assert!(texts(&entry["state"]["events"], "/type").contains(&"m.room.create".to_owned()));
     assert_eq!(gap, ["Unseen", "Two", "One"]);
     scene.goes_on_as_usual().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a lost token is not given a room that was just joined")]
+async fn it_gets_a_room_at_once_that_its_user_joins_after_the_restore() {
+    let mut scene = Scene::new(true).await;
+    let (hub, gate) = (&scene.servers[0], &scene.gates[0]);
+    scene.gates.iter().for_each(Gate::release);
+    gate.hold(".heads/");
+    let room = scene.ada.create_public_room().await;
+    scene.bob.join(&room, hub.name()).await;
+    scene.bob.state(&room).await;
+    assert!(scene.bob.sync(None).await["rooms"]["join"][&room].is_object());
+
+    let is_given = scene.sync().await["rooms"]["join"][&room].is_object();
+
+    assert!(is_given, "known issue: a lost token is not given a room that was just joined");
 }
 
 #[tokio::test]
