@@ -14,7 +14,7 @@ use wade_store::{
 };
 
 use super::{
-    Engine, may_be_secret_below, may_predate_its_setting,
+    Engine, is_only_assumed, may_be_secret_below, may_predate_its_setting,
     saved::{Part, Saved},
 };
 use crate::{Result, cache::ReadCache, full_state::full};
@@ -104,13 +104,34 @@ impl Engine {
         event: &Event,
         meta: &EventMeta,
     ) -> Result<()> {
-        if may_predate_its_setting(&self.buffer, event, meta)?
+        if (may_predate_its_setting(&self.buffer, event, meta)?
+            || event.state_key().is_none() && self.had_an_assumed_reader(meta)?)
             && let Some(row) = self.row_of(event.index)?
             && row.display != Display::Hidden
         {
             self.gap_notices.owe(row.log_index);
         }
         Ok(())
+    }
+
+    /// Whether a message was kept from one of our users whose join it was only assumed to follow.
+    fn had_an_assumed_reader(&self, meta: &EventMeta) -> Result<bool> {
+        let Some(state) = meta.provisional.map(|it| it.auth_result.before) else {
+            return Ok(false);
+        };
+        let visibility = HistoryVisibility::in_state(&self.buffer, RoomState::Full(full(state)))?;
+        if visibility >= HistoryVisibility::Shared {
+            return Ok(false);
+        }
+        for member in state.entries(&self.buffer, self.local_prefix()) {
+            let member = member?;
+            if visibility.shows_to(member.membership)
+                && is_only_assumed(&self.buffer, meta, member.slot)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A parent of `bridge` has turned up. The messages from `row` on may have been kept from a user

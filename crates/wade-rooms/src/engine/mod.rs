@@ -83,6 +83,7 @@ pub(crate) use self::{
     flags::outside_field,
     loader::Loader,
     partial_state::{
+        assumed_members::is_only_assumed,
         supplied_state::{SUPPLIED_FIELD, SuppliedAt},
         unused_states::decides_who_reads,
     },

@@ -5,6 +5,7 @@
 
 mod after_an_absence;
 mod arrival;
+mod assumed_members;
 mod backdated;
 mod backfill_auth;
 mod cases;

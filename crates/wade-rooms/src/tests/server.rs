@@ -105,8 +105,13 @@ impl Server {
         let joiner = model[join].event.state_key();
         state
             .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
+        self.join_with_members(model, join, &state);
+    }
+
+    /// The same, where the resident lists whatever members `state` has.
+    pub(super) fn join_with_members(&mut self, model: &Model, join: &EventId, state: &WholeState) {
         self.store_outliers(model, model[join].event.authorizers(model.oracle.version));
-        let state = self.make_state(model, &state);
+        let state = self.make_state(model, state);
         let members = Members::Omitted {
             servers_in_room: vec![],
             unverified: [].into(),

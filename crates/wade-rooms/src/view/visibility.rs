@@ -13,7 +13,10 @@ use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 
 use crate::{
     LogEntry, Result, View,
-    engine::{Readers, is_dummy, may_be_secret_below, may_predate_its_setting, readers_field},
+    engine::{
+        Readers, is_dummy, is_only_assumed, may_be_secret_below, may_predate_its_setting,
+        readers_field,
+    },
     seal::Seal,
 };
 
@@ -148,6 +151,8 @@ impl View {
         Ok(visibility.shows_to(None)
             || visibility.shows_to(before)
                 && !self.is_membership_hearsay(entry, state, user, visibility)?
+                && !(state.is_partial()
+                    && is_only_assumed(self, &self.meta(event.index)?, Slot::member(user))?)
             || is_about_user && (ends_invite || shows_after))
     }
 
@@ -206,8 +211,10 @@ impl View {
         let stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
         let stay = Vec::from_iter(stay.map(|join| join.index));
         for &ancestor in &readers.follows {
-            if let Some(state) = self.meta(ancestor)?.state_after()
+            let meta = self.meta(ancestor)?;
+            if let Some(state) = meta.state_after()
                 && state.get(self, slot)?.is_some_and(|then| stay.contains(&then.event))
+                && !is_only_assumed(self, &meta, slot)?
             {
                 return Ok(true);
             }

@@ -153,6 +153,7 @@ known_issues! { backlogs:
 
 fixed! { restarts:
     a_restored_server_signs_in_a_room_that_it_joined_since,
+    a_returning_user_reads_the_branch_of_their_ban,
     a_second_return_forgets_the_leave,
     a_silent_room_is_not_joined_again_after_an_empty_disk,
     an_old_disk_signs_before_a_plain_peers_backlog,
@@ -161,8 +162,6 @@ fixed! { restarts:
 known_issues! { returns:
     a_send_after_a_restore_waits_for_a_shallow_head
         => "the send after the restore waited for the shallow head",
-    a_returning_user_reads_the_branch_of_their_ban
-        => "the banned user read a message from the branch of her ban",
     an_emptied_server_signs_in_a_room_that_it_was_in
         => "the message after the empty disk does not follow the last one",
 }

@@ -10,7 +10,7 @@ import asyncio
 from _plain import PlainRoom, empty_the_disk, hold
 from case import expect, run
 from events import MEMBER, MESSAGE, POWER, event_id
-from world import need, succeeded, until
+from world import escape, need, succeeded, until
 
 
 async def story(world):
@@ -40,7 +40,24 @@ async def story(world):
     need(await until(lambda: alice.sees(room.id, event_id(ban)), 60), "the ban did not arrive")
     secret = answer(old, "Secret")
     succeeded(await mod.push(home, [old, secret]), "the messages")
-    expect(not await until(lambda: alice.sees(room.id, event_id(secret)), 20), "the banned user read a message from the branch of her ban")
+    later = room.say(hub, "Welcome back")
+    succeeded(await hub.push(home, [later]), "a message that follows her join")
+    need(await until(lambda: alice.sees(room.id, event_id(later)), 60), "she cannot read what follows her join")
+    expect(not await until(lambda: alice.sees(room.id, event_id(secret)), 3), "the banned user read a message from the branch of her ban")
+    path, window = f"/v3/rooms/{escape(room.id)}", {"ranges": [[0, 0]], "timeline_limit": 20, "required_state": []}
+    lazy = '{"lazy_load_members":true}'
+    lazy_sync = '{"room":{"state":%s}}' % lazy
+    for method, way, body in [
+        ("GET", f"/v3/sync?filter={escape(lazy_sync)}", None),
+        ("POST", "/unstable/org.matrix.simplified_msc3575/sync", {"lists": {"all": window}}),
+        ("GET", f"{path}/messages?dir=b&limit=2", None),
+        ("GET", f"{path}/context/{escape(event_id(secret))}?limit=0&filter={escape(lazy)}", None),
+        ("POST", "/v3/search", {"search_categories": {"room_events": {"search_term": "Secret"}}}),
+        ("GET", "/v3/notifications", None),
+    ]:
+        answer = await home.client(method, way, body, alice.token)
+        need(answer.status == 200 or answer.status == 404 and "/context/" in way, f"{way} gave {answer.status}")
+        expect(event_id(secret) not in str(answer.body), f"the banned user read that message by {way}")
 
 
 run(story)
