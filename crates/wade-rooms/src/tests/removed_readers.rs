@@ -2,7 +2,7 @@
 
 use ruma::{OwnedEventId, ServerName, server_name};
 use serde_json::json;
-use wade_graph::Prefix;
+use wade_graph::{Draft, Prefix};
 
 use super::{
     cases::Case,
@@ -91,6 +91,43 @@ fn a_join_that_crossed_the_closing_earns_the_state_of_the_public_room_in_full() 
     assert!(
         state_for(&server, server_name!("outside"), &model.order[start + 1]).contains("Welcome")
     );
+}
+
+/// Adds a change of state that we get only with the state across a gap.
+fn change_in_a_gap(server: &mut Server, model: &mut Model, change: Draft) -> OwnedEventId {
+    let change = model.add(change);
+    let [_, bridge] = ["Lost", "After the gap"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(model, &bridge);
+    server.supply_state(model, &bridge);
+    change
+}
+
+#[test]
+fn a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing() {
+    for (user, reader) in [("@eve:outside", "outside"), (MALLORY, "rogue")] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let name = draft(FOUNDER, "m.room.name", Some(""), json!({"name": "Welcome"}));
+        let welcome = change_in_a_gap(&mut server, &mut model, name);
+        let old = model.heads();
+        let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+        for id in [rule, member(FOUNDER, MALLORY, "ban")].map(|it| model.add(it)) {
+            server.push(&model, &id);
+        }
+        let secret = change_in_a_gap(&mut server, &mut model, topic(FOUNDER, "A secret"));
+        let last = model.heads().remove(0);
+
+        let join = model.add_after(member(user, user, "join"), &old, &[]);
+        server.push(&model, &join);
+        server.merge_any_fork(&mut model);
+
+        let (name, view) = (reader.try_into().unwrap(), server.view());
+        let given = state_for(&server, name, &last);
+        assert!(given.contains("Welcome") && !given.contains("A secret"));
+        assert!(server.serves(reader, &welcome) && !server.ever_serves(reader, &secret));
+        assert!(view.find_copy_for(name, &secret).unwrap().is_some(), "it is given redacted");
+    }
 }
 
 /// It looks just like a server whose join crossed the closing, and which must be shown why it is out.

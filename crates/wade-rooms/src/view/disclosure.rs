@@ -329,7 +329,9 @@ impl View {
         // server may turn out to be entitled to it, and would keep the redacted copy.
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
             || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
-            || meta.is_rejected();
+            || meta.is_rejected()
+            // It may be needed as an auth event.
+            || !was_there && event.state_key().is_some();
         let must_wait = was_there && self.is_withheld_for_now(server, event)?;
         let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {

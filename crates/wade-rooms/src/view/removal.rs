@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::HashMap};
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
 
 use crate::{
@@ -114,9 +114,23 @@ impl View {
                 row < removal.readable_until
                     && (event.state_key().is_some() || self.precedes_an_exit(server, event)?)
             }
-            // An outlier is needed as an auth event.
-            (None, None) => event.state_key().is_some(),
+            (None, None) => {
+                event.state_key().is_some() && self.is_outlier_from_before(server, event)?
+            }
         })
+    }
+
+    /// For a change of state that has no row. It may have come with the state across a gap, and be from
+    /// after `server` had gone, or the room had closed.
+    fn is_outlier_from_before(&self, server: &ServerName, change: &Event) -> Result<bool> {
+        let now = self.status.state;
+        if self.status.join_boundary.is_after(change) || is_public_in(self, now.known())? {
+            return Ok(true);
+        }
+        let closing = now.event(self, StateEventType::RoomJoinRules)?;
+        let later_closing = closing.filter(|it| seems_newer(it, change));
+        Ok(later_closing.map_or(Ok(false), |it| self.was_public_before(&it))?
+            || self.precedes_an_exit(server, change)?)
     }
 
     /// Then any server could have had that change of state by joining. One whose join has lost would
@@ -160,13 +174,13 @@ impl View {
         Ok(true)
     }
 
-    /// For a `message` without a state, which may be history from long after `server` had gone.
-    fn precedes_an_exit(&self, server: &ServerName, message: &Event) -> Result<bool> {
+    /// For an `event` without a state, which may be from long after `server` had gone.
+    fn precedes_an_exit(&self, server: &ServerName, event: &Event) -> Result<bool> {
         let exits = self.status.state.known().entries(self, Prefix::server(server));
         for exit in exits.take(MAX_EXITS) {
             let line = self.member_line(self.event(exit?.event)?, MAX_STEPS_OUTSIDE)?;
             let exit = line.windows(2).find(|pair| pair[1].membership() == Some(Membership::Join));
-            if exit.is_some_and(|pair| seems_newer(&pair[0], message)) {
+            if exit.is_some_and(|pair| seems_newer(&pair[0], event)) {
                 return Ok(true);
             }
         }
