@@ -15,6 +15,7 @@ One that is not anchored is held back while the current state shuts its sender o
   if they came by a join rule that has since closed, or were invited or authorized by somebody who is shut out (`backfill/standing.rs`). In a closed room, so is one whose way in is over 64 events long.
 - A removal that reached us as news after the event says nothing against it, as with soft failure.
 - An event does not vouch for a parent whose sender its own state shuts out, because honest servers cite what they hide in order to merge it away.
+- For the same reason a later join [does not vouch](bugs/a-rejoin-showed-what-we-had-hidden.md) for an event that we have already hidden (`backfill/hidden_before.rs`).
 - A hidden redaction would not apply, and a user's own deletion must. So a redaction that is held back loses only a moderator's power.
 - A partial state does not say who is a member, so all this is settled in the commit that makes it full.
 
@@ -29,9 +30,13 @@ Each of these is a pair of stories in which we hold the very same events.
 | A user speaks, the next event is lost or never cites it, and they leave. | A user leaves, and then signs a message on old parents. | show it, since a message from a user whom nobody removed must be shown |
 | A message crosses its sender's ban or kick, and nobody answers it before they hear of that. | The sender signs it afterwards. | hide it, as does any server that hears of the removal first |
 | A user speaks, the next event is lost, and they are banned. | The user knows of a lost event, and signs a message from before it. | show it, and so every old event of that participation |
+| A message crosses its sender's ban. A member's server shows it, then hears of the ban and cites both. We join on top of that. | The sender signs it after the ban. That server hides it, and cites both to merge it away. We join on top of that. | show it, unless we had hidden it in an earlier participation |
 
 For the third we thought of trusting only depths below the lost event. But the sender chooses the depth, and can cause the loss before the ban by citing an invented parent.
 A join by a build from before these rules is treated like one with a lost ancestor, since it did not record which events are ancestors.
+
+In the fourth, the citing event says nothing of which parent came first, and no request asks a server what it has soft-failed. We could hide both, as we do on a side branch. But an active user's
+last words often cross their ban or kick, and a newcomer would lack what the members were shown (`it_is_no_history_at_our_first_join`).
 
 ## What failed
 

@@ -9,6 +9,7 @@ mod assumed_members;
 mod backdated;
 mod backfill_auth;
 mod cases;
+mod cited_backdating;
 mod copy;
 mod crowds;
 mod disclosure;

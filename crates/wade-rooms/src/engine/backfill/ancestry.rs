@@ -19,12 +19,6 @@ pub(crate) struct Ancestry {
 }
 
 impl Ancestry {
-    pub(crate) fn of(join: &Pdu) -> Self {
-        let mut ancestry = Self::default();
-        ancestry.add(join.prev_events());
-        ancestry
-    }
-
     pub(crate) fn including(ancestors: &[OwnedEventId]) -> Self {
         Self { next: ancestors.iter().cloned().collect(), wants_all: false }
     }
@@ -38,23 +32,16 @@ impl Ancestry {
         frontier.iter().any(|id| self.next.contains(id))
     }
 
-    /// Gives those of its parents that this shows to be ancestors.
-    pub(crate) fn pass<'a>(&mut self, event: &'a Pdu) -> Vec<&'a OwnedEventId> {
-        self.pass_to(event.id(), event.prev_events())
+    /// For an event of which only the ID and the parents are known.
+    pub(crate) fn pass_to(&mut self, id: &EventId, parents: &[OwnedEventId]) {
+        if self.next.contains(id) {
+            self.next.extend(parents.iter().cloned());
+        }
     }
 
-    /// The same for an event of which only the ID and the parents are known.
-    pub(crate) fn pass_to<'a>(
-        &mut self,
-        id: &EventId,
-        parents: &'a [OwnedEventId],
-    ) -> Vec<&'a OwnedEventId> {
-        if self.next.contains(id) { self.add(parents) } else { Vec::new() }
-    }
-
-    /// Gives those of `ancestors` that are new.
-    pub(crate) fn add<'a>(&mut self, ancestors: &'a [OwnedEventId]) -> Vec<&'a OwnedEventId> {
-        ancestors.iter().filter(|&id| self.next.insert(id.clone())).collect()
+    /// Says whether it is new.
+    pub(crate) fn add(&mut self, ancestor: &EventId) -> bool {
+        self.next.insert(ancestor.to_owned())
     }
 
     pub(crate) fn keep_only(&mut self, frontier: &[OwnedEventId]) {

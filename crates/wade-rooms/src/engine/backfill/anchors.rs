@@ -75,9 +75,13 @@ impl Engine {
     pub(crate) fn note_old(&mut self, event: &Event) -> Result<()> {
         // One that has a row may have been anchored.
         if self.row_of(event.index)?.is_none() && !self.anchors.awaits(event.id()) {
-            self.anchors.unanchored.add(&self.buffer.cache, event.index)?;
+            self.unanchor(event.index)?;
         }
         Ok(())
+    }
+
+    pub(super) fn unanchor(&mut self, event: EventIndex) -> Result<()> {
+        self.anchors.unanchored.add(&self.buffer.cache, event)
     }
 
     /// Says whether `event` was unanchored.

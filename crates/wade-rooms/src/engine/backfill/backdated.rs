@@ -30,6 +30,8 @@ const MOST_PER_SENDER: usize = 1000;
 pub(crate) struct Backdated {
     /// The events that nothing else hides.
     held_back: Flags,
+    /// Those that an earlier participation hid, whatever rows they have got since.
+    carried_over: Flags,
     lists: Saved<Lists>,
     /// The current state that they were last checked against.
     checked: Option<State>,
@@ -45,13 +47,15 @@ struct Lists {
 impl Backdated {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let lists = Saved::load(cache, "backdated")?;
-        Ok(Self { held_back: Flags::named("held back"), lists, checked: None })
+        let [held_back, carried_over] = ["held back", "hidden before"].map(Flags::named);
+        Ok(Self { held_back, carried_over, lists, checked: None })
     }
 }
 
 impl Part for Backdated {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.held_back.save(cache, batch);
+        self.carried_over.save(cache, batch);
         self.lists.save(cache, batch);
     }
 }
@@ -61,9 +65,13 @@ impl Engine {
         self.backdated.lists.traced.insert(participation);
     }
 
+    pub(super) fn traces_ancestry(&self, participation: u32) -> bool {
+        self.backdated.lists.traced.contains(&participation)
+    }
+
     /// An ancestor of our join is lost, and any old event may be one of its own.
     pub(super) fn stop_tracing_ancestry(&mut self, participation: u32) -> Result<()> {
-        if self.backdated.lists.traced.contains(&participation) {
+        if self.traces_ancestry(participation) {
             self.backdated.lists.traced.remove(&participation);
             let listed = Vec::from_iter(self.backdated.lists.held_back.values().flatten().copied());
             for index in self.unexpired(listed)? {
@@ -79,14 +87,7 @@ impl Engine {
         if !self.is_backdated(event)? {
             return Ok(false);
         }
-        if !self.backdated.held_back.has(&self.buffer.cache, event.index)? {
-            self.backdated.held_back.add(&self.buffer.cache, event.index)?;
-            if self.claims_power_to_redact(event)? {
-                let room = self.cache().number;
-                self.buffer.batch.set_room_field(room, &backdated_field(event.index), &true);
-                self.owe_notice_of_redaction(event)?;
-            }
-        }
+        self.mark_held_back(event)?;
         let (listed, sender) = (&self.backdated.lists.held_back, Slot::member(event.sender()));
         let has_room = match listed.get(&sender) {
             Some(events) => events.len() < MOST_PER_SENDER,
@@ -96,6 +97,34 @@ impl Engine {
             self.backdated.lists.held_back.entry(sender).or_default().insert(event.index);
         }
         Ok(!event.is_redaction())
+    }
+
+    fn mark_held_back(&mut self, event: &Event) -> Result<()> {
+        if !self.is_held_back(event.index)? {
+            self.backdated.held_back.add(&self.buffer.cache, event.index)?;
+            if self.claims_power_to_redact(event)? {
+                let room = self.cache().number;
+                self.buffer.batch.set_room_field(room, &backdated_field(event.index), &true);
+                self.owe_notice_of_redaction(event)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_held_back(&mut self, event: EventIndex) -> Result<bool> {
+        self.backdated.held_back.has(&self.buffer.cache, event)
+    }
+
+    pub(super) fn is_carried_over(&mut self, event: EventIndex) -> Result<bool> {
+        self.backdated.carried_over.has(&self.buffer.cache, event)
+    }
+
+    /// Puts an event that [was hidden before](super::hidden_before) under this rule. A partial state
+    /// cannot say that its sender is back.
+    pub(crate) fn keep_holding_back(&mut self, event: &Event) -> Result<()> {
+        self.unanchor(event.index)?;
+        self.backdated.carried_over.add(&self.buffer.cache, event.index)?;
+        if self.join.is_partial() { self.mark_held_back(event) } else { Ok(()) }
     }
 
     /// For an event that may have been shown before we knew.
@@ -118,6 +147,7 @@ impl Engine {
                 listed.remove(&sender);
             }
         }
+        self.backdated.carried_over.remove(&self.buffer.cache, event.index)?;
         let was_marked = self.backdated.held_back.remove(&self.buffer.cache, event.index)?;
         if was_marked && event.is_redaction() {
             let room = self.cache().number;
@@ -168,13 +198,10 @@ impl Engine {
             return Ok(false);
         }
         let row = self.row_of(event.index)?.map_or(self.log.end(), |row| row.log_index);
-        Ok(self.backdated.lists.traced.contains(&row.participation())
+        Ok(self.traces_ancestry(row.participation())
             && match self.join.is_partial() {
                 // An earlier participation knew better.
-                true => {
-                    self.backdated.held_back.has(&self.buffer.cache, event.index)?
-                        || self.is_listed_as_held_back(event)
-                }
+                true => self.is_held_back(event.index)? || self.is_listed_as_held_back(event),
                 false => matches!(self.standing(event)?, Standing::ShutOut(_)),
             })
     }

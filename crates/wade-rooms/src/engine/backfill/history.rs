@@ -17,7 +17,7 @@ use wade_store::{
 
 use super::{
     ancestry::Ancestry,
-    authorize::BackfillVerdict,
+    authorize::{BackfillAuth, BackfillVerdict},
     redaction::{Levels, LevelsInForce},
     states::next_to_ask,
 };
@@ -154,10 +154,14 @@ impl Engine {
         state: State,
     ) -> Result<()> {
         let (frontier, oldest) = (first.prev_events().to_vec(), LogIndex::start_of(participation));
-        let in_force = self.levels_in(state)?;
+        let (in_force, mut ancestry) = (self.levels_in(state)?, Ancestry::default());
+        for parent in &frontier {
+            if !self.was_hidden_before(parent, participation)? {
+                ancestry.add(parent);
+            }
+        }
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         levels.reach(&frontier, in_force);
-        let ancestry = Ancestry::of(first);
         **gap = Gap { frontier, oldest, ancestry, previous, ..Gap::default() };
         self.begin_tracing_ancestry(participation);
         Ok(())
@@ -207,7 +211,8 @@ impl Engine {
 
     /// Has backfill go on from `ids`, which a lost event has cut off from our join.
     pub(super) fn resume_at(&mut self, participation: u32, ids: &[OwnedEventId]) -> Result<()> {
-        self.gaps.get(&self.buffer.cache, participation)?.0.ancestry.add(ids);
+        let (gap, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        ids.iter().for_each(|id| _ = gap.ancestry.add(id));
         let in_force = self.levels_in(self.current.state())?;
         self.add_to_frontier(participation, ids, in_force)
     }
@@ -277,8 +282,11 @@ impl Engine {
             self.pass_unusable(&mut gap, &mut levels, &mut unusable)?;
             newest(&gap, &events)
         } {
+            let was_hidden = self.was_hidden_before(event.id(), participation)?;
             if gap.ancestry.includes(&event) {
                 self.anchor(event.index)?;
+            } else if was_hidden {
+                self.keep_holding_back(&event)?;
             }
             let is_done = self.is_shown_as_history(event.id(), participation)?;
             if !is_done && gap.previous.is_after(&event) && event.depth() <= earlier_gap_depth {
@@ -361,7 +369,7 @@ impl Engine {
                 }
             }
             self.tips.remove(event.hash());
-            self.extend_ancestry(&mut gap, &event)?;
+            self.extend_ancestry(&mut gap, &backfill_auth, &event, was_hidden)?;
             gap.frontier.retain(|id| id != event.id());
         }
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
@@ -450,19 +458,37 @@ impl Engine {
     }
 
     /// A side branch may have been walked first, past the point where it left the join's branch.
-    fn extend_ancestry(&mut self, gap: &mut Gap, event: &Arc<Event>) -> Result<()> {
-        let start = LogIndex::start_of(gap.oldest.participation());
+    /// An event that `was_hidden` before is an ancestor only if a member has answered it, and then all
+    /// before it.
+    fn extend_ancestry(
+        &mut self,
+        gap: &mut Gap,
+        auth: &BackfillAuth,
+        event: &Arc<Event>,
+        was_hidden: bool,
+    ) -> Result<()> {
+        let participation = gap.oldest.participation();
+        let start = LogIndex::start_of(participation);
         let walked = gap.oldest..start.min(LogIndex(gap.oldest.0 + MOST_UNASKED));
-        let mut unvisited = vec![event.clone()];
-        while let Some(event) = unvisited.pop() {
-            for parent in gap.ancestry.pass(&event) {
+        let mut unvisited =
+            Vec::from_iter(gap.ancestry.includes(event).then(|| (event.clone(), was_hidden)));
+        while let Some((event, is_answered)) = unvisited.pop() {
+            for parent in event.prev_events() {
+                let was_hidden = self.was_hidden_before(parent, participation)?;
+                if was_hidden
+                    && !is_answered
+                    && !self.is_an_answer(&event, auth.state_before(event.index), parent)?
+                    || !gap.ancestry.add(parent)
+                {
+                    continue;
+                }
                 let Some((index, meta)) = self.buffer.find_meta(parent)? else { continue };
                 self.anchor_through(index)?;
                 if !gap.frontier.contains(parent)
                     && (self.anchor(index)?
                         || meta.log_index.is_some_and(|it| walked.contains(&it)))
                 {
-                    unvisited.push(self.buffer.event(index)?);
+                    unvisited.push((self.buffer.event(index)?, was_hidden));
                 }
             }
         }

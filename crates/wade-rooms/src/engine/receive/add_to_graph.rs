@@ -46,6 +46,10 @@ impl Engine {
         {
             self.note_old(event)?;
         }
+        let was_hidden = self.was_hidden_before(event.id(), self.log.participation())?;
+        if was_hidden {
+            self.keep_holding_back(event)?;
+        }
         let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         let verdict = auth_result.verdict;
@@ -69,7 +73,8 @@ impl Engine {
         }
         self.stop_limiting_readers(event.index, auth_result.before)?;
         let is_shown = verdict == Verdict::Accepted && !soft_fails;
-        let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
+        let has_a_place = is_shown && !(was_hidden && self.holds_back(event)?);
+        let display = if has_a_place { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event, display)?;
         if display == Display::Live {
             self.record_shown(event, log_index)?;

@@ -1,0 +1,210 @@
+//! What a banned user backdates, once a member has cited it and we join on top of that.
+
+use rand::{SeedableRng, rngs::StdRng};
+use ruma::OwnedEventId;
+
+use super::{
+    backdated::{count_shown, joined},
+    history_order::backfill,
+    latecomers::{ADA, MALLORY, chatter, room},
+    model::{FOUNDER, Model, member, message, topic},
+    returns::{leaves, returns},
+    server::Server,
+};
+
+fn scroll_back(server: &mut Server, model: &Model, participation: u32) {
+    let rng = &mut StdRng::seed_from_u64(model.order.len() as u64);
+    for participation in (1..=participation).rev() {
+        while backfill(server, model, participation, rng) {}
+    }
+}
+
+fn spam_after(model: &mut Model, fork: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
+    let first = model.add_after(message(MALLORY, "Spam"), &fork, &[]);
+    let second = model.add_after(topic(MALLORY, "Spam"), std::slice::from_ref(&first), &[]);
+    let third = model.add_after(message(MALLORY, "More"), std::slice::from_ref(&second), &[]);
+    vec![first, second, third]
+}
+
+#[test]
+#[should_panic(expected = "known issue: our first join vouches for all its ancestors")]
+fn it_is_no_history_at_our_first_join() {
+    let mut model = room();
+    let fork = model.heads();
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let spam = spam_after(&mut model, fork);
+    let merge = model.add(message(FOUNDER, "Together"));
+    let mut server = joined(&mut model, &[merge]);
+
+    server.resync(&model);
+    scroll_back(&mut server, &model, 1);
+
+    let shown = count_shown(&server, &spam);
+    assert_eq!(shown, 0, "known issue: our first join vouches for all its ancestors");
+}
+
+/// How the spam was hidden in our first stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Hidden {
+    /// It came as news after Mallory's removal.
+    SoftFailed,
+    /// She was out before we joined, and it came while our state was partial.
+    HeldBack,
+}
+
+struct Story {
+    model: Model,
+    server: Server,
+    spam: Vec<OwnedEventId>,
+}
+
+impl Story {
+    /// We have hidden the spam, and have been kicked.
+    fn new(hidden: Hidden, exit: &str) -> Self {
+        let mut model = room();
+        let (fork, removal) = (model.heads(), member(FOUNDER, MALLORY, exit));
+        if hidden == Hidden::HeldBack {
+            model.add(removal.clone());
+        }
+        chatter(&mut model);
+        let trunk = model.heads();
+        let early = (hidden == Hidden::HeldBack).then(|| spam_after(&mut model, fork));
+        let mut server = joined(&mut model, &trunk);
+        let spam = early.unwrap_or_else(|| {
+            server.resync(&model);
+            let fork = model.heads();
+            let removal = model.add(removal);
+            server.push(&model, &removal);
+            spam_after(&mut model, fork)
+        });
+        for id in &spam {
+            server.push(&model, id);
+            server.fetch_all(&model);
+        }
+        server.resync(&model);
+        scroll_back(&mut server, &model, 1);
+        assert_eq!(count_shown(&server, &spam), 0);
+        let trunk = Vec::from_iter(model.heads().into_iter().filter(|it| *it != spam[2]));
+        let kick = model.add_after(member(FOUNDER, ADA, "leave"), &trunk, &[]);
+        server.push(&model, &kick);
+        Self { model, server, spam }
+    }
+
+    /// A member who knows of her removal cites the spam, as servers do to merge it away.
+    fn merge(&mut self) {
+        let mut parents = self.model.heads();
+        parents.retain(|it| *it != self.spam[2]);
+        parents.push(self.spam[2].clone());
+        self.model.add_after(message(FOUNDER, "Together"), &parents, &[]);
+    }
+
+    /// How much of the spam is shown once we have joined on top of all that there is.
+    fn shown_after_our_return(&mut self, participation: u32, scrolls_first: bool) -> usize {
+        let Self { model, server, spam } = self;
+        let heads = model.heads();
+        returns(server, model, &heads);
+        let mut early = 0;
+        if scrolls_first {
+            scroll_back(server, model, participation);
+            early = count_shown(server, spam);
+            server.restart();
+        }
+        server.resync(model);
+        scroll_back(server, model, participation);
+        early.max(count_shown(server, spam))
+    }
+}
+
+fn in_each_case(check: impl Fn(Story, bool) -> bool) {
+    let mut failed = Vec::new();
+    for hidden in [Hidden::SoftFailed, Hidden::HeldBack] {
+        for exit in ["ban", "leave"] {
+            for scrolls_first in [false, true] {
+                if !check(Story::new(hidden, exit), scrolls_first) {
+                    failed.push((hidden, exit, scrolls_first));
+                }
+            }
+        }
+    }
+    assert_eq!(failed, []);
+}
+
+#[test]
+fn what_we_have_hidden_stays_so_if_we_join_again_on_top_of_a_merge() {
+    in_each_case(|mut story, scrolls_first| {
+        story.merge();
+        chatter(&mut story.model);
+        story.shown_after_our_return(2, scrolls_first) == 0
+    });
+}
+
+#[test]
+fn so_it_does_if_our_join_itself_cites_it_and_at_the_next_return() {
+    in_each_case(|mut story, scrolls_first| {
+        let first = story.shown_after_our_return(2, scrolls_first);
+        leaves(&mut story.server, &mut story.model, ADA);
+        story.merge();
+        first + story.shown_after_our_return(3, scrolls_first) == 0
+    });
+}
+
+#[test]
+fn so_it_does_if_she_has_added_to_it_while_we_were_away() {
+    in_each_case(|mut story, scrolls_first| {
+        story.model.add_after(message(MALLORY, "Yet more"), &story.spam[2..], &[]);
+        story.model.add(message(FOUNDER, "Together"));
+        story.shown_after_our_return(2, scrolls_first) == 0
+    });
+}
+
+#[test]
+fn it_is_shown_if_a_member_had_answered_before_hearing_of_her_removal() {
+    in_each_case(|mut story, scrolls_first| {
+        story.model.add_after(message(FOUNDER, "Enough"), &story.spam[2..], &[]);
+        story.model.add(message(FOUNDER, "Together"));
+        story.shown_after_our_return(2, scrolls_first) == 3
+    });
+}
+
+fn lets_her_back(model: &mut Model) {
+    model.add(member(FOUNDER, MALLORY, "leave"));
+    model.add(member(MALLORY, MALLORY, "join"));
+}
+
+#[test]
+fn so_it_is_if_she_is_back() {
+    in_each_case(|mut story, scrolls_first| {
+        story.merge();
+        lets_her_back(&mut story.model);
+        story.shown_after_our_return(2, scrolls_first) == 3
+    });
+}
+
+/// That brings the spam into the graph once more, under a partial state that omits her.
+#[test]
+fn it_is_shown_only_if_she_is_back_though_she_builds_on_it_just_after_our_return() {
+    for is_back in [false, true] {
+        in_each_case(|mut story, scrolls_first| {
+            story.merge();
+            let Story { mut model, mut server, spam } = story;
+            if is_back {
+                lets_her_back(&mut model);
+            }
+            let heads = model.heads();
+            returns(&mut server, &mut model, &heads);
+            let news = model.add_after(message(MALLORY, "Yet more"), &spam[2..], &[]);
+            server.push(&model, &news);
+            server.fetch_all(&model);
+            if scrolls_first {
+                server.restart();
+                scroll_back(&mut server, &model, 2);
+            }
+            assert_eq!(count_shown(&server, &spam), 0);
+
+            server.resync(&model);
+            scroll_back(&mut server, &model, 2);
+
+            count_shown(&server, &spam) == if is_back { 3 } else { 0 }
+        });
+    }
+}

@@ -1,0 +1,15 @@
+# A rejoin showed what we had hidden
+
+**How it showed.** In the audit's `backdating`, a banned user's backdated events were in the history of a server that had joined again. A member had cited them, and the new join descended from that.
+
+**The cause.** Backfill took every ancestor of a join for true history, even one that we had soft-failed or held back. But honest servers cite what they hide, in order to merge it away.
+
+**The fix.** An event that an earlier participation hid, because its sender had been put out, does not count as an ancestor of a later join (`backfill/hidden_before.rs`). It is
+[held back](../which-old-events-are-history.md#the-rule) when backfill comes to it, or when news brings it into the graph again. It is still shown if a member built on it before hearing of the removal, or if its sender is back.
+
+**The tests.** Those in [tests/cited_backdating.rs](../../crates/wade-rooms/src/tests/cited_backdating.rs).
+
+**The cost.** A true message that crossed its sender's removal, and that we hid, is no longer brought out by a rejoin. A new set of flags, `hidden before`, which older builds ignore.
+If the join itself cites such an event, one page of history is fetched unasked.
+
+**What is left.** An event that we did not have before the join. [Nothing tells it from a true one](../which-old-events-are-history.md#what-no-rule-can-tell).
