@@ -12,7 +12,7 @@ and each path that a membership could take needed a case of its own.
 - If the stay that it cites had ended, that end must have lost in resolution, and its sender be joined. After our return we must have seen it lose, since a resident may merely lack it.
   They may have left and come back beside a removal that has lost, but not beside a leave of their own.
 - If its sender's join had only lost, they must have been let in or invited since. A message that comes after a first invite was always shown.
-- Nobody may have removed its sender since the join that it cites, and the power levels of both times must allow it, unless the earlier ones have lost along with the membership.
+- Nobody may have removed its sender since the join that it cites, and the power levels of both times must allow it, unless we have seen the earlier ones lose.
 
 **The tests.** Those in [tests/hidden_while_out.rs](../../crates/wade-rooms/src/tests/hidden_while_out.rs), and the stories `a_return_shows_a_message_that_evaded_a_mute` and
 `a_return_does_not_show_a_kicked_users_message_whose_join_came_back`.
@@ -24,6 +24,7 @@ as it always has: the state at our return does not say whether the ban has lost 
 
 ## A stay that is made up
 
-A user's server chooses which member event their knock or leave cites. So it can put a line in force that has a join on old parents, and the messages under that join are then shown, as they were before this fix
-(`so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents`). A knock can also omit the kick. To count only a join or an invite that is in force would stop that. But the same line is made by
-an honest user who got in, spoke and left, and their message would be lost, which is worse.
+A user's server chooses which member event their knock or leave cites. So it can put a line in force that has a join on old parents, and the messages under that join are then shown.
+
+That [no longer undoes a kick](a-made-up-stay-undid-a-kick.md). It still works for a user whom nobody removed (`a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay`). To count only a join or an invite that is
+in force would stop that. But the very same events are made by an honest user who got in as the room closed, spoke and left, and their message would be lost, which is worse.

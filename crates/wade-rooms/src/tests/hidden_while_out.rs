@@ -2,12 +2,12 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::Draft;
+use wade_graph::{Draft, RoomVersion};
 use wade_store::Batch;
 
 use super::{
     latecomers::{ADA, MALLORY, follow},
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     returns::{leaves, returns, under_full_state},
     server::Server,
 };
@@ -234,6 +234,20 @@ fn a_message_is_shown_once_a_ban_and_a_mute_have_both_lost() {
 }
 
 #[test]
+fn so_it_is_once_a_closing_and_a_mute_have() {
+    let (mut scene, carol) = (Scene::after(message(FOUNDER, "Welcome")), "@carol:near");
+    let closing = Draft { sender: MALLORY.try_into().unwrap(), ..rule("invite") };
+    scene.hears([closing, scene.model.levels(MALLORY, json!({MALLORY: 50, carol: -1}))]);
+    let join = [scene.model.add_after(member(carol, carol, "join"), &scene.stay, &[])];
+    scene.server.push(&scene.model, &join[0]);
+    let hello = scene.hides(carol, &join);
+
+    scene.hears_that_mallory_was_demoted();
+
+    assert!(scene.shows(&hello));
+}
+
+#[test]
 fn so_it_is_once_a_ban_has_lost_though_its_sender_has_left_and_come_back_beside_it() {
     let mut scene = Scene::after(member(MALLORY, BOB, "ban"));
     let hello = scene.hides_one_backdated_to_his_stay();
@@ -267,7 +281,6 @@ fn one_that_evaded_a_kick_or_a_ban_stays_hidden_if_its_sender_declines_an_invite
 }
 
 #[test]
-#[should_panic(expected = "known issue: a made-up stay counts once a knock cites it")]
 fn so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
     let spam = [scene.hides_one_that_crosses_the_closing(BOB)];
@@ -279,5 +292,70 @@ fn so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents() {
 
     follow(&mut scene.server, &scene.model, start);
 
-    assert!(!scene.shows(&spam[0]), "known issue: a made-up stay counts once a knock cites it");
+    assert!(!scene.shows(&spam[0]));
+}
+
+#[test]
+fn so_it_does_if_he_first_hides_the_kick_behind_knocks_that_do_not_cite_it() {
+    for knocks in [1, 2] {
+        let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+        scene.hears([rule("knock")]);
+        for _ in 0..knocks {
+            let (model, version) = (&mut scene.model, RoomVersion::V11);
+            let knock = model.sign_after(member(BOB, BOB, "knock"), &model.heads(), &[]);
+            let mut cited = knock.auth_events().to_vec();
+            cited.retain(|id| model[id].event.membership().is_none());
+            let knock = model.adopt(reissued(version, &knock, "auth_events", json!(cited)));
+            scene.server.push(model, &knock);
+        }
+        let heads = scene.model.heads();
+        let spam = scene.hides_one_backdated_to_his_stay();
+
+        let leave = scene.model.add_after(member(BOB, BOB, "leave"), &heads, &scene.stay);
+        scene.server.push(&scene.model, &leave);
+
+        assert!(!scene.shows(&spam), "{knocks}");
+    }
+}
+
+#[test]
+fn so_it_does_if_he_declines_an_invite_by_citing_that_stay() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    let spam = scene.hides_one_that_crosses_the_closing(BOB);
+    let join = scene.model[&spam].event.prev_events().to_vec();
+    scene.hears([member(FOUNDER, BOB, "invite")]);
+
+    let leave = scene.model.add_after(member(BOB, BOB, "leave"), &scene.model.heads(), &join);
+    scene.server.push(&scene.model, &leave);
+
+    assert!(!scene.shows(&spam));
+}
+
+#[test]
+fn a_kicked_user_who_truly_came_back_and_left_is_shown_once_the_closing_has_lost() {
+    let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
+    scene.stay = scene.model.heads();
+    scene.hears([Draft { sender: MALLORY.try_into().unwrap(), ..rule("invite") }]);
+    let join = [scene.model.add_after(member(BOB, BOB, "join"), &scene.stay, &[])];
+    scene.server.push(&scene.model, &join[0]);
+    let hello = [scene.hides(BOB, &join)];
+    scene.stay = vec![scene.model.add_after(member(BOB, BOB, "leave"), &hello, &[])];
+
+    scene.hears_that_mallory_was_demoted();
+
+    assert!(scene.shows(&hello[0]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a made-up stay counts once a leave cites it")]
+fn a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay() {
+    let (mut scene, eve) = (Scene::after(message(FOUNDER, "Welcome")), "@eve:outside");
+    let spam = [scene.hides_one_that_crosses_the_closing(eve)];
+    let start = scene.model.order.len();
+    scene.model.add_after(member(eve, eve, "leave"), &spam, &[]);
+    scene.model.add(message(FOUNDER, "Both"));
+
+    follow(&mut scene.server, &scene.model, start);
+
+    assert!(!scene.shows(&spam[0]), "known issue: a made-up stay counts once a leave cites it");
 }

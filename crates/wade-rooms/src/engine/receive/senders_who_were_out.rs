@@ -80,13 +80,13 @@ impl Engine {
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
             let cited = self.line_from(cited.in_slot(sender).cloned())?;
             let then = self.line_from(state.event(&self.buffer, sender)?)?;
-            // An exit that we have not seen to lose may be one that our new resident lacks.
-            let may_be_behind =
-                index < self.log.start() && !has_one_lost && then.has_exit_unknown_to(&now);
-            if !may_be_behind
+            // What we have not seen to lose may be something that our new resident lacks.
+            let may_be_behind = index < self.log.start() && !has_one_lost;
+            if !(may_be_behind && then.has_exit_unknown_to(&now))
                 && evaded_nothing(&cited, &then, &now)
+                && (self.is_open_to(sender)? || !self.had_been_removed(sender, state)?)
                 && (self.would_pass_if_joined(&message, state)?
-                    || has_one_lost && self.have_levels_lost(state)?)
+                    || !may_be_behind && self.have_levels_lost(state)?)
                 && self.would_pass_if_joined(&message, current)?
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
@@ -94,6 +94,33 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether `user` is joined or invited, or could join unasked.
+    fn is_open_to(&self, user: Slot) -> Result<bool> {
+        let state = self.current.state();
+        let membership = state.get(&self.buffer, user)?.and_then(|it| it.membership);
+        Ok(matches!(membership, Some(Membership::Join | Membership::Invite))
+            || self.is_public_in(state)?)
+    }
+
+    /// Whether `user` was out by a removal in `state`. Their own knock or leave cites what they like, so
+    /// we go by what was in force when it came.
+    fn had_been_removed(&mut self, user: Slot, mut state: State) -> Result<bool> {
+        for _ in 0..REACH {
+            let Some(member) = state.event(&self.buffer, user)? else { return Ok(false) };
+            if is_removal(&member) {
+                return Ok(true);
+            }
+            let is_out = matches!(member.membership(), Some(Membership::Knock | Membership::Leave));
+            let earlier = self.row_of(member.index)?.and_then(|row| row.state.full());
+            match earlier.map(|it| it.state()).filter(|&it| is_out && it != state) {
+                Some(earlier) => state = earlier,
+                None => return Ok(false),
+            }
+        }
+        // Nobody honest knocks so often.
+        Ok(true)
     }
 
     /// Whether the power levels of `then` have lost in resolution, rather than been changed since.

@@ -1,0 +1,11 @@
+# A closing and a mute lost, and the message stayed hidden
+
+**How it showed.** A moderator closed the room and silenced a user, just as that user joined and spoke. Both changes then lost in resolution. The user was joined, and their message stayed hidden.
+
+**The cause.** We overlooked power levels that had lost only if one of the sender's member events had lost with them, and this user had had none.
+
+**The fix.** That is needed only for a message from an earlier participation, where our new resident may merely lack those levels.
+
+**The test.** `so_it_is_once_a_closing_and_a_mute_have`.
+
+**The cost.** None.

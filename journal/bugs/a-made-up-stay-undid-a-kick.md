@@ -1,0 +1,14 @@
+# A made-up stay undid a kick
+
+**How it showed.** A kicked user signed a join and a message on old parents, and we hid the message. Then they knocked, or declined an invite, citing that stay. The message appeared in `/messages`.
+
+**The cause.** We went by [what their member events cite](a-return-showed-a-message-that-evaded-a-mute.md#a-stay-that-is-made-up), which they choose. A knock can even leave out the kick.
+
+**The fix.** If a removal kept them out when the message came, they must now be joined or invited, or the room be public. To find the removal behind their own knocks and leaves, we look at
+the state that was in force when each of those came, which its row has.
+
+**The tests.** `so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents`, `so_it_does_if_he_first_hides_the_kick_behind_knocks_that_do_not_cite_it` and `so_it_does_if_he_declines_an_invite_by_citing_that_stay`.
+
+**The cost.** In a room that is not public, a kicked user's true message stays hidden if their new invite had lost when it came, and counts again only after they have left.
+
+**What is left.** A knock that we have no row for, or that came before the kick and wins only later, still hides the kick.
