@@ -176,15 +176,19 @@ impl Remote {
         // To know the state at the join is no sign of counting it, since the join may be set aside. Most
         // join rules let a member join again. Under partial state we may simply have yet to hear why.
         let user = event.sender().to_owned();
-        let is_set_aside = !room.status().state.is_partial()
-            && room.read(move |view| view.is_joined(&user)).await?
-            && (is_barred && room.read(lets_members_join_again).await?
-                || self.says_we_are_out(server, room).await);
+        let if_state_is_known = if room.status().state.is_partial()
+            || !room.read(move |view| view.is_joined(&user)).await?
+        {
+            Testimony::InGraph
+        } else if is_barred && room.read(lets_members_join_again).await? {
+            Testimony::NotInGraph
+        } else {
+            self.ask_if_we_are_in(server, room).await
+        };
         // Only the status is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
         Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
-            Ok(_) if is_set_aside => Testimony::NotInGraph,
-            Ok(_) => Testimony::InGraph,
+            Ok(_) => if_state_is_known,
             Err(failure) => match failure.status().map(u16::from) {
                 Some(403 | 404) => Testimony::NotInGraph,
                 _ => Testimony::Abstains,
@@ -192,11 +196,17 @@ impl Remote {
         })
     }
 
-    /// Only a Wade server can. A plain one refuses us the state instead.
-    async fn says_we_are_out(&self, server: &ServerName, room: &Room) -> bool {
+    /// Only a Wade server can say that we are out. A plain one refuses us the state instead.
+    async fn ask_if_we_are_in(&self, server: &ServerName, room: &Room) -> Testimony {
+        if !self.peer_clients.keys.shares(server, Extension::Heads) {
+            return Testimony::InGraph;
+        }
         let source = self.peer_clients.source(room, server.to_owned());
-        self.peer_clients.keys.shares(server, Extension::Heads)
-            && source.heads(&self.identity.server_name).await.is_ok_and(|it| it.is_caller_out)
+        match source.heads(&self.identity.server_name).await {
+            Ok(answer) if answer.is_caller_out => Testimony::NotInGraph,
+            Ok(_) => Testimony::InGraph,
+            Err(_) => Testimony::Abstains,
+        }
     }
 
     /// Joins our users again through witnesses among the `deniers`, unless the room has removed them

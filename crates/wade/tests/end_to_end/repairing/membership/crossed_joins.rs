@@ -170,6 +170,44 @@ async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them(
     has_membership(&hub.user, room, &home.user, "join").await;
 }
 
+/// Three servers would confirm the join at once, if to know its state were enough.
+#[tokio::test]
+async fn so_they_do_if_the_others_fail_at_first_to_say_whether_we_are_out() {
+    let scene @ Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
+    let (third, fourth) =
+        &tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
+    let (near, far) = ([hub, third, fourth], [other, home]);
+    for member in [third, fourth] {
+        member.user.join(room, hub.name()).await;
+    }
+    restrict(scene).await;
+    let space = hub.user.get(&format!("/rooms/{room}/state/m.room.join_rules")).await.ok();
+    for member in [third, fourth] {
+        member.user.join(space["allow"][0]["room_id"].as_str().unwrap(), hub.name()).await;
+    }
+    promote(&hub.user, room, &other.user.id).await;
+    for member in [other, third, fourth] {
+        converge(&member.user, &hub.user, room).await;
+    }
+    near.iter().for_each(|near| far.iter().for_each(|far| near.cut_off_from(far)));
+    hub.user.act(room, "ban", &other.user).await.ok();
+    for member in [third, fourth] {
+        converge(&member.user, &hub.user, room).await;
+    }
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    near.iter().for_each(|member| member.gate.forbid(&[".heads/"]));
+    near.iter().chain(&far).for_each(|member| member.gate.release());
+    has_membership(&home.user, room, &other.user, "ban").await;
+    let rounds = || hub.gate.requests().iter().filter(|it| it.contains("/make_join/")).count();
+    let enough = rounds() + 4;
+    eventually("the hub is asked again", async || (rounds() >= enough).then_some(())).await;
+    near.iter().for_each(|member| member.gate.forbid(&[]));
+
+    has_membership(&hub.user, room, &home.user, "join").await;
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Entry {
     Invited,
