@@ -4,7 +4,7 @@
 
 **The cause.** [What had waited](a-valid-head-waited-for-the-whole-crowd.md) was taken in up to the very bound.
 
-**The fix.** It leaves room for eight more.
+**The fix.** It leaves room for eight more. At first it did not after a restart or a re-authorization, which look at every pending event again.
 
 **The test.** `what_has_waited_leaves_room_for_a_message_that_crosses_the_merge`.
 

@@ -56,6 +56,11 @@ fn what_has_waited_leaves_room_for_a_message_that_crosses_the_merge() {
     [&merge, &news].into_iter().for_each(|id| server.push(&model, id));
 
     assert!(server.shown(Display::Live).contains(&news));
+
+    server.restart();
+    let more = model.add_after(message(FOUNDER, "After a restart"), &joins[500..501], &[]);
+    server.push(&model, &more);
+    assert!(server.shown(Display::Live).contains(&more));
 }
 
 #[test]

@@ -489,7 +489,11 @@ impl Engine {
         if mode == AuthMode::Full && self.check_at(mode, event, &event.auth, current)?.is_err() {
             return Ok(Some(Bound::Crowd));
         }
-        Ok((self.heads.is_full() && self.would_add_a_head(event)?).then_some(Bound::MaxHeads))
+        let is_full = match self.pending.get(event.id()).is_some_and(|it| it.has_waited) {
+            true => self.heads.room_below(Bound::MaxHeads) == 0,
+            false => self.heads.is_full(),
+        };
+        Ok((is_full && self.would_add_a_head(event)?).then_some(Bound::MaxHeads))
     }
 
     /// Whether all the parents of `event` are in the graph, and none of them is a head.

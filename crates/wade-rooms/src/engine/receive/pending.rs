@@ -71,6 +71,8 @@ pub(crate) struct Waiting {
     pub(crate) before: Option<HistoryIndex>,
     /// The nearest ancestor that was missing when its parents were last followed.
     lacked: Option<OwnedEventId>,
+    /// It has waited for the heads to be fewer, or may have before a restart.
+    pub(super) has_waited: bool,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -122,7 +124,9 @@ impl Pending {
             pending.add(event, &origin, NeededAs::Parent, Arrival::Pushed);
         }
         pending.unsaved.clear();
-        pending.events.values_mut().for_each(|waiting| waiting.is_saved = true);
+        for waiting in pending.events.values_mut() {
+            (waiting.is_saved, waiting.has_waited) = (true, true);
+        }
         pending
     }
 
@@ -252,6 +256,7 @@ impl Pending {
                 charge,
                 before: None,
                 lacked: None,
+                has_waited: false,
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
@@ -587,6 +592,7 @@ impl Pending {
 
     pub(crate) fn defer(&mut self, id: &EventId, bound: Bound) {
         self.deferred[bound as usize].insert(id.to_owned());
+        self.events.get_mut(id).into_iter().for_each(|waiting| waiting.has_waited = true);
     }
 
     pub(crate) fn has_deferred(&self, bound: Bound) -> bool {
