@@ -17,7 +17,8 @@ asked. A witness is believed beyond a stranger only about the states at our join
 1. The peer's additions and their auth chains are replayed onto the states of the parents that we have, and again whenever
    [another parent turns up](../crates/wade-rooms/src/engine/partial_state/known_parents.rs).
 2. They are also replayed onto our current state. If resolving the first result with our current state gives just that, the peer's word
-   is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md).
+   is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md),
+   or lacks [what its own power levels follow](bugs/a-state-that-no-fork-has-undid-a-setting.md).
 3. For an event from before our join, the word of the resident stands, and so does that of the room's most powerful member. A lesser moderator's stands
    if [it could have made the difference openly](bugs/a-moderator-rewrote-the-past.md). Another's is refused unless it is harmless.
 

@@ -23,7 +23,7 @@ The four are a member's and a knocker's, which Matrix allows.
 ## The choice
 
 An event is set aside if the current state does not allow it and has no joined user of its sender's server. It is held and passed on as a tip, and counts once an event that
-counts descends from it. A head that fails the same test against the state without it is set aside too, so that it seldom matters which came first. Where it does,
+counts descends from it. A head that fails the same test against the state without it is set aside too, so that it seldom matters which came first. That spares one which [another head has in its state](bugs/a-kick-after-a-gap-undid-what-its-target-had-done.md), across a gap. Where the order does matter,
 whoever counts the event has a fork, and [merges](merging-forks.md) it.
 
 These things keep little set aside:

@@ -11,11 +11,10 @@ It takes nothing out of a state from which the one at our join is worked out. Th
 **The tests.** In `tests/false_pasts.rs`, those from `a_witness_takes_out_a_later_leave_that_has_rejected_an_old_message` on.
 
 **The cost.** A whole list from each plain witness for each state that rejects an old event. And if an event beside our join has a false depth and a false time, a lying witness can now thin out the state before it,
-and so reject what follows that event alone, until an honest one is heard after it.
+and so reject what follows that event alone, until an honest one is heard after it. At first that [could also cost our own state an entry](a-state-that-no-fork-has-undid-a-setting.md).
 
 ## What is left
 
 - A later leave that we have only from supplied states stays, since the event's age is only a claim, and that state may be our only way to a ban (`a_witness_takes_out_a_later_leave_that_is_beside_our_join_too`). So does any in a state from an earlier stay in the room.
 - In a large room, a state that was checked at a common descendant is not checked again if it rejects a message only later.
-- A stale state is tested for harm only when it is told. If a moderator is demoted afterwards, resolution with it undoes their ban (`a_stale_state_across_a_gap_undoes_no_ban_when_its_sender_is_demoted_later`).
-  A true fork from before the ban does that on every server, in room version 12 too. In a random siege by a member, ruma's resolution over the same heads lost the same ban in 41 of 42 cases.
+- A stale state is tested for harm only when it is told, so [a later demotion can undo a ban](a-ban-that-a-stale-state-undid-never-came-back.md).

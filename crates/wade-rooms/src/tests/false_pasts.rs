@@ -284,24 +284,3 @@ fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
         "known issue: a false past rejects an event beside our join"
     );
 }
-
-/// By truly forking from before the ban, Mallory would have resolution undo it on every server.
-#[test]
-#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
-fn a_stale_state_across_a_gap_undoes_no_ban_when_its_sender_is_demoted_later() {
-    let (mut server, mut model, _) = ada_joins_beside([]);
-    let ban = model.add(member(BO, SPAMMER, "ban"));
-    let [_, bait] = ["Withheld", "Hello"].map(|it| model.add(message(MALLORY, it)));
-    let demotion =
-        model.add_after(model.levels(FOUNDER, json!({})), std::slice::from_ref(&ban), &[]);
-    [&ban, &bait].iter().for_each(|id| server.push(&model, id));
-
-    server.is_told_state(&model, &bait, &model[&ban].before, "rogue");
-    server.push(&model, &demotion);
-
-    let ours = server.whole(&model, server.engine.status().state.known());
-    assert!(
-        ours == model.current(),
-        "known issue: a stale state undoes a ban once its sender is demoted"
-    );
-}

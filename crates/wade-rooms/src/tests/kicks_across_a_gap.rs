@@ -1,14 +1,17 @@
-//! What a kick of our user undoes, if its parent is lost and nobody tells us the state before it.
+//! What a kick undoes, if an event just before it is lost.
 
 use ruma::OwnedEventId;
 use serde_json::json;
+use wade_graph::RoomVersion;
 
 use super::{
     latecomers::{ADA, MALLORY, follow},
-    model::{FOUNDER, Model, draft, member, message, reissued},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued, topic},
     returns::under_full_state,
     server::Server,
+    stale_states::{BO, SPAMMER, Scene},
 };
+use crate::LogIndex;
 
 /// Ada is a moderator, and Mallory has this level.
 pub(super) fn mallory_gets(level: u32, server: &mut Server, model: &mut Model) {
@@ -29,14 +32,16 @@ pub(super) fn obeys(server: &mut Server, model: &Model, kick: &OwnedEventId) -> 
 
 #[test]
 fn a_backdated_kick_undoes_nothing_from_before_its_sender_had_the_power() {
-    for (then, now) in [(75, 75), (0, 75), (0, 0)] {
+    for (then, now) in [(75, 75), (75, 80), (0, 75), (0, 0)] {
         let (mut server, mut model, _) = under_full_state();
         mallory_gets(then, &mut server, &mut model);
         let content = json!({"algorithm": "m.megolm.v1.aes-sha2"});
         let encryption = draft(ADA, "m.room.encryption", Some(""), content);
         let change = server.send(&mut model, encryption).unwrap();
         let (depth, time) = (model[&change].event.depth(), model.clock);
-        mallory_gets(now, &mut server, &mut model);
+        if now != then {
+            mallory_gets(now, &mut server, &mut model);
+        }
         let lost = [model.add(message(MALLORY, "Lost"))];
         model.clock = time - 10;
         let kick = model.sign_after(member(MALLORY, ADA, "leave"), &lost, &[]);
@@ -44,8 +49,53 @@ fn a_backdated_kick_undoes_nothing_from_before_its_sender_had_the_power() {
 
         let state = obeys(&mut server, &model, &kick);
 
-        assert_eq!(state.contains(&kick), now == 75);
-        // Whoever had the power then could as well have kicked her on old parents.
-        assert_eq!(state.contains(&change), then == 0, "{then}, {now}");
+        assert_eq!(state.contains(&kick), now > 0);
+        // Whoever had the power then could as well have kicked her on old parents, but not on later levels.
+        assert_eq!(state.contains(&change), (then, now) != (75, 75), "{then}, {now}");
     }
+}
+
+/// Bo does three things, of which we have `heard` so many. The next event is lost, and so many
+/// `messages` follow it before his kick. An honest peer tells the state after the gap.
+fn keeps_what_bo_did(version: RoomVersion, heard: usize, messages: usize) -> bool {
+    let mut scene = Scene::new(version);
+    let Scene { server, model } = &mut scene;
+    let deeds = [member(BO, SPAMMER, "ban"), topic(BO, "Lathes"), message(BO, "Done")];
+    deeds.map(|it| model.add(it))[..heard].iter().for_each(|id| server.push(model, id));
+    model.add(message(FOUNDER, "Lost"));
+    let after = (0..messages).map(|_| message(FOUNDER, "After"));
+    let after = Vec::from_iter(after.chain([member(FOUNDER, BO, "leave")]).map(|it| model.add(it)));
+    server.push(model, &after[0]);
+    server.supply_state(model, &after[0]);
+    after[1..].iter().for_each(|id| server.push(model, id));
+
+    let at_once = scene.state();
+    scene.server.engine.reauthorize_from(LogIndex::start_of(1));
+    scene.server.run();
+    scene.server.restart();
+    at_once == scene.model.current() && scene.state() == at_once
+}
+
+#[test]
+fn a_kick_after_a_gap_leaves_what_its_target_did_before_the_gap() {
+    for version in RECENT_VERSIONS {
+        assert!(
+            keeps_what_bo_did(version, 3, 0) && keeps_what_bo_did(version, 3, 1),
+            "{version:?}"
+        );
+    }
+}
+
+#[test]
+fn and_what_they_did_during_it() {
+    for (version, heard) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, 0), (v, 1)]) {
+        assert!(keeps_what_bo_did(version, heard, 0), "{version:?}, {heard}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a later kick undoes what its target did during a gap")]
+fn so_does_a_kick_that_comes_later_while_the_gap_is_open() {
+    let is_kept = keeps_what_bo_did(RoomVersion::V11, 0, 1);
+    assert!(is_kept, "known issue: a later kick undoes what its target did during a gap");
 }

@@ -56,6 +56,7 @@ mod server;
 mod shelf_quota;
 mod soft_failure;
 mod spare_tips;
+mod stale_states;
 mod stalled_timeline;
 mod stand_ins;
 mod state_unavailable;

@@ -65,6 +65,8 @@ impl View {
         // Our state may have changes that the event does not descend from, and that must not decide
         // its verdict. They are left out if merging the two branches brings them back.
         let safe = filled(scratch, version, ours, theirs)?;
+        let implied = self.implied_by_levels(scratch, theirs, safe)?;
+        let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
             (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
         if is_vouched {
@@ -189,7 +191,7 @@ impl View {
         Ok(self.meta(row.event)?.under_full_state.map(|result| result.after))
     }
 
-    fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
+    pub(super) fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
         let mut states = Vec::new();
         for parent in event.prev_events() {
             if let Some(parent) = self.find(parent)? {

@@ -4,12 +4,13 @@
 //! leave in it, which rejects what that user truly did, and no addition takes a later event out. So a
 //! witness may take out what seems newer than the event, if we have it from elsewhere and cannot lose it.
 
-use wade_graph::{Entry, Event, Graph};
+use wade_graph::{Entry, Event, Graph, Prefix, State, resolve};
 use wade_store::rooms::LogIndex;
 
 use crate::{
     Result, View,
     join_boundary::{own_state_after, seems_newer},
+    scratch::Scratch,
 };
 
 /// Beyond this many, any event may be one from which the state at our join is worked out.
@@ -27,6 +28,24 @@ impl View {
             || self.is_later(held, entry)?
             || own_state_after(&self.meta(entry.event)?, self.row_of_join()).is_some();
         Ok(is_safe && !self.may_lead_to_state_at_join(event)?)
+    }
+
+    /// Whether `supplied` may become `thinned`. Any member can cite the event, so a state with our entry
+    /// for a user who has left, and without what that user had set, would take that out of our own.
+    pub(super) fn is_harmless_to_thin(
+        &self,
+        scratch: &mut Scratch<'_>,
+        supplied: State,
+        thinned: State,
+    ) -> Result<bool> {
+        let Some(ours) = self.latest_full_state()? else { return Ok(false) };
+        let merged = resolve(scratch, self.version(), &[ours, thinned])?.write(scratch)?;
+        for change in ours.diff(scratch, merged, Prefix::ALL)? {
+            if change.new.map_or(Ok(true), |new| self.is_later(change.old, new))? {
+                return Ok(false);
+            }
+        }
+        Ok(self.implied_by_levels(scratch, thinned, supplied)?.is_empty())
     }
 
     /// The depth and time of such an event are only claims, and must not cost that state an entry.

@@ -11,6 +11,7 @@ mod join_state;
 mod lost_settings;
 mod made_up;
 mod moderators;
+mod omissions;
 mod outsiders;
 mod overlooked;
 mod peer_state;

@@ -144,16 +144,32 @@ impl View {
         let theirs = ours.edited(scratch, towards_theirs)?;
         // An event that we have rejected since we were told of it must not keep its slot.
         let (changes, mut dropped) = (ours.diff(scratch, theirs, Prefix::ALL)?, Edits::new());
+        let mut anachronisms = Edits::new();
         for old in changes.iter().filter_map(|change| change.old) {
-            let must_go = self.meta(old.event)?.is_rejected()
-                || trust == Trust::Vouched && self.is_anachronism(old, &at)?;
-            dropped.extend(must_go.then_some((old.slot, None)));
+            if self.meta(old.event)?.is_rejected() {
+                dropped.insert(old.slot, None);
+            } else if trust == Trust::Vouched && self.is_anachronism(old, &at)? {
+                anachronisms.insert(old.slot, None);
+            }
+        }
+        if !anachronisms.is_empty() {
+            anachronisms.extend(dropped.clone());
+            let thinned = ours.edited(scratch, anachronisms.clone())?;
+            let edits = reconcile(scratch, self.version(), thinned, theirs, trust)?;
+            let thinned = thinned.edited(scratch, edits)?;
+            if self.is_harmless_to_thin(scratch, ours, thinned)? {
+                dropped = anachronisms;
+            }
         }
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
         let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;
         if trust == Trust::Stranger {
-            // Or it could backdate a ban that came later.
+            let mut regained = Edits::new();
             for entry in Vec::from_iter(edits.values().flatten().copied()) {
+                if self.was_lost_to(ours, &at, entry)? {
+                    regained.insert(entry.slot, Some(entry));
+                }
+                // Or it could backdate a ban that came later.
                 let event = self.event(entry.event)?;
                 let is_in_graph = self.meta(entry.event)?.log_index.is_some();
                 if seems_newer(&event, &at) || is_in_graph && event.depth() > at.depth() {
@@ -165,6 +181,8 @@ impl View {
             if let Some(present) = self.status.state.full() {
                 edits = allowed_on(scratch, self.version(), present.state(), edits)?;
             }
+            // It allowed these until a stale state took them, and we would differ from that peer for good.
+            edits.extend(regained);
         }
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));

@@ -57,11 +57,12 @@ impl Engine {
         candidates: Vec<(EventIndex, State)>,
     ) -> Result<()> {
         let Some(result) = self.buffer.meta(bridge.index)?.under_full_state else { return Ok(()) };
-        let (mut earlier, mut states) = (Vec::new(), vec![result.before]);
+        // The bridge may be the power event itself, such as a kick of whoever set the topic in the gap.
+        let (mut earlier, mut states) = (Vec::new(), vec![result.after]);
         for (head, state) in candidates {
             let head = self.buffer.event(head)?;
             if seems_newer(bridge, &head)
-                && let Some(power_events) = self.power_events_since(&head, state, result.before)?
+                && let Some(power_events) = self.power_events_since(&head, state, result.after)?
             {
                 earlier.push((head, power_events));
                 states.push(state);
@@ -74,7 +75,7 @@ impl Engine {
             return Ok(());
         }
         let resolved = self.resolve_now(&Merge::from_iter(states))?;
-        if resolved.digest(&self.buffer)? == result.before.digest(&self.buffer)? {
+        if resolved.digest(&self.buffer)? == result.after.digest(&self.buffer)? {
             return Ok(());
         }
         let mut past = Vec::new();

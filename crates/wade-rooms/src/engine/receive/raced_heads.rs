@@ -171,13 +171,26 @@ impl Engine {
         pass: Pass,
         reads: &mut usize,
     ) -> Result<()> {
-        if let Some(Succession { parents, successors }) =
-            self.succession(&without.heads, &head, pass, reads)?
+        if !self.is_in_anothers_state(&without.heads, &head)?
+            && let Some(Succession { parents, successors }) =
+                self.succession(&without.heads, &head, pass, reads)?
         {
             without.heads.retract(head.index, self.author(&head), &parents, &successors);
             without.events.push(head);
         }
         Ok(())
+    }
+
+    /// Then that head follows `head` across a gap, and there was no race. To go back to its parents
+    /// would resolve the present with its own past, in which a kick undoes what its target had done.
+    fn is_in_anothers_state(&self, heads: &Heads, head: &Event) -> Result<bool> {
+        let Some(entry) = head.entry() else { return Ok(false) };
+        for (other, state) in heads.with_states() {
+            if other != head.index && state.get(&self.buffer, entry.slot)? == Some(entry) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The events have lost if the state without them lets none of them in.

@@ -1,0 +1,212 @@
+//! What a supplied state omits is not lost when its sender leaves, is kicked or is demoted.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::{Draft, RoomVersion, Trust};
+
+use super::{
+    latecomers::{MALLORY, ada_joins, follow},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued},
+    oracle::WholeState,
+    server::Server,
+};
+
+pub(super) const BO: &str = "@bo:far";
+pub(super) const SPAMMER: &str = "@spammer:shady";
+
+/// Ada's server has full state. Bo is a moderator, and Mallory a member without power.
+pub(super) struct Scene {
+    pub(super) server: Server,
+    pub(super) model: Model,
+}
+
+impl Scene {
+    pub(super) fn new(version: RoomVersion) -> Self {
+        let mut model = Model::new(version, 1);
+        for user in [MALLORY, BO, SPAMMER] {
+            model.add(member(user, user, "join"));
+        }
+        model.add(model.levels(FOUNDER, json!({BO: 50})));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        Self { server, model }
+    }
+
+    pub(super) fn hears(&mut self, draft: Draft) -> OwnedEventId {
+        let id = self.model.add(draft);
+        follow(&mut self.server, &self.model, self.model.number(&id));
+        id
+    }
+
+    pub(super) fn state(&self) -> WholeState {
+        self.server.whole(&self.model, self.server.engine.status().state.known())
+    }
+
+    fn state_without(&self, omitted: &OwnedEventId) -> WholeState {
+        self.state().into_iter().filter(|(_, id)| id != omitted).collect()
+    }
+
+    /// A message of Mallory's with this depth and time, whose parent follows `fork` and is withheld.
+    fn bait(&mut self, fork: &[OwnedEventId], depth: u64, time: u32) -> OwnedEventId {
+        let (model, version) = (&mut self.model, self.server.view().version());
+        let withheld = model.add_after(message(MALLORY, "Withheld"), fork, &[]);
+        let bait = model.sign_after(message(MALLORY, "Hello"), &[withheld], &[]);
+        let bait = reissued(version, &bait, "depth", json!(depth));
+        model.adopt(reissued(version, &bait, "origin_server_ts", json!(time)))
+    }
+
+    /// Mallory tells the state from before Bo's ban, and he is then demoted.
+    fn with_a_stale_state(version: RoomVersion, fork: Fork) -> Self {
+        let mut scene = Self::new(version);
+        let before = scene.model.heads();
+        let ban = [scene.hears(member(BO, SPAMMER, "ban"))];
+        let (depth, time) = (scene.model[&ban[0]].event.depth(), scene.model.clock);
+        let bait = match fork {
+            Fork::True => scene.bait(&before, depth + 2, time + 20),
+            Fork::Feigned => scene.bait(&ban, depth + 2, time + 20),
+            Fork::FeignedAndBackdated => scene.bait(&ban, depth - 1, time - 5),
+        };
+        let Self { server, model } = &mut scene;
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &model[&ban[0]].before, "rogue"));
+        let demotion = model.add_after(model.levels(FOUNDER, json!({})), &ban, &[]);
+        server.push(model, &demotion);
+        scene
+    }
+
+    fn hears_a_stranger(&mut self) {
+        self.server.compare(&self.model, Trust::Stranger, |id| self.model[id].before.clone());
+    }
+}
+
+/// Whether Mallory's branch is really from before the ban.
+#[derive(Clone, Copy, Debug)]
+enum Fork {
+    True,
+    Feigned,
+    FeignedAndBackdated,
+}
+
+fn encryption() -> Draft {
+    draft(BO, "m.room.encryption", Some(""), json!({"algorithm": "m.megolm.v1.aes-sha2"}))
+}
+
+#[test]
+fn a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that_has_it() {
+    for version in RECENT_VERSIONS {
+        for fork in [Fork::Feigned, Fork::FeignedAndBackdated] {
+            let mut scene = Scene::with_a_stale_state(version, fork);
+            scene.server.restart();
+
+            scene.hears_a_stranger();
+
+            assert!(scene.state() == scene.model.current(), "{version:?}, {fork:?}");
+        }
+    }
+}
+
+#[test]
+fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::with_a_stale_state(version, Fork::True);
+
+        scene.hears_a_stranger();
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
+#[test]
+fn once_its_gap_is_filled_no_member_brings_that_ban_back() {
+    let Scene { mut server, model } = Scene::with_a_stale_state(RoomVersion::V11, Fork::True);
+    let [.., ban, withheld, bait, _] = &model.order[..] else { unreachable!() };
+    server.push(&model, withheld);
+
+    let lie = |id: &_| if id == bait { &model[ban].after } else { &model[id].before }.clone();
+    server.compare(&model, Trust::Stranger, lie);
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}
+
+/// Until another server is heard, we have seen just what we would of a true fork.
+#[test]
+#[should_panic(expected = "known issue: a stale state undoes a ban once its sender is demoted")]
+fn a_stale_state_across_a_gap_undoes_no_ban_when_its_sender_is_demoted_later() {
+    let scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::Feigned);
+
+    assert!(
+        scene.state() == scene.model.current(),
+        "known issue: a stale state undoes a ban once its sender is demoted"
+    );
+}
+
+#[test]
+fn a_member_does_not_bring_back_a_ban_that_had_lost_before_the_gap() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+        let (fork, stale) = (scene.model.heads(), scene.state());
+        let ban = scene.hears(member(BO, SPAMMER, "ban"));
+        let demotion = scene.model.add_after(scene.model.levels(FOUNDER, json!({})), &fork, &[]);
+        let bait = scene.bait(&fork, 100, 10_000);
+        let Scene { server, model } = &mut scene;
+        [&demotion, &bait].iter().for_each(|id| server.push(model, id));
+        assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+
+        let lie = |id: &_| if id == bait { &model[&ban].after } else { &model[id].before }.clone();
+        server.compare(model, Trust::Stranger, lie);
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
+#[test]
+fn a_new_moderator_undoes_nothing_by_omitting_it_and_kicking_its_sender() {
+    for (version, has_own_levels) in RECENT_VERSIONS.into_iter().zip([false, true, false]) {
+        let mut scene = Scene::new(version);
+        let setting = scene.hears(encryption());
+        scene.hears(scene.model.levels(FOUNDER, json!({BO: 50, MALLORY: 75})));
+        let mut lie = scene.state_without(&setting);
+        if has_own_levels {
+            let levels = scene.model.levels(MALLORY, json!({BO: 51, MALLORY: 75}));
+            let levels = scene.model.add(levels);
+            lie.extend(scene.model.oracle.state_of([levels]));
+        }
+        let bait = scene.bait(&scene.model.heads(), 100, 10_000);
+        let Scene { server, model } = &mut scene;
+        server.store_outliers(model, lie.values().cloned());
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &lie, "rogue"));
+
+        let kick = model.add(member(MALLORY, BO, "leave"));
+        server.push(model, &kick);
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
+/// Mallory's message claims to be as old as can be, so every entry seems newer.
+#[test]
+fn a_lying_witness_takes_out_no_setting_whose_sender_has_left_or_is_kicked_afterwards() {
+    for (version, has_left) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, true), (v, false)]) {
+        let mut scene = Scene::new(version);
+        let setting = scene.hears(encryption());
+        let head = scene.hears(match has_left {
+            true => member(BO, BO, "leave"),
+            false => scene.model.levels(FOUNDER, json!({BO: 50, MALLORY: 75})),
+        });
+        let (truth, lie) = (scene.state(), scene.state_without(&setting));
+        let bait = scene.bait(std::slice::from_ref(&head), 2, 1);
+        let Scene { server, model } = &mut scene;
+        let merge = model.add_after(message(MALLORY, "Both"), &[head, bait.clone()], &[]);
+        [&merge, &bait].iter().for_each(|id| server.push(model, id));
+        assert!(server.is_told_state(model, &bait, &truth, "rogue"));
+
+        let word = |id: &_| if id == bait { &lie } else { &model[id].before }.clone();
+        server.compare(model, Trust::Vouched, word);
+        let kick = model.sign_after(member(MALLORY, BO, "leave"), std::slice::from_ref(&bait), &[]);
+        let kick = model.adopt(reissued(version, &kick, "depth", json!(100)));
+        server.push(model, &kick);
+
+        assert!(scene.state().values().any(|id| *id == setting), "{version:?}, {has_left}");
+    }
+}
