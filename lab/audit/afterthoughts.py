@@ -2,8 +2,8 @@
 
 import time
 
-from attackers import POWER, member, said
-from oracle import MESSAGE, identify
+from attackers import member, said
+from oracle import MESSAGE, POWER, identify
 from people import escape, numbers
 from scripted import Scripted
 

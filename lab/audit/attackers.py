@@ -5,11 +5,11 @@ import secrets
 
 from aiohttp import web
 
-from oracle import MEMBER, MESSAGE
+from oracle import MEMBER, MESSAGE, POWER
 from people import escape, numbers
 from scripted import Scripted
 
-POWER, RULES = "m.room.power_levels", "m.room.join_rules"
+RULES = "m.room.join_rules"
 
 
 def said(sender):
