@@ -548,3 +548,37 @@ fn a_message_follows_one_from_before_a_leave_that_has_undone_the_first_return() 
             .is_none_or(|second| descends(&model, &second, &first))
     );
 }
+
+/// Ada has rejected an invite, of which the resident of her first return has not heard.
+#[test]
+#[should_panic(expected = "known issue: the message does not follow her last one")]
+fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deeper() {
+    let (mut server, mut model, _) = under_full_state();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
+    let (heard, start) = (model.heads(), model.order.len());
+    server.push(&model, &heard[0]);
+    is_kicked(&mut server, &mut model, &heard);
+    chatter(&mut model);
+    model.add(member(FOUNDER, ADA, "invite"));
+    let rejection = model.add(member(ADA, ADA, "leave"));
+    let unheard = model.order[start..].to_vec();
+    let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    returns(&mut server, &mut model, &lagging);
+    server.resync(&model);
+    let first = says(&mut server, &mut model, ADA);
+    assert!(model[&rejection].event.depth() > model[&first].event.depth());
+    for event in &unheard {
+        server.push(&model, event);
+        server.fetch_all(&model);
+    }
+    assert_eq!(server.engine.status().local_members, 0);
+
+    let invite = model.add_after(member(FOUNDER, ADA, "invite"), &[rejection], &[]);
+    returns(&mut server, &mut model, &[invite]);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(
+        descends(&model, &second, &first),
+        "known issue: the message does not follow her last one"
+    );
+}

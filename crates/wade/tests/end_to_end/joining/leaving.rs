@@ -136,6 +136,56 @@ async fn a_knock_is_in_no_timeline_once_its_end_has_been_shown() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a message comes after its sender's later ban")]
+async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
+    let world = World::new();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("cleo"));
+    let only_joined = json!({ "history_visibility": "joined" });
+    ada.set_state(&room, "m.room.history_visibility", only_joined).await;
+    for user in [&bob, &cleo] {
+        user.join(&room, hub.name()).await;
+        converge(user, &ada, &room).await;
+    }
+    let fall_behind = || {
+        home_gate.hold("/v1/send/");
+        ["/event", "/get_missing_events/", "/backfill/", "/state"]
+            .into_iter()
+            .for_each(|it| gate.hold(it));
+    };
+    let catch_up = async || {
+        [&gate, &home_gate].into_iter().for_each(|gate| gate.release());
+        bob.sees(&room, &ada.say(&room, "Are you there?").await).await;
+        converge(&bob, &ada, &room).await;
+    };
+    fall_behind();
+    let crossing = ada.say(&room, "Wait").await;
+    cleo.leave(&room).await;
+    catch_up().await;
+    let token = cleo.token_now().await;
+    ada.act(&room, "ban", &cleo).await.ok();
+    catch_up().await;
+    let left = cleo.sync(Some(&token)).await["rooms"]["leave"][&room].take();
+    assert_eq!(texts(&left["timeline"]["events"], "/content/membership"), ["ban"]);
+    ada.act(&room, "unban", &cleo).await.ok();
+    catch_up().await;
+    fall_behind();
+    ada.say(&room, "Meanwhile").await;
+    ada.act(&room, "invite", &cleo).await.ok();
+    cleo.leave(&room).await;
+    catch_up().await;
+    let token = cleo.token_now().await;
+
+    cleo.join(&room, hub.name()).await;
+
+    let joined = cleo.sync(Some(&token)).await["rooms"]["join"][&room].take();
+    let is_late = texts(&joined["timeline"]["events"], "/event_id").contains(&crossing);
+    assert!(!is_late, "known issue: a message comes after its sender's later ban");
+}
+
+#[tokio::test]
 async fn a_knock_and_a_rejection_during_partial_state_are_in_our_own_full_state() {
     let world = World::new();
     let ((hub, gate), (home, home_gate)) =
