@@ -11,5 +11,5 @@ And a client whose connection had once been forgotten was told of the withdrawal
 
 **The cost.** Such a room comes once from outside the window. Each answer looks up the withdrawals of each room behind the window that has changed.
 
-**What is left.** A room that is in no list, or is held back for want of full state, still waits, and a restart then loses the notice. A client that gives up its `pos` is told of none.
+**What is left.** A room that is in no list, or is held back for want of full state, still waits, and a restart then loses the notice. So does one that its user had left and was invited to again. A client that gives up its `pos` is told of none.
 Such a room comes `initial`, which tells a client to replace what it has.

@@ -114,7 +114,10 @@ impl Engine {
             self.current.background.is_stale = true;
             return Ok(());
         }
-        if !self.current.is_interim() {
+        // A turn takes all that was pushed, whatever the time, and our users' sends wait for its end.
+        // So a crowd of heads is resolved once then, and not after each event that adds to it.
+        let may_wait = is_in_a_turn && self.heads.vacancies() == 0;
+        if !self.current.is_interim() && !may_wait {
             self.set_aside_raced_heads()?;
             if let Some(state) = self.resolve_if_cheap(&self.heads.merge())? {
                 self.current.set(state);

@@ -60,7 +60,7 @@ impl Engine {
         }
     }
 
-    fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
+    pub(super) fn has_server_of(&self, state: State, event: &Event) -> Result<bool> {
         let Some(author) = event.author() else { return Ok(false) };
         Ok(state.tally(&self.buffer, Prefix::server(author))?.joined > 0)
     }

@@ -128,9 +128,19 @@ impl Engine {
     ) -> Result<Vec<(Arc<Event>, Vec<State>)>> {
         let (mode, mut doubtful) = (self.mode_of(pass), Vec::new());
         let states = BTreeSet::from_iter(heads.states());
+        // A state that has a head's server lets it in. That is looked up once for all of its heads.
+        let mut states_without = BTreeMap::<_, Vec<State>>::new();
         for (head, own) in heads.indexes().zip(heads.states()).filter(|_| states.len() > 1) {
             let (head, mut doubters) = (self.buffer.event(head)?, Vec::new());
-            for &state in states.iter().filter(|&&state| state != own) {
+            let server = head.author().map(ToOwned::to_owned);
+            if !states_without.contains_key(&server) {
+                let mut without = Vec::new();
+                for &state in &states {
+                    without.extend((!self.has_server_of(state, &head)?).then_some(state));
+                }
+                states_without.insert(server.clone(), without);
+            }
+            for &state in states_without[&server].iter().filter(|&&state| state != own) {
                 doubters.extend((!self.lets_in(mode, state, &head)?).then_some(state));
             }
             doubtful.extend((!doubters.is_empty()).then_some((head, doubters)));
