@@ -94,6 +94,20 @@ async fn a_purged_room_is_closed_at_once_erased_after_a_restart_and_can_be_joine
     bob.sees(&room, &ada.say(&room, "Still here").await).await;
 }
 
+#[tokio::test]
+async fn a_member_cannot_ask_for_a_purged_rooms_message_by_its_id() {
+    let home = World::new().wade().await;
+    let ada = home.user("ada").await;
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    let message = ada.say(&room, "To be purged").await;
+    ada.event(&room, &message).await.ok();
+
+    wade(&home, &format!("rooms purge {room}")).await;
+
+    ada.event(&room, &message).await.refused(404, "M_NOT_FOUND");
+    ada.get(&format!("/rooms/{room}/context/{message}")).await.refused(403, "M_FORBIDDEN");
+}
+
 /// On PostgreSQL, since a dump shows exactly the rows that there are.
 #[tokio::test]
 async fn nothing_that_was_said_in_a_purged_room_stays_in_the_database() {
