@@ -300,11 +300,11 @@ async fn a_room_pays_for_its_transaction_ids() {
     let mut server = Server::new(&World::new());
     server.set("retention.messages_at_least", "1s").start().await;
     let (ada, mallory) = (server.user("ada").await, server.user("mallory").await);
-    let (flooded, id) = (mallory.create_public_room().await, escape(&long_text()[..2100]));
+    let (flooded, id) = (mallory.create_public_room().await, escape(&long_text()[..4000]));
     let send = async |number| {
         mallory.put(&format!("/rooms/{flooded}/send/x/{number}{id}"), json!({})).await.ok()
     };
-    let flood = stream::iter(0..3500).map(send).buffer_unordered(32).count();
+    let flood = stream::iter(0..4500).map(send).buffer_unordered(32).count();
     let ((room, oldest), _) = tokio::join!(room_of(&ada, 4), flood);
 
     meets_a_budget(&mut server).await;
