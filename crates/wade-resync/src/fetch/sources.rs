@@ -98,6 +98,24 @@ impl Sources {
         Some(self.members[found].clone())
     }
 
+    /// [`Self::find`] for a search that keeps its own `place` in the turns. Those that share one can
+    /// fall into step, so that each always misses the same servers.
+    pub(super) fn find_from(
+        &mut self,
+        place: &mut Option<usize>,
+        will_do: impl Fn(&OwnedServerName) -> bool,
+    ) -> Option<OwnedServerName> {
+        let shared = self.cursor;
+        self.cursor = place.unwrap_or(shared);
+        let is_apart = self.cursor != shared;
+        let found = self.find(will_do);
+        *place = Some(self.cursor);
+        if is_apart {
+            self.cursor = shared;
+        }
+        found
+    }
+
     pub(super) fn answered(&mut self, server: &ServerName) {
         if self.favourites.len() < MAX_FAVOURITES && self.favourites.iter().all(|s| s != server) {
             self.favourites.push(server.to_owned());

@@ -293,30 +293,36 @@ impl StateSearches {
         event: OwnedEventId,
         sources: &mut Sources,
     ) -> Option<Request> {
-        if self.must_wait(now, lane, self.searches.get(&event)?, sources)
+        let search = self.searches.get(&event)?;
+        // Of those that wait together the least tried goes first, and not always the same.
+        let look_again = now + LOOK_AGAIN + Duration::from_nanos(search.failures() as u64);
+        if self.must_wait(now, lane, search, sources)
             || self.is_premature(&event) && Some(now) < self.others_wait_until[lane as usize]
         {
-            self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
+            self.agendas[lane as usize].set(&event, look_again);
             return None;
         }
         let (search, call) = (self.searches.get_mut(&event)?, &mut self.roll_calls[lane as usize]);
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
         let is_in_lane = |server: &ServerName| (self.speaks_wade)(server) == (lane == Lane::Wade);
+        let mut pass = std::mem::take(search.pass(lane));
         let may_be_asked = |server: &OwnedServerName| {
             Some(server) == resident || search.may_ask(server, lane, sources)
         };
-        let server =
-            match call.choose(may_be_asked, |it| search.goes_out_of_turn(lane, it), sources) {
-                Choice::Present(server) => {
-                    search.has_had_its_turn(lane, &server);
-                    Some(server)
-                }
-                Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
-                Choice::NobodyYet => {
-                    self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
-                    return None;
-                }
-            };
+        let choice =
+            call.choose(&mut pass, may_be_asked, |it| search.goes_out_of_turn(lane, it), sources);
+        *search.pass(lane) = pass;
+        let server = match choice {
+            Choice::Present(server) => {
+                search.has_had_its_turn(lane, &server);
+                Some(server)
+            }
+            Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
+            Choice::NobodyYet => {
+                self.agendas[lane as usize].set(&event, look_again);
+                return None;
+            }
+        };
         let Some(server) = server else {
             self.pause(now, lane, &event, 1);
             return None;
@@ -378,6 +384,9 @@ impl StateSearches {
         let search = self.searches.get_mut(&event)?;
         if is_at_join && outcome == Outcome::Unusable {
             search.turn_to_witnesses(lane, &server, sources);
+        } else if self.awaits_first_state && outcome == Outcome::Unusable {
+            // It waits with the others. Its own pause could end just as their wait does, each time.
+            self.agendas[lane as usize].set(&event, now);
         }
         search.record(now, lane, server, outcome);
         // Without the first state there is nothing to go on with.

@@ -16,9 +16,6 @@ use crate::fetch::Sources;
 /// A call of 2,400 silent servers then takes a little over three minutes.
 const AT_ONCE: usize = 128;
 pub(crate) const TIME_TO_ANSWER: Duration = Duration::from_secs(10);
-/// After so many timeouts in a row, the usual turns go on for one request. A server that is always
-/// present and never tells the state would otherwise keep out one that is slow to tell its version.
-const TIMEOUTS_FOR_A_TURN: u32 = 4;
 
 pub(super) enum Choice {
     Present(OwnedServerName),
@@ -32,11 +29,26 @@ pub(super) struct RollCall {
     has_timed_out: bool,
     uncalled: Vec<OwnedServerName>,
     awaited: BTreeSet<OwnedServerName>,
-    /// Those that have answered and have not been asked for the state since, with their answers' numbers.
-    present: BTreeMap<OwnedServerName, usize>,
-    answers: usize,
-    /// How many requests have timed out since one went to a server in its usual turn.
-    timeouts: u32,
+    present: BTreeMap<OwnedServerName, Presence>,
+    /// It counts answers and choices, to put them in order.
+    clock: usize,
+    /// When a call last ended.
+    ended: usize,
+}
+
+/// Both are by [`RollCall::clock`].
+struct Presence {
+    answered: usize,
+    /// When it first answered, or was last chosen.
+    waits_since: usize,
+}
+
+/// One search's pass over those present. It asks each once, and then one server in its usual turn,
+/// which may only be slow to tell its version. Neither a server nor another search can take those turns.
+#[derive(Default)]
+pub(super) struct Pass {
+    began: usize,
+    asked: BTreeSet<OwnedServerName>,
 }
 
 impl RollCall {
@@ -45,26 +57,31 @@ impl RollCall {
     }
 
     /// Whom to ask for the state: of those present that `may_be_asked`, one that `goes_first`, a
-    /// favourite, or else the first to have answered.
+    /// favourite, or else the one that has waited longest.
     pub(super) fn choose(
         &mut self,
+        pass: &mut Pass,
         may_be_asked: impl Fn(&OwnedServerName) -> bool,
         goes_first: impl Fn(&OwnedServerName) -> bool,
         sources: &Sources,
     ) -> Choice {
-        if self.timeouts < TIMEOUTS_FOR_A_TURN {
-            let present = self.present.iter().filter(|(server, _)| may_be_asked(server));
-            let first = present
-                .min_by_key(|&(it, n)| (!goes_first(it), !sources.favourites().contains(it), n));
-            if let Some(server) = first.map(|(server, _)| server.clone()) {
-                self.present.remove(&server);
-                return Choice::Present(server);
-            } else if self.is_under_way() {
-                return Choice::NobodyYet;
-            }
+        let due = self.present.iter_mut().filter(|(server, it)| {
+            it.answered > pass.began && !pass.asked.contains(*server) && may_be_asked(server)
+        });
+        let first = due.min_by_key(|(server, it)| {
+            (!goes_first(server), !sources.favourites().contains(server), it.waits_since)
+        });
+        if let Some((server, presence)) = first {
+            self.clock += 1;
+            presence.waits_since = self.clock;
+            pass.asked.insert(server.clone());
+            Choice::Present(server.clone())
+        } else if self.is_under_way() && self.ended <= pass.began {
+            Choice::NobodyYet
+        } else {
+            *pass = Pass { began: self.clock, asked: BTreeSet::new() };
+            Choice::NextInTurn
         }
-        self.timeouts = 0;
-        Choice::NextInTurn
     }
 
     /// Each timeout but the first begins a call of `servers`, unless the last is still under way.
@@ -74,7 +91,6 @@ impl RollCall {
         servers: impl Iterator<Item = OwnedServerName>,
         sources: &Sources,
     ) {
-        self.timeouts += 1;
         if std::mem::replace(&mut self.has_timed_out, true) && !self.is_under_way() {
             self.uncalled.extend(servers);
             self.uncalled.sort_by_cached_key(|it| sources.is_via(it) || sources.is_witness(it));
@@ -90,11 +106,15 @@ impl RollCall {
 
     pub(super) fn record(&mut self, server: &ServerName, has_answered: bool) {
         let Some(server) = self.awaited.take(server) else { return };
+        self.clock += 1;
         if has_answered {
-            self.answers += 1;
-            self.present.entry(server).or_insert(self.answers);
+            let new = Presence { answered: self.clock, waits_since: self.clock };
+            self.present.entry(server).or_insert(new).answered = self.clock;
         } else {
             self.present.remove(&server);
+        }
+        if !self.is_under_way() {
+            self.ended = self.clock;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName};
 
-use super::{Lane, Outcome};
+use super::{Lane, Outcome, roll_call::Pass};
 use crate::fetch::Sources;
 
 /// Synapse builds an answer whole before it sends any of it, which in a huge room takes minutes.
@@ -43,6 +43,11 @@ struct Attempts {
     tried: Vec<OwnedServerName>,
     /// Each is asked once, out of turn.
     witnesses: Vec<OwnedServerName>,
+    /// The servers whose unusable states have had us turn to those.
+    unusable: BTreeSet<OwnedServerName>,
+    /// Where it is in the room's turns. It keeps its own place only during a resync.
+    place: Option<usize>,
+    pass: Pass,
     timeouts: u32,
     first_failed: Option<Instant>,
 }
@@ -65,19 +70,21 @@ impl Search {
         let origin = self.may_ask_origin(lane, sources).then_some(&self.origin);
         let may_ask =
             |it: &OwnedServerName| in_lane(it) && (*it != self.origin || origin.is_some());
-        let witnesses = &mut self.attempts[lane as usize].witnesses;
+        let Attempts { tried, witnesses, place, .. } = &mut self.attempts[lane as usize];
         if let Some(position) = witnesses.iter().position(may_ask) {
             return Some(witnesses.remove(position));
         }
+        *place = place.filter(|_| resident.is_some());
         // A resident that has failed waits for the next round, or each of a wide graph's boundary
         // events would sit out the same time-out in turn.
         let if_in_favour = resident.filter(|resident| sources.favourites().contains(resident));
         let mut untried = |resident: Option<&OwnedServerName>, tried: &[OwnedServerName]| {
             let will_do = |server: &OwnedServerName| in_lane(server) && !tried.contains(server);
             let first = resident.into_iter().chain(origin).find(|server| will_do(server));
-            first.cloned().or_else(|| sources.find(|it| *it != self.origin && will_do(it)))
+            first
+                .cloned()
+                .or_else(|| sources.find_from(place, |it| *it != self.origin && will_do(it)))
         };
-        let tried = &mut self.attempts[lane as usize].tried;
         let in_this_round = (tried.len() < ROUND).then(|| untried(if_in_favour, tried)).flatten();
         let server = in_this_round.or_else(|| {
             tried.clear();
@@ -88,15 +95,17 @@ impl Search {
     }
 
     /// `server` has given an unusable state. If it is no witness, the witnesses may do better. The other
-    /// lane is left alone, or it might begin with the first of them again and again.
+    /// lane is left alone, or it might begin with the first of them again and again. So might this one,
+    /// if the same server could have us begin twice.
     pub(super) fn turn_to_witnesses(
         &mut self,
         lane: Lane,
         server: &OwnedServerName,
         sources: &Sources,
     ) {
-        if !sources.is_witness(server) {
-            self.attempts[lane as usize].witnesses = sources.witnesses().to_vec();
+        let attempts = &mut self.attempts[lane as usize];
+        if !sources.is_witness(server) && attempts.unusable.insert(server.clone()) {
+            attempts.witnesses = sources.witnesses().to_vec();
         }
     }
 
@@ -107,6 +116,14 @@ impl Search {
     /// For a server that a roll call has chosen.
     pub(super) fn has_had_its_turn(&mut self, lane: Lane, server: &OwnedServerName) {
         self.attempts[lane as usize].witnesses.retain(|witness| witness != server);
+    }
+
+    pub(super) fn pass(&mut self, lane: Lane) -> &mut Pass {
+        &mut self.attempts[lane as usize].pass
+    }
+
+    pub(super) fn failures(&self) -> usize {
+        self.failures
     }
 
     /// Whether `server` is still in the room, and its word would be taken.
