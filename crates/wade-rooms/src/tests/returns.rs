@@ -551,7 +551,6 @@ fn a_message_follows_one_from_before_a_leave_that_has_undone_the_first_return() 
 
 /// Ada has rejected an invite, of which the resident of her first return has not heard.
 #[test]
-#[should_panic(expected = "known issue: the message does not follow her last one")]
 fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deeper() {
     let (mut server, mut model, _) = under_full_state();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
@@ -577,8 +576,5 @@ fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deepe
     returns(&mut server, &mut model, &[invite]);
     let second = says(&mut server, &mut model, ADA);
 
-    assert!(
-        descends(&model, &second, &first),
-        "known issue: the message does not follow her last one"
-    );
+    assert!(descends(&model, &second, &first));
 }

@@ -59,8 +59,15 @@ impl Engine {
                 continue;
             }
             // A join, or an event that was lost with a disk, can be queued after its descendants.
+            // A leave that a resident took can come back on a deeper branch, after what was sent since.
+            let is_leave = event.membership() == Some(Membership::Leave)
+                && event.target() == Some(event.sender());
+            let follows = |other: &Arc<Event>| {
+                other.depth() <= event.depth()
+                    && !(is_leave && event.origin_server_ts() < other.origin_server_ts())
+            };
             if event.sender().server_name() == self.identity.server_name
-                && last.get(event.sender()).is_none_or(|it| it.depth() <= event.depth())
+                && last.get(event.sender()).is_none_or(follows)
             {
                 last.insert(event.sender().to_owned(), event);
             }
