@@ -7,6 +7,8 @@ because a peer had supplied it or re-authorization had passed it, the server's p
 
 **The fix.** Such a message is withheld until our own state is full (`awaits_full_state_for`). It is not redacted, since the server may have come back.
 A page of `/backfill` that would have it is refused until then, or the asker would take the message for lost.
+So is one with a message that our partial state cannot decide on, as where history is not shared and the asker's members are omitted (`no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on`).
+A scroll that no other server helps then waits for our resync, for up to two minutes.
 
 **The test.** `so_it_does_if_the_full_state_before_the_message_is_known_already`.
 

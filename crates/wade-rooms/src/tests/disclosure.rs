@@ -215,6 +215,30 @@ fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
 }
 
 #[test]
+fn no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on() {
+    let mut model = room();
+    model.add(draft(
+        FOUNDER,
+        "m.room.history_visibility",
+        Some(""),
+        json!({"history_visibility": "joined"}),
+    ));
+    let (mut model, mut server) = joined_partially(model);
+    let (start, said) = (model.order.len(), model.add(message(FOUNDER, "For an omitted member")));
+    follow(&mut server, &model, start);
+    let must_ask_again = |server: &Server| {
+        let view = server.view();
+        view.is_withheld_for_now(server_name!("rogue"), &view.find(&said).unwrap().unwrap())
+            .unwrap()
+    };
+    assert!(!is_given(&server, "rogue", &said) && must_ask_again(&server));
+
+    server.resync(&model);
+
+    assert!(server.serves("rogue", &said) && !must_ask_again(&server));
+}
+
+#[test]
 fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     let mut model = room();
     model.add(member("@omitted:rogue", "@omitted:rogue", "join"));

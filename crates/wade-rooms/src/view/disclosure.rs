@@ -147,6 +147,8 @@ impl StateAccess {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Share {
     Nothing,
+    /// Nothing until we know the state before it.
+    Undecided,
     Redacted,
     All,
 }
@@ -167,7 +169,7 @@ impl View {
     /// has no hole.
     pub fn copy_for(&self, server: &ServerName, event: Arc<Event>) -> Result<Option<Disclosed>> {
         Ok(match self.share(server, &event)? {
-            Share::Nothing => None,
+            Share::Nothing | Share::Undecided => None,
             Share::Redacted => Some(Disclosed(event.redacted(self.version()))),
             Share::All => Some(self.whole(event)?),
         })
@@ -332,7 +334,7 @@ impl View {
             || meta.is_rejected()
             // It may be needed as an auth event.
             || !was_there && event.state_key().is_some();
-        let must_wait = was_there && self.is_withheld_for_now(server, event)?;
+        let must_wait = was_there && self.must_wait(server, event)?;
         let may_have = may_have && !must_wait;
         Ok(if !may_have || self.is_discredited(event.index)? || !self.acl_allowed(server, event)? {
             Share::Nothing
@@ -344,13 +346,20 @@ impl View {
             // Others cite it, and `/state` would give it to any member.
             Share::All
         } else {
-            Share::Nothing
+            Share::Undecided
         })
     }
 
     /// Whether `server` must ask for `event` again once the room has full state and no longer
     /// [awaits witnesses](Status::awaits_witnesses).
     pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        Ok(self.must_wait(server, event)?
+            || self.status.state.is_partial()
+                && self.meta(event.index)?.log_index.is_some()
+                && self.share(server, event)? == Share::Undecided)
+    }
+
+    fn must_wait(&self, server: &ServerName, event: &Event) -> Result<bool> {
         let meta = self.meta(event.index)?;
         Ok(meta.log_index.is_some()
             && !is_about(server, event)
