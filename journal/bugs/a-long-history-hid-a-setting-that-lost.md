@@ -11,10 +11,13 @@ If each list has the setting of our join, nothing more is fetched, and the estim
 It is asked where the lists are no larger than a page, and in a room of any size where one of our users may have been there. A request that fails is no answer: the next peer is asked, and the stored page is shown without one only after two minutes.
 A server has those once in an outage. At first it had them at each page, and was given up meanwhile, so that the history ended at the second page though we held more.
 The debt is remembered with the outage, or the next request would show the stored page as soon as the first server that it asks fails.
+While one server owes the states, it is always among those who are asked, and it is no answer if another gives the same page and does not know them: the content that we hold is the first one's.
+A server that comes back from a long silence with a page has its two minutes anew.
 
 The first screen comes with the join, and waits for nothing. So a resident leaves out of it what was said under a strict setting that the newcomer cannot see.
 
 **The tests.** `nor_does_he_on_the_first_screen_which_comes_with_the_join`, `a_newcomer_does_not_read_what_was_said_under_a_setting_that_lost`, `nor_does_he_if_the_request_for_a_state_fails_at_first`, `nor_does_he_if_the_peer_then_fails_to_give_the_page_again`,
+`nor_does_he_if_a_peer_that_knows_no_state_gives_the_page_again`, `a_server_that_was_given_up_and_gives_a_page_has_its_minutes_for_the_states_once`,
 `a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_page`, `in_a_large_room_states_are_asked_for_only_where_we_had_a_user`.
 
 **The cost.** A `/state_ids` for each branch of such a page, one after another. A Wade peer answers with a difference. A plain peer of a large room sends the whole list, which is tens of megabytes for each branch,

@@ -96,6 +96,14 @@ enum Frontier {
     },
 }
 
+/// Who gave us the content of a page that a server has answered with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstGiver {
+    ThisServer,
+    /// It may yet tell the states, so it is no answer if this server does not know them.
+    Another,
+}
+
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
 fn is_denial(failure: &Failure) -> bool {
     failure.refusal().is_some_and(|refusal| {
@@ -177,6 +185,10 @@ impl Remote {
         for _ in 0..SERVERS_TO_TRY {
             servers.extend(sources.next(&servers));
         }
+        // In a large room the lot would seldom fall on them again.
+        let mut debtors = self.stuck.debtors(room.id());
+        debtors.retain(|server| !servers.contains(server));
+        servers.extend(debtors.into_iter().take(SERVERS_TO_TRY));
         servers.sort_by_cached_key(|server| self.silent.includes(server));
         let ask = |server: &OwnedServerName| {
             let (source, from) = (self.peer_clients.source(room, server.clone()), frontier.clone());
@@ -186,6 +198,11 @@ impl Remote {
         let (mut unheard, mut unusable) = (servers.clone(), BTreeSet::new());
         let (began, mut has_tried_store) = (Instant::now(), false);
         let is_given_up = |server: &OwnedServerName| self.stuck.is_given_up(room.id(), server);
+        let is_awaited = |server: &OwnedServerName| {
+            self.stuck.owes_a_state(room.id(), server)
+                && !is_given_up(server)
+                && !self.stuck.has_had_its_time(place)
+        };
         // Another server may have a better copy, but one that is out of reach is not waited for.
         let lacks_only_keys =
             |unusable: &BTreeSet<_>| frontier.iter().all(|id| unusable.contains(id));
@@ -206,8 +223,13 @@ impl Remote {
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
+                    let giver =
+                        match servers.iter().any(|it| *it != source.server && is_awaited(it)) {
+                            true => FirstGiver::Another,
+                            false => FirstGiver::ThisServer,
+                        };
                     let outcome =
-                        async { self.fill_from(&source, participation, page?).await }.await;
+                        async { self.fill_from(&source, participation, page?, giver).await }.await;
                     if has_page && let Err(failure) = &outcome {
                         self.silent.note(failure);
                         self.stuck.record_unchecked_page(room.id(), &source.server, began);
@@ -235,10 +257,7 @@ impl Remote {
                 }
             }
             // A page that is stored, and whose readers are not known yet, is the last resort.
-            let is_overdue = |server: &_| {
-                unasked.as_slice().is_empty()
-                    && (is_given_up(server) || self.stuck.has_had_its_time(place))
-            };
+            let is_overdue = |server: &_| unasked.as_slice().is_empty() && !is_awaited(server);
             // A server's answer comes first, since it also says which events it has rejected.
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
                 && !mem::replace(&mut has_tried_store, true)
@@ -265,6 +284,7 @@ impl Remote {
         source: &PeerClient,
         participation: u32,
         mut history: History,
+        giver: FirstGiver,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
@@ -302,7 +322,7 @@ impl Remote {
                     match source.strict_state_before(&event, participation, STATE_TIMEOUT).await {
                         Ok(state) => history.states.extend(state.map(|it| (event, Some(it)))),
                         // A server that does not know the state has given us nothing on the strength of it.
-                        Err(failure) if is_denial(&failure) => {}
+                        Err(failure) if is_denial(&failure) && giver == FirstGiver::ThisServer => {}
                         Err(failure) => return Err(failure),
                     }
                 }

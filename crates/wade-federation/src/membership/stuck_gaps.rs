@@ -87,7 +87,11 @@ impl StuckGaps {
         self.record_outage(room, server, began, self.owes_a_state(room, server));
     }
 
+    /// A server that gives a page is back from any silence, and has its minutes anew for the states.
     pub(super) fn record_unchecked_page(&self, room: &RoomId, server: &ServerName, began: Instant) {
+        if !self.owes_a_state(room, server) {
+            self.record_answer(room, server);
+        }
         self.record_outage(room, server, began, true);
     }
 
@@ -101,6 +105,15 @@ impl StuckGaps {
         let first = self.outage(room, server).map_or(began, |outage| outage.first);
         let outage = Outage { first, last: Instant::now(), owes_a_state };
         self.outages.insert((room.to_owned(), server.to_owned()), outage);
+    }
+
+    /// The servers that have given a page, and not the states that say who may read it.
+    pub(super) fn debtors(&self, room: &RoomId) -> Vec<OwnedServerName> {
+        let servers = self.outages.iter().filter(|((it, _), _)| it == room).map(|((_, it), _)| it);
+        let mut servers = Vec::from_iter(servers);
+        servers.retain(|server| self.owes_a_state(room, server));
+        servers.sort();
+        servers
     }
 
     pub(super) fn owes_a_state(&self, room: &RoomId, server: &ServerName) -> bool {
@@ -154,5 +167,18 @@ mod tests {
         }
         stuck.record_answer(room, server);
         assert!(!stuck.is_given_up(room, server));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_was_given_up_and_gives_a_page_has_its_minutes_for_the_states_once() {
+        let (stuck, room, server) =
+            (StuckGaps::new(), ruma::room_id!("!a:hub"), ruma::server_name!("slow"));
+        stuck.record_silence(room, server, Instant::now());
+        for is_given_up in [false, true] {
+            tokio::time::advance(PATIENCE).await;
+            stuck.record_unchecked_page(room, server, Instant::now());
+            assert_eq!(stuck.is_given_up(room, server), is_given_up);
+        }
+        assert_eq!(stuck.debtors(room), [server]);
     }
 }

@@ -1,10 +1,14 @@
 //! What was said under a history visibility that lost in resolution, in a history too long to fetch ahead.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use serde_json::json;
 
-use super::{Pen, pdu, promote, public_room, push, scroll_back};
+use super::{Pen, converge, pdu, promote, public_room, push, scroll_back};
 use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
 
 struct Scene {
@@ -19,10 +23,18 @@ struct Scene {
 /// A moderator closes the history and says several pages of secrets, while she is demoted on another
 /// branch. Then Bob joins, and the hub gives his server their content, as it would if that had had a user there.
 async fn a_join_after_secrets(in_the_open: usize) -> Scene {
-    let world = World::new();
+    a_join_after_secrets_in(World::new(), None, in_the_open).await
+}
+
+/// The same, with a `member` who is there from the start.
+async fn a_join_after_secrets_in(world: World, member: Option<&User>, in_the_open: usize) -> Scene {
     let ((hub, gate), newcomer, admin, moderator) =
         tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world), Puppet::new(&world));
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    if let Some(member) = member {
+        member.join(&room, hub.name()).await;
+        member.state(&room).await;
+    }
     let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
     (levels["users"][admin.user().as_str()], levels["events"]) = (100.into(), json!({}));
     ada.set_state(&room, "m.room.power_levels", levels.clone()).await;
@@ -97,6 +109,30 @@ async fn nor_does_he_if_the_request_for_a_state_fails_at_first() {
 #[tokio::test]
 async fn nor_does_he_if_the_peer_then_fails_to_give_the_page_again() {
     a_scroll_through_failures("/backfill/").await;
+}
+
+#[tokio::test]
+async fn nor_does_he_if_a_peer_that_knows_no_state_gives_the_page_again() {
+    let world = World::new();
+    let (other, others_gate) = world.gated_wade().await;
+    let cy = other.user("cy").await;
+    let Scene { bob, room, gate, .. } = &a_join_after_secrets_in(world, Some(&cy), 30).await;
+    converge(bob, &cy, room).await;
+    others_gate.forbid(&["/state_ids/"]);
+    // With every page, the scroll would reach the room's creation and work out the states.
+    let has_given_one = AtomicBool::new(false);
+    others_gate.falsify("/backfill/", move |answer| {
+        if has_given_one.swap(true, Ordering::Relaxed) {
+            answer["pdus"] = json!([]);
+        }
+    });
+    gate.lose_answers("/state_ids/");
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await.ok();
+
+    assert!(!page.to_string().contains("A secret"));
+    gate.release();
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(30));
 }
 
 #[tokio::test]
