@@ -185,7 +185,9 @@ async fn so_they_do_if_the_others_fail_at_first_to_say_whether_we_are_out() {
     for member in [third, fourth] {
         member.user.join(space["allow"][0]["room_id"].as_str().unwrap(), hub.name()).await;
     }
-    promote(&hub.user, room, &other.user.id).await;
+    for member in [other, third, fourth] {
+        promote(&hub.user, room, &member.user.id).await;
+    }
     for member in [other, third, fourth] {
         converge(&member.user, &hub.user, room).await;
     }
