@@ -175,7 +175,12 @@ impl PeerClient {
                     self.note_overflow();
                     break;
                 }
-                time::sleep(pause).await;
+                // Nobody is asked while we are out of the room, so those pauses say nothing.
+                let is_out = self.room.status().local_members == 0;
+                tokio::select! {
+                    () = time::sleep(pause) => {}
+                    _ = self.room.until(|it| it.local_members > 0), if is_out => pause = RETRIES.first,
+                }
                 is_saved = is_saved || self.save(&ticket).await;
                 if self.recover(&ticket, &mut unasked).await.is_ok_and(|is_done| is_done) {
                     self.forget(&ticket).await;

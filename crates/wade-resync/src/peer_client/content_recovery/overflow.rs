@@ -33,7 +33,11 @@ impl PeerClient {
         let (overflows, room) = (&self.clients.recoveries.overflows, self.room.id());
         let (mut pause, mut waited) = (RETRIES.first, Duration::ZERO);
         loop {
+            let was_out = self.room.status().local_members == 0;
             time::sleep(RETRIES.first).await;
+            if was_out && self.room.status().local_members > 0 {
+                pause = RETRIES.first;
+            }
             waited += RETRIES.first;
             let has_grown = overflows.lock().insert(room.to_owned(), false) == Some(true);
             if !has_grown && waited < pause {

@@ -1,12 +1,15 @@
 //! Events whose first copy came without its content.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use serde_json::{Value, json};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time};
 use wade_store::{Batch, Store};
 
 use super::{Pen, converge, pdu, public_room, push, scroll_back};
@@ -18,9 +21,10 @@ struct Scene {
     message: String,
     bob: User,
     home: Server,
+    hub: Server,
     authors_gate: Gate,
     bystanders_gate: Gate,
-    _rest: (World, [Server; 3], [Gate; 2]),
+    _rest: (World, [Server; 2], [Gate; 2]),
 }
 
 impl Scene {
@@ -53,8 +57,8 @@ impl Scene {
         let message = cleo.say(&room, "Mark my words").await;
         tokio::join!(ada.sees(&room, &message), dan.sees(&room, &message));
         bob.sees(&room, &ada.say(&room, "I will").await).await;
-        let _rest = (world, [hub, author, bystander], [gate, homes_gate]);
-        let scene = Self { room, message, bob, home, authors_gate, bystanders_gate, _rest };
+        let _rest = (world, [author, bystander], [gate, homes_gate]);
+        let scene = Self { room, message, bob, home, hub, authors_gate, bystanders_gate, _rest };
         assert_eq!(scene.content().await, json!({}));
         scene
     }
@@ -102,6 +106,22 @@ async fn a_message_without_its_content_gets_it_after_a_crash() {
     let mut scene = Scene::new().await;
     scene.home.crash_and_restart().await;
     scene.authors_gate.release();
+    scene.the_content_comes().await;
+}
+
+/// The pauses between tries have doubled to 16 s by then.
+#[tokio::test]
+async fn its_content_is_sought_as_soon_as_we_are_back_in_the_room() {
+    let scene @ Scene { room, bob, authors_gate, .. } = &Scene::new().await;
+    bob.leave(room).await;
+    time::sleep(Duration::from_secs(16)).await;
+    authors_gate.hold("/send/");
+    authors_gate.shut_out_nobody();
+
+    bob.join(room, scene.hub.name()).await;
+
+    let is_sought = time::timeout(Duration::from_secs(10), authors_gate.is_asked("/v1/event/"));
+    is_sought.await.expect("it waits out a pause");
     scene.the_content_comes().await;
 }
 
