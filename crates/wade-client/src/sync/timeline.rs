@@ -114,8 +114,10 @@ impl Timeline {
         };
         let member = at_since.state.known().event(view, Slot::member(user))?;
         let line = member.map(|it| view.member_line(it, MAX_STEPS_OUTSIDE)).transpose()?;
-        let last = line.into_iter().flatten().find(|event| is_farewell(event));
-        let last = last.map(|event| view.live_entry(event.index)).transpose()?.flatten();
+        // A later one may be in no timeline, as when an invite was declined through another server.
+        let farewells = line.into_iter().flatten().filter(|event| is_farewell(event));
+        let mut shown = farewells.filter_map(|event| view.live_entry(event.index).transpose());
+        let last = shown.next().transpose()?;
         Ok(self.entries.iter().rposition(|LogEntry { log_index: place, event, .. }| {
             *place < log_end
                 && (is_farewell(event) || last.as_ref().is_some_and(|it| *place < it.log_index))

@@ -136,7 +136,6 @@ async fn a_knock_is_in_no_timeline_once_its_end_has_been_shown() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a message comes after its sender's later ban")]
 async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
     let world = World::new();
     let ((hub, gate), (home, home_gate)) =
@@ -182,7 +181,7 @@ async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
 
     let joined = cleo.sync(Some(&token)).await["rooms"]["join"][&room].take();
     let is_late = texts(&joined["timeline"]["events"], "/event_id").contains(&crossing);
-    assert!(!is_late, "known issue: a message comes after its sender's later ban");
+    assert!(!is_late);
 }
 
 #[tokio::test]

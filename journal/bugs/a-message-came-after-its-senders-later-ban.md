@@ -1,0 +1,11 @@
+# A message came after its sender's later ban
+
+**How it showed.** A user who had left was shown their ban. They were unbanned, declined an invite, and joined again. Their timeline then had the moderator's earlier messages, which had crossed their leave.
+
+**The cause.** A returning user's timeline is cut at the last leave or ban that they were shown. We looked only at the newest, which was the declining. That had gone through another server and was in no timeline, so nothing was cut.
+
+**The fix.** We take the newest of them that is in a timeline.
+
+**The test.** `nor_is_a_message_that_came_before_a_ban_which_has_been_shown`.
+
+**The cost.** Such a timeline is `limited`.
