@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::{
     cases::Case,
+    disclosure::show_early,
     history_states::{read_page, visibility},
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message, reissued},
@@ -125,6 +126,30 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
     assert!(seen.contains(&beside) && !seen.contains(&secret));
     assert!(server.serves("far", &beside) && !server.ever_serves("far", &secret));
     assert!(server.view().noticed_from(since).unwrap().is_some());
+}
+
+#[test]
+fn nor_does_it_open_a_later_message_that_is_shown_early() {
+    let mut model = room();
+    let ([_, secret], open) = an_opening_beside_secrets(&mut model);
+    let join = model.add_after(member(ADA, ADA, "join"), &[open], &[]);
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join);
+    server.push(&model, &secret);
+    let missing = model.add_after(message(FOUNDER, "slow"), std::slice::from_ref(&secret), &[]);
+    let [later, welcome] = [vec![], vec![join]].map(|mut parents| {
+        parents.extend([secret.clone(), missing.clone()]);
+        let event = model.sign_after(message(FOUNDER, "deeper than her join"), &parents, &[]);
+        model.adopt(reissued(model.oracle.version, &event, "depth", json!(99)))
+    });
+
+    for id in [&later, &welcome] {
+        server.push(&model, id);
+        show_early(&mut server, id, id);
+    }
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&welcome) && !seen.contains(&later));
 }
 
 /// Ada's server gets a secret under partial state. She leaves and joins again. Gives the secret, and a reply to it

@@ -18,7 +18,7 @@ use wade_store::rooms::LogRow;
 
 use crate::{
     Result,
-    engine::{Engine, may_be_secret_below},
+    engine::{Engine, may_be_secret_below, may_predate_its_setting},
 };
 
 /// The latest few ancestors may be on different branches.
@@ -113,8 +113,12 @@ impl Engine {
         let follows = self.ancestors_in_graph(message)?;
         let is_open = |it: &Event| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
         if let Some(opening) = setting.filter(|it| is_open(it) && !is_being_restricted) {
-            for state in self.states_after(&follows)? {
-                if state.get(&self.buffer, slot)?.is_some_and(|it| it.event == opening.index) {
+            for &index in &follows {
+                let meta = self.buffer.meta(index)?;
+                if let Some(state) = meta.state_after()
+                    && state.get(&self.buffer, slot)?.is_some_and(|it| it.event == opening.index)
+                    && !may_predate_its_setting(&self.buffer, &*self.buffer.event(index)?, &meta)?
+                {
                     return Ok(None);
                 }
             }
