@@ -481,3 +481,38 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
     assert!(server.view().is_open_to(server_name!("far")).unwrap());
     assert!(!server.serves("far", &secret));
 }
+
+/// Mallory has left, and forges levels by which Carol, a moderator, may neither speak nor ban.
+/// Carol then bans Bob, and `speaker` says something. Gives that message.
+pub(super) fn a_true_ban_behind_forged_levels(speaker: &str) -> (Model, Server, OwnedEventId) {
+    let (bob, carol) = ("@bob:far", "@carol:hub");
+    let mut model = room();
+    model.add(member(carol, carol, "join"));
+    let join = [model.add(member(MALLORY, MALLORY, "join"))];
+    model.add(model.levels(FOUNDER, json!({MALLORY: 90, carol: 50})));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let (mut model, mut server) = joined_partially(model);
+    let start = model.order.len();
+    model.add(member(bob, bob, "join"));
+    let mut levels = model.levels(MALLORY, json!({MALLORY: 90, carol: 50}));
+    levels
+        .content
+        .extend(["ban", "events_default"].map(|it| (it.to_owned(), ruma::int!(90).into())));
+    let forgery = [model.add_after(levels, &model.heads(), &join)];
+    model.add_after(member(carol, bob, "ban"), &forgery, &[]);
+    let secret = model.add(message(speaker, "A secret"));
+    follow(&mut server, &model, start);
+    assert!(model[&secret].accepted && !model[&forgery[0]].accepted);
+    (model, server, secret)
+}
+
+#[test]
+fn a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_is_full() {
+    let (model, mut server, secret) = a_true_ban_behind_forged_levels("@carol:hub");
+
+    assert!(!is_ever_given(&server, "far", &secret));
+    assert_eq!(is_ever_sent(&server, "far", &secret), [false; 2]);
+    server.resync(&model);
+
+    assert!(!server.serves("far", &secret) && server.serves("hub", &secret));
+}

@@ -20,7 +20,7 @@ use wade_graph::{
     Event, EventHash, EventIndex, Graph, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl,
     Slot,
 };
-use wade_store::rooms::Display;
+use wade_store::rooms::{Display, Verdict};
 
 use crate::{
     Error, LogEntry, Removal, Result, Status, View,
@@ -221,6 +221,7 @@ impl View {
             && news.shared_in.map(seems_out).transpose()? == Some(false)
             && !self.awaits_witnesses_for(server, &news.event, news.shared_in)?
             && !self.awaits_full_state_for(server, &news.event)?
+            && !self.is_rejected_for_now(&news.event)?
             || news.event.state_key().is_some() && self.is_open_to(server)?
             || is_about(server, &news.event) && self.acl_allowed(server, &news.event)?
             || self.share(server, &news.event)? == Share::All;
@@ -399,6 +400,15 @@ impl View {
             && self.visibility_in(before)? == HistoryVisibility::Shared)
     }
 
+    /// Whether `event` is a message that only partial state has rejected. If a forgery has brought that
+    /// about, it has had true changes of state rejected too, which may be the ones that close the message.
+    fn is_rejected_for_now(&self, event: &Event) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        Ok(event.state_key().is_none()
+            && meta.under_full_state.is_none()
+            && meta.provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected))
+    }
+
     fn is_sealed_against(&self, server: &ServerName, event: &Event) -> bool {
         self.status.seals.on(event).is_some_and(|seal| {
             let is_open = seal.confirmed_in.is_some() && self.status.destinations.contains(server);
@@ -469,6 +479,9 @@ impl View {
             (None, None) if event.state_key().is_some() => return Ok(true),
             (None, None) => return self.may_see_without_state(server, event),
         };
+        if state.is_partial() && server != self.status.us && self.is_rejected_for_now(event)? {
+            return Ok(false);
+        }
         // The state at our join stands in for that of an older message, and may be far newer.
         let is_assumed = state.is_partial()
             && meta.below_join

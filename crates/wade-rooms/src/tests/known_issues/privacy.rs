@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_graph::Trust;
 
 use crate::tests::{
-    disclosure::ada_says,
+    disclosure::{a_true_ban_behind_forged_levels, ada_says},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     later_servers::a_message_behind_a_missing_ban,
@@ -132,4 +132,14 @@ fn a_kick_from_beside_our_join_closes_what_follows_it_while_we_are_in_the_room()
     assert!(server.serves("far", &secret));
     let is_served = server.serves("rogue", &secret);
     assert!(!is_served, "known issue: a kick on a shallow branch closes nothing");
+}
+
+/// The forged levels leave the founder the right to speak.
+#[test]
+#[should_panic(expected = "known issue: a ban that a forgery has had rejected closes nothing")]
+fn a_ban_that_partial_state_rejects_closes_the_messages_that_it_accepts() {
+    let (_, server, secret) = a_true_ban_behind_forged_levels(FOUNDER);
+
+    let is_served = server.serves("far", &secret);
+    assert!(!is_served, "known issue: a ban that a forgery has had rejected closes nothing");
 }
