@@ -24,7 +24,7 @@ pub(super) fn partial_room() -> (Model, Server) {
     joined_partially(model)
 }
 
-fn joined_partially(mut model: Model) -> (Model, Server) {
+pub(super) fn joined_partially(mut model: Model) -> (Model, Server) {
     let join = model.add(member(ADA, ADA, "join"));
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
     let mut server = Server::new(&store, "newcomer", &model);

@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_ever_sent, is_sent, partial_room, show_early},
+    disclosure::{ada_says, is_ever_sent, is_sent, joined_partially, partial_room, show_early},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
@@ -348,5 +348,25 @@ fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
         let follows = descends(&model, &said, &join);
         assert!(follows || !does_it_come);
         assert_eq!(server.ever_serves("rogue", &said), !follows);
+    }
+}
+
+#[test]
+fn nor_in_an_open_room_whose_closing_waits_behind_the_kick() {
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "knock"}));
+    for closing in [visibility("joined"), rule] {
+        let (mut model, mut server) = joined_partially(room());
+        let start = model.order.len();
+        model.add(member(FOUNDER, MALLORY, "leave"));
+        model.add(member(FOUNDER, "@dee:newcomer", "invite"));
+        model.add(closing);
+        let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+        model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+        server.engine.count_join(&join, server_name!("hub")).unwrap();
+        server.run();
+        let said = ada_says(&mut model, &mut server);
+
+        assert!(!descends(&model, &said, &join) || !server.ever_serves("rogue", &said));
     }
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, ServerName};
+use ruma::{EventId, ServerName, events::StateEventType};
 use wade_graph::{Event, Graph, Membership, Slot};
 use wade_store::rooms::{Provenance, Verdict};
 
@@ -80,25 +80,26 @@ impl Engine {
     }
 
     /// Whether a pending ancestor of `join` puts another server's user out of a room that is not open to
-    /// all. Our present state is then known not to be the one before it. If that stood in, the messages
-    /// that follow would be given to that server.
+    /// all, or that another such ancestor may close. Our present state is then known not to be the one
+    /// before it. If that stood in, the messages that follow would be given to that server.
     fn follows_a_waiting_exit(&self, join: &Event) -> Result<bool> {
-        if self.is_surely_public()? && self.history_is_shared()? {
-            return Ok(false);
-        }
+        let (mut is_open, mut has_exit) =
+            (self.is_surely_public()? && self.history_is_shared()?, false);
+        let settings =
+            [StateEventType::RoomJoinRules, StateEventType::RoomHistoryVisibility].map(Slot::of);
         let mut ancestors = Vec::from_iter(join.prev_events());
         for next in 0..MAX_ANCESTORS {
             let Some(id) = ancestors.get(next) else { break };
             let Some(ancestor) = self.pending.get(id).map(|it| &it.event) else { continue };
-            if matches!(ancestor.membership(), Some(Membership::Leave | Membership::Ban))
-                && ancestor.target().is_some_and(|it| it.server_name() != self.identity.server_name)
-            {
-                return Ok(true);
-            }
+            is_open &= ancestor.slot().is_none_or(|slot| !settings.contains(&slot));
+            has_exit |= matches!(ancestor.membership(), Some(Membership::Leave | Membership::Ban))
+                && ancestor
+                    .target()
+                    .is_some_and(|it| it.server_name() != self.identity.server_name);
             for parent in ancestor.prev_events() {
                 ancestors.extend((!ancestors.contains(&parent)).then_some(parent));
             }
         }
-        Ok(false)
+        Ok(has_exit && !is_open)
     }
 }
