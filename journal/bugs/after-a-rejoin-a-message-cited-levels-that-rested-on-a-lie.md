@@ -8,7 +8,9 @@ No peer had supplied it, so it passed for checked, though it rested on the first
 **The fix.** It is unchecked for as long as any state of an earlier participation is. And if a message cannot do without an unconfirmed auth event, such as that join,
 it still cites the older levels. It used to give up both precautions at once.
 
-**The test.** `a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state`.
+Our users' own memberships then cite what the join cites too. At first they cited the state at the new join, which has the change, so a new name or a second user's join fell, with every later message.
+
+**The tests.** `a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state`, `so_does_one_that_follows_a_new_membership`.
 
 **The cost.** None. A message that the older levels do not allow cites the present ones, as before.
 

@@ -294,8 +294,7 @@ fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state(
 }
 
 /// Ada may change the levels only in the stale state. She leaves, and comes back through the same liar.
-#[test]
-fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() {
+fn back_after_changing_the_levels_on_a_false_state() -> (Server, Model) {
     let mut model = room();
     let old_levels = [model.add(model.levels(FOUNDER, json!({ADA: 50})))];
     let mut stale = model.current();
@@ -314,8 +313,26 @@ fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() 
     let back = model.add_after(member(ADA, ADA, "join"), &leave, &[]);
     stale.extend(model.oracle.state_of([levels, leave[0].clone()]));
     server.join_on(&model, &back, stale);
+    (server, model)
+}
+
+#[test]
+fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() {
+    let (mut server, mut model) = back_after_changing_the_levels_on_a_false_state();
 
     let said = says(&mut server, &mut model, ADA);
 
     assert!(model[&said].accepted);
+}
+
+#[test]
+fn so_does_one_that_follows_a_new_membership() {
+    for user in [ADA, "@bob:newcomer"] {
+        let (mut server, mut model) = back_after_changing_the_levels_on_a_false_state();
+
+        server.send(&mut model, member(user, user, "join")).unwrap();
+        let said = says(&mut server, &mut model, user);
+
+        assert!(model[&said].accepted);
+    }
 }

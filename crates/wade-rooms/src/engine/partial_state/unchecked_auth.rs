@@ -22,24 +22,28 @@ impl Engine {
         let Some(at_join) = self.unchecked_state_at_join()? else { return Ok(actual.clone()) };
         let (levels, rules) =
             (Slot::of(StateEventType::RoomPowerLevels), Slot::of(StateEventType::RoomJoinRules));
+        let replaced = draft.slot().and_then(|slot| actual.in_slot(slot));
+        let its_auth = AuthEvents::load(&self.buffer, replaced.map_or(&[][..], |it| &it.auth))?;
+        let levels_in = |auth: &AuthEvents| auth.in_slot(levels).map(|event| event.index);
         let may_cite_older = match draft.slot() {
             None => draft.kind != TimelineEventType::RoomRedaction,
             // In a resolution it would lose to a membership that cites newer levels than it does.
             Some(slot) if slot == Slot::member(&draft.sender) => {
-                let replaced = actual.in_slot(slot).map_or(&[][..], |event| &event.auth);
-                let its_levels = AuthEvents::load(&self.buffer, replaced)?;
-                its_levels.in_slot(levels).map(|event| event.index)
-                    <= at_join.get(&self.buffer, levels)?.map(|entry| entry.event)
+                levels_in(&its_auth) <= at_join.get(&self.buffer, levels)?.map(|entry| entry.event)
             }
             Some(_) => false,
         };
-        // A resident that doubts its own levels has put older ones into our join's template.
-        let join = self.buffer.log_row(self.log.start())?.filter(|_| draft.slot().is_none());
+        // A resident that doubts its own levels has put older ones into our join's template. And after
+        // a rejoin, the state there has the changes that were made on the strength of the earlier one.
+        let follows_join = draft.slot().is_none() || self.has_unchecked_earlier_state();
+        let join = self.buffer.log_row(self.log.start())?.filter(|_| follows_join);
         let join = join.map(|row| self.buffer.event(row.event)).transpose()?;
         let by_join = AuthEvents::load(&self.buffer, join.as_ref().map_or(&[][..], |it| &it.auth))?;
         let as_at_join = |event: &Arc<Event>| {
             let slot = event.slot().filter(|slot| may_cite_older && [levels, rules].contains(slot));
-            if let Some(cited) = slot.and_then(|slot| by_join.in_slot(slot)) {
+            if let Some(cited) = slot.and_then(|slot| by_join.in_slot(slot))
+                && levels_in(&its_auth) <= levels_in(&by_join)
+            {
                 return Ok(cited.clone());
             }
             let older = slot.map(|slot| at_join.event(&self.buffer, slot)).transpose()?;
@@ -55,13 +59,17 @@ impl Engine {
             return Ok(self.join.assumed_state());
         }
         let Some(row) = self.buffer.log_row(self.log.start())? else { return Ok(None) };
-        // After a short absence it is worked out from those of an earlier participation.
         let mut is_unchecked =
-            unchecked.keys().any(|&it| it == row.event || self.supplied.is_earlier(it));
+            unchecked.contains_key(&row.event) || self.has_unchecked_earlier_state();
         for parent in self.buffer.event(row.event)?.prev_events() {
             is_unchecked |= self.buffer.find(parent)?.is_some_and(|it| unchecked.contains_key(&it));
         }
         let at_join = self.buffer.meta(row.event)?.under_full_state.map(|result| result.before);
         Ok(at_join.filter(|_| is_unchecked))
+    }
+
+    /// After a short absence, the state before our join is worked out from such a one.
+    fn has_unchecked_earlier_state(&self) -> bool {
+        self.supplied.unchecked().keys().any(|&it| self.supplied.is_earlier(it))
     }
 }
