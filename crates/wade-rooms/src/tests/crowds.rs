@@ -4,11 +4,11 @@ use ruma::{OwnedEventId, server_name};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::room,
+    latecomers::{MALLORY, room},
     model::{FOUNDER, Model, member, message},
-    server::Server,
+    server::{Server, Urgency},
 };
-use crate::{Arrival, Display};
+use crate::{Arrival, Display, cache::ReadCache, engine::Engine, tuning::Tuning};
 
 /// So many joins on one parent, and two servers that are given them in opposite orders.
 fn a_crowd(size: usize) -> (Model, Vec<OwnedEventId>, [Server; 2]) {
@@ -72,4 +72,36 @@ fn two_servers_with_the_same_events_agree_however_many_heads_there_are() {
         agree(&model, &servers),
         "known issue: with too many heads the order of arrival decides"
     );
+}
+
+/// In a crowd of that size, one turn brings Mallory's ban, which crosses a second join of hers, and
+/// then her message.
+fn is_shown_after_a_ban(size: usize) -> bool {
+    let (mut model, joins, [mut server, _]) = a_crowd(size);
+    // With the tests' small steps, no crowd is ever resolved on the writer's thread.
+    let cache = ReadCache { tuning: &Tuning::DEFAULT, ..server.engine.cache().clone() };
+    server.engine = Engine::load(cache, server.engine.identity().clone()).unwrap();
+    server.urgency = Urgency::OneTurn;
+    let again = model.add_after(member(MALLORY, MALLORY, "join"), &joins[..1], &[]);
+    let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &joins[1..2], &[]);
+    let spam = model.add_after(message(MALLORY, "Spam"), std::slice::from_ref(&again), &[]);
+
+    let turn = [&again, &ban, &spam].map(|id| model[id].event.clone());
+    server.engine.receive(turn.into(), server_name!("rogue"), Arrival::Pushed).unwrap();
+    server.run();
+
+    assert!(server.shown(Display::Live).contains(&ban));
+    server.shown(Display::Live).contains(&spam)
+}
+
+#[test]
+fn in_a_crowd_a_ban_counts_at_once_though_it_crosses_another_join_of_its_target() {
+    assert!(!is_shown_after_a_ban(135));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a ban in a conflict waits for a costly resolution")]
+fn so_it_does_if_the_crowd_is_costly_to_resolve() {
+    let is_shown = is_shown_after_a_ban(900);
+    assert!(!is_shown, "known issue: a ban in a conflict waits for a costly resolution");
 }

@@ -6,7 +6,7 @@
 //! each there is a pause, so that they leave most of the time for taking the fork in.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{Edits, Event, Prefix, State};
+use wade_graph::{Edits, Event, Membership, Prefix, State};
 use wade_store::{Batch, rooms::AuthResult};
 
 use super::{merge_queue::Payer, resolve::Merge};
@@ -86,8 +86,10 @@ struct BackgroundMerge {
     barely_outrun: u32,
     /// The state events that have come since the running resolution began.
     changes: u32,
-    /// Messages have moved the heads in this turn, and the state has yet to follow.
+    /// Messages or joins have moved the heads in this turn, and the state has yet to follow.
     is_stale: bool,
+    /// How many of those were joins.
+    unresolved_joins: u32,
 }
 
 impl BackgroundMerge {
@@ -115,10 +117,21 @@ impl Engine {
             return Ok(());
         }
         // A turn takes all that was pushed, whatever the time, and our users' sends wait for its end.
-        // So a crowd of heads is resolved once then, and not after each event that adds to it.
-        let may_wait = is_in_a_turn && self.heads.vacancies() == 0;
-        if !self.current.is_interim() && !may_wait {
+        // So in a crowd of heads a join that conflicts with nothing can wait too. It puts nobody out.
+        if is_in_a_turn
+            && self.heads.vacancies() == 0
+            && !self.current.is_interim()
+            && event.membership() == Some(Membership::Join)
+            && fits
+            && self.apply_unless_in_conflict(event, auth_result)?
+        {
+            self.current.background.is_stale = true;
+            self.current.background.unresolved_joins += 1;
+            return Ok(());
+        }
+        if !self.current.is_interim() {
             self.set_aside_raced_heads()?;
+            self.resolve_joins()?;
             if let Some(state) = self.resolve_if_cheap(&self.heads.merge())? {
                 self.current.set(state);
                 return Ok(());
@@ -126,12 +139,32 @@ impl Engine {
         }
         self.current.invalidate();
         self.current.background.changes += u32::from(event.state_key().is_some());
-        let current = self.current.state();
-        if let Some(entry) = event.entry().filter(|_| fits)
-            && current.get(&self.buffer, entry.slot)?
-                == auth_result.before.get(&self.buffer, entry.slot)?
-        {
+        if fits {
+            self.apply_unless_in_conflict(event, auth_result)?;
+        }
+        Ok(())
+    }
+
+    /// Says whether `event` has been put into the current state.
+    fn apply_unless_in_conflict(&mut self, event: &Event, auth_result: AuthResult) -> Result<bool> {
+        let (current, Some(entry)) = (self.current.state(), event.entry()) else {
+            return Ok(false);
+        };
+        let follows = current.get(&self.buffer, entry.slot)?
+            == auth_result.before.get(&self.buffer, entry.slot)?;
+        if follows {
             self.current.saved.state = current.with(&mut self.buffer, entry)?;
+        }
+        Ok(follows)
+    }
+
+    /// Spends the reads that each waiting join would have had, or their number alone would make the
+    /// heads seem a deep fork.
+    fn resolve_joins(&mut self) -> Result<()> {
+        let joins = std::mem::take(&mut self.current.background.unresolved_joins);
+        if joins > 0 {
+            let reads = self.cache().tuning.resolution_reads.saturating_mul(joins);
+            self.resolve_by_slot(&self.heads.merge(), reads)?;
         }
         Ok(())
     }
@@ -153,6 +186,7 @@ impl Engine {
         if !std::mem::take(&mut self.current.background.is_stale) && !self.current.is_interim() {
             return Ok(());
         }
+        self.resolve_joins()?;
         let heads = self.heads.merge();
         if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
             self.current.set(state);

@@ -190,7 +190,7 @@ impl Engine {
     }
 
     /// An attempt that runs out of `reads` is not wasted: the next similar one goes on from there.
-    fn resolve_by_slot(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
+    pub(super) fn resolve_by_slot(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
         if let Some(state) = self.merges.known(merge) {
             return Ok(Some(state));
         }
