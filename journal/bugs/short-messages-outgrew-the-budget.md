@@ -7,8 +7,9 @@ Our own users' reactions and short messages take two to four times their bytes, 
 And a room's bytes left out its clients' transactions and its relations, which were thus charged to every room.
 
 **The fix.** The half is of the same bytes as the shares. A room's transactions and relations count among its bytes.
+The rooms may always keep an eighth of the disk's bytes. Otherwise bytes that no room can free, if they alone were over the budget, would empty every room.
 
-**The tests.** `the_budget_is_met_though_pages_and_indexes_take_more_than_the_events`, `a_room_pays_for_its_transaction_ids`.
+**The tests.** `the_budget_is_met_though_pages_and_indexes_take_more_than_the_events`, `a_room_pays_for_its_transaction_ids`, `no_room_is_emptied_for_bytes_that_no_room_can_free`.
 
 **The cost.** Measuring a room reads two more tables. The slack in pages is still spread over all rooms. On SQLite an event of just over 2 kB takes a page of 4 kB,
 so a room full of those can lower the others' shares by half at worst.

@@ -23,6 +23,9 @@ const ENOUGH_BELOW: u64 = 85;
 const ROWS_ALWAYS_KEPT: u64 = 2048;
 /// Fewer than lie between two checkpoints might free nothing.
 const FEWEST_ROWS: u64 = 1024;
+/// Pages and indexes take up to so many times the rooms' bytes. Anything more, such as the events of a
+/// join that has failed, would not go with their rows.
+const MOST_SLACK: u64 = 4;
 
 impl Budget {
     /// What the rooms have, whatever else is on the disk.
@@ -96,8 +99,8 @@ pub(crate) fn choose(rooms: &[Holding], excess: u64, used: u64) -> Option<(usize
     // of the others.
     let share = highest(|share| (0..rooms.len()).map(|at| need(share, at)).sum::<u64>() <= space);
     let givers = || (0..rooms.len()).filter(|&at| rooms[at].can_give());
-    let share =
-        share.max(highest(|share| givers().map(|at| need(share, at)).sum::<u64>() <= space / 2));
+    let kept = space.max(target / MOST_SLACK) / 2;
+    let share = share.max(highest(|share| givers().map(|at| need(share, at)).sum::<u64>() <= kept));
     let over = givers().filter(|&at| rooms[at].bytes > need(share, at));
     let (at, room) = over.map(|at| (at, &rooms[at])).max_by_key(|(_, room)| room.bytes)?;
     // The rows that are shown are only a part of what it holds, so this is too few rather than too many.
@@ -186,6 +189,12 @@ mod tests {
     fn the_budget_is_met_though_pages_and_indexes_take_more_than_the_events() {
         let rooms = [room(&[(0, 20_000)], 20_000)];
         assert_eq!(choose(&rooms, 25_000_000, 100_000_000), Some((0, LogIndex(5_000))));
+    }
+
+    #[test]
+    fn no_room_is_emptied_for_bytes_that_no_room_can_free() {
+        let rooms = [room(&[(0, 10_000)], 10_000)];
+        assert_eq!(choose(&rooms, 100_000_000, 200_000_000), None);
     }
 
     #[test]
