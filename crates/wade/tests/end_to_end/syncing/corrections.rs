@@ -330,6 +330,55 @@ async fn is_slid_one_redaction(syncs: usize, with_lists: bool) -> bool {
 }
 
 #[tokio::test]
+async fn a_sliding_sync_is_told_of_a_withdrawal_that_fell_while_the_room_was_an_invite() {
+    assert!(is_slid_a_redaction_after_an_invite(false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restart loses a withdrawal in a room that was an invite")]
+async fn so_it_is_if_its_user_joins_behind_the_window_and_we_restart() {
+    let is_told = is_slid_a_redaction_after_an_invite(true).await;
+    assert!(is_told, "known issue: a restart loses a withdrawal in a room that was an invite");
+}
+
+async fn is_slid_a_redaction_after_an_invite(restarts: bool) -> bool {
+    let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    let dan = newcomer.user("dan").await;
+    bob.join(&room, hub.name()).await;
+    dan.join(&room, hub.name()).await;
+    let parent = bob.say(&room, "Hello").await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &parent).await;
+    until_held(&dan, &room, &topic).await;
+    let mut slider = Slider::new(&dan, 1);
+    assert!(texts(&slider.now().await["rooms"][&room]["timeline"], "/event_id").contains(&topic));
+    let is_told = |sync: &Value| {
+        let events = sync["rooms"][&room]["timeline"].as_array().into_iter().flatten();
+        events.into_iter().any(|event| event["content"]["redacts"] == *topic)
+    };
+
+    dan.leave(&room).await;
+    bob.act(&room, "invite", &dan).await.ok();
+    slider.until(&room, |entry| entry["invite_state"].is_array()).await;
+    gate.release();
+    bob.state(&room).await;
+    let mut syncs = vec![slider.now().await];
+    dan.join(&room, hub.name()).await;
+    dan.create_public_room().await;
+    syncs.push(slider.now().await);
+    if restarts {
+        newcomer.crash_and_restart().await;
+    }
+
+    let last = bob.say(&room, "Up you come").await;
+    syncs.push(slider.now().await);
+    assert!(texts(&syncs[2]["rooms"][&room]["timeline"], "/event_id").contains(&last));
+    syncs.iter().any(is_told)
+}
+
+#[tokio::test]
 async fn a_resumed_sliding_sync_is_told_of_no_withdrawal_from_before_its_user_joined() {
     let Scene { world, hub, gate, mut newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let dan = newcomer.user("dan").await;
