@@ -13,6 +13,10 @@ pub const RELATION_ROWS: usize = 5000;
 /// before a question about relations is answered with what there is.
 pub const UNFIT_EVENTS: usize = 200;
 
+/// Replies that are read to count the threads of one page of events. Of each further thread only the
+/// latest [`UNFIT_EVENTS`] replies are read, so a longer one is counted short.
+pub const COUNTED_REPLIES: usize = 2 * RELATION_ROWS;
+
 /// The references that are bundled with an event.
 pub const BUNDLED_REFERENCES: usize = 50;
 

@@ -98,6 +98,23 @@ impl Viewer {
         Ok(self.present_each(vec![event], context)?.remove(0))
     }
 
+    /// [`Self::present`] for an event that the user reads as state, and may not see in the history.
+    /// It says what it replaced only to a user who may see one of the two there: whoever sees an
+    /// event may also read the state before it.
+    pub(crate) fn present_state(&self, event: Arc<Event>) -> Result<ClientEvent> {
+        let may_see = |event: &Event| -> Result<bool> {
+            self.view.log_entry(event.index)?.map_or(Ok(false), |entry| self.may_see(&entry))
+        };
+        let mut presented = self.present(event.clone(), Context::Alone)?;
+        if let Some(replaced) = &presented.replaced
+            && !may_see(&event)?
+            && !may_see(replaced)?
+        {
+            presented.replaced = None;
+        }
+        Ok(presented)
+    }
+
     /// [`Self::present`] for several events, whose transaction IDs are read together.
     pub(crate) fn present_each(
         &self,

@@ -38,7 +38,7 @@ pub(crate) async fn get_one(
     room.read(move |view| {
         let event = state.event(view, slot)?;
         let event = event.ok_or_else(|| MatrixError::not_found("The room has no such state"))?;
-        let event = Viewer::new(view, session)?.present(event, Context::Alone)?;
+        let event = Viewer::new(view, session)?.present_state(event)?;
         Ok(get_one::Response::new(match request.format {
             StateEventFormat::Event => to_raw_value(&event).map_err(MatrixError::internal)?,
             _ => event.content().to_owned(),

@@ -7,7 +7,7 @@ use std::{
 
 use ruma::{UserId, api::Direction};
 use wade_graph::{Event, EventHash};
-use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
+use wade_limits::reading::{COUNTED_REPLIES, RELATION_ROWS, UNFIT_EVENTS};
 use wade_rooms::{LogEntry, LogIndex, Result};
 
 use super::{Page, Relation, THREAD};
@@ -22,7 +22,12 @@ pub struct Thread {
 
 impl Thread {
     /// `None` if the reader sees no reply. An event that has a relation itself cannot be a root.
-    pub(super) fn of(reader: &impl Reader, root: &Event) -> Result<Option<Self>> {
+    /// `allowance` is what is left of [`COUNTED_REPLIES`].
+    pub(super) fn of(
+        reader: &impl Reader,
+        root: &Event,
+        allowance: &mut usize,
+    ) -> Result<Option<Self>> {
         if Relation::of(root).is_some() {
             return Ok(None);
         }
@@ -36,26 +41,21 @@ impl Thread {
             RELATION_ROWS,
         )?;
 
-        let (mut thread, mut unfit) = (None::<Self>, 0);
-        for reply in replies {
-            if <&UserId>::try_from(&*reply.sender).is_ok_and(|sender| reader.ignores(sender)) {
-                continue;
-            }
-            // Beside the latest, only a reply that may be hidden or redacted is read to be counted.
-            if thread.is_none() || reply.was_hidden || view.store().may_be_targeted(reply.child) {
-                let entry =
-                    if unfit < UNFIT_EVENTS { reader.intact_at(reply.log_index)? } else { None };
-                let Some(latest) = entry else {
-                    unfit += 1;
-                    continue;
-                };
-                let has_participated = root.sender() == reader.user();
-                thread.get_or_insert(Self { latest, count: 0, has_participated });
-            }
-            if let Some(thread) = &mut thread {
-                thread.count += 1;
-                thread.has_participated |= reply.sender == reader.user().as_str();
-            }
+        let is_ignored = |sender| <&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
+        let mut replies = replies.iter().filter(|reply| !is_ignored(&*reply.sender));
+
+        let mut thread = None;
+        for reply in replies.by_ref().take(UNFIT_EVENTS.max(*allowance)) {
+            *allowance = allowance.saturating_sub(1);
+            let Some(latest) = reader.intact_at(reply.log_index)? else { continue };
+            let has_participated = root.sender() == reader.user();
+            let thread = thread.get_or_insert(Self { latest, count: 0, has_participated });
+            thread.count += 1;
+            thread.has_participated |= reply.sender == reader.user().as_str();
+        }
+        // A reply that was not read is not counted, but users know of their own.
+        if let Some(thread) = &mut thread {
+            thread.has_participated |= replies.any(|reply| reply.sender == reader.user().as_str());
         }
         Ok(thread)
     }
@@ -71,13 +71,15 @@ pub fn threads(
     let view = reader.view();
     let replies = view.store().thread_replies(view.number(), end, RELATION_ROWS)?;
     let next = replies.get(RELATION_ROWS - 1).map(|&(place, _)| place);
-    let (mut items, mut known) = (Vec::new(), HashMap::new());
+    let (mut items, mut known, mut allowance) = (Vec::new(), HashMap::new(), COUNTED_REPLIES);
     for (place, root) in replies {
         let is_spent = known.len() == limit + UNFIT_EVENTS;
         let thread = match known.entry(root) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_spent => return Ok(Page { items, next: Some(place.next()) }),
-            Entry::Vacant(new) => new.insert(find(reader, root)?.filter(|(_, it)| is_wanted(it))),
+            Entry::Vacant(new) => {
+                new.insert(find(reader, root, &mut allowance)?.filter(|(_, it)| is_wanted(it)))
+            }
         };
         // A thread is listed at its latest reply, and so on exactly one page.
         if let Some((root, _)) = thread.take_if(|(_, thread)| thread.latest.log_index == place) {
@@ -90,7 +92,11 @@ pub fn threads(
     Ok(Page { items, next })
 }
 
-fn find(reader: &impl Reader, root: EventHash) -> Result<Option<(Arc<Event>, Thread)>> {
+fn find(
+    reader: &impl Reader,
+    root: EventHash,
+    allowance: &mut usize,
+) -> Result<Option<(Arc<Event>, Thread)>> {
     let Some(LogEntry { event: root, .. }) = reader.find(root)? else { return Ok(None) };
-    Ok(Thread::of(reader, &root)?.map(|thread| (root, thread)))
+    Ok(Thread::of(reader, &root, allowance)?.map(|thread| (root, thread)))
 }

@@ -55,6 +55,8 @@ impl Scene {
             format!("{v3}/messages?dir=b&limit=100"),
             format!("{v3}/messages?dir=f&limit=100"),
             format!("{v3}/initialSync"),
+            format!("{v3}/state"),
+            format!("{v3}/state/m.room.topic?format=event"),
             format!("{v1}/threads"),
             format!("{v1}/timestamp_to_event?ts=9999999999999&dir=b"),
         ];
@@ -109,10 +111,8 @@ async fn no_way_of_reading_shows_a_user_what_was_said_while_they_were_out_of_the
     ada.set_topic(&room, SECRET).await;
     scene.assert_cleo_learns_nothing(&seen).await;
 
-    // Whoever comes back learns the present state, and what it replaced.
-    for topic in ["Nothing", "Nothing at all"] {
-        ada.set_topic(&room, topic).await;
-    }
+    // Whoever comes back learns the present state.
+    ada.set_topic(&room, "Nothing").await;
     ada.act(&room, "unban", &cleo).await.ok();
     cleo.join(&room, scene.server.name()).await;
     scene.assert_cleo_learns_nothing(&seen).await;
@@ -120,7 +120,6 @@ async fn no_way_of_reading_shows_a_user_what_was_said_while_they_were_out_of_the
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: `prev_content` shows state from before a user's join")]
 async fn nor_does_the_state_that_a_change_has_replaced() {
     let Scene { server, ada, cleo, room, .. } = &Scene::new().await;
     let secret = ada.set_topic(room, SECRET).await;
@@ -129,23 +128,37 @@ async fn nor_does_the_state_that_a_change_has_replaced() {
     cleo.join(room, server.name()).await;
 
     cleo.event(room, &secret).await.refused(404, "M_NOT_FOUND");
-    let topic = cleo.content(room, "m.room.topic?format=event").await.ok();
-    let is_shown = topic.to_string().contains(SECRET);
-    assert!(!is_shown, "known issue: `prev_content` shows state from before a user's join");
+    let topic = async |user: &User| user.content(room, "m.room.topic?format=event").await.ok();
+    let shown = topic(cleo).await.to_string();
+    assert!(!shown.contains(SECRET) && !shown.contains(&secret), "{shown}");
+    assert_eq!(topic(ada).await["unsigned"]["prev_content"]["topic"], SECRET);
+
+    // She is told what she could read as state, and what was set while she was there.
+    let replaced = async || topic(cleo).await["unsigned"]["prev_content"]["topic"].clone();
+    ada.set_topic(room, "Tides").await;
+    assert_eq!(replaced().await, "Nothing");
+    for (topics, expected) in [(&["Reefs"][..], json!("Tides")), (&[SECRET, "Fog"], Value::Null)] {
+        cleo.leave(room).await;
+        for topic in topics {
+            ada.set_topic(room, topic).await;
+        }
+        cleo.join(room, server.name()).await;
+        assert_eq!(replaced().await, expected);
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a thread's count includes hidden replies")]
 async fn nor_does_a_threads_count_tell_how_much_was_said() {
     let mut scene = Scene::new().await;
     let (cleo, room) = (scene.cleo.clone(), scene.room.clone());
     cleo.join(&room, scene.server.name()).await;
     let root = scene.ada.say(&room, "An open word").await;
+    let content = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": root } });
+    scene.ada.send(&room, "m.room.message", content.clone()).await;
     cleo.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
     scene.whisper_about(&root).await;
     cleo.join(&room, scene.server.name()).await;
-    let relation = json!({ "rel_type": "m.thread", "event_id": root });
-    let reply = cleo.send(&room, "m.room.message", json!({ "m.relates_to": relation })).await;
+    let reply = cleo.send(&room, "m.room.message", content).await;
 
     let count = async || {
         let thread = &cleo.event(&room, &root).await.ok()["unsigned"]["m.relations"]["m.thread"];
@@ -153,7 +166,12 @@ async fn nor_does_a_threads_count_tell_how_much_was_said() {
     };
     let count = eventually("the thread has her reply", count).await;
 
-    assert_eq!(count, 1, "known issue: a thread's count includes hidden replies");
+    assert_eq!(count, 2);
+    let threads = format!("/_matrix/client/v1/rooms/{room}/threads");
+    for (user, count) in [(&cleo, 2), (&scene.ada, 3)] {
+        let listed = user.get(&threads).await.ok();
+        assert_eq!(listed["chunk"][0]["unsigned"]["m.relations"]["m.thread"]["count"], count);
+    }
 }
 
 #[tokio::test]
