@@ -7,7 +7,7 @@ use wade_graph::{Draft, Prefix};
 use super::{
     cases::Case,
     latecomers::{MALLORY, ada_joins, follow, room},
-    model::{FOUNDER, Model, draft, member, message, topic},
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
 use crate::Result;
@@ -177,5 +177,39 @@ fn a_founder_who_has_left_is_not_admitted_by_the_first_join() {
 
     for join in [model[&first].event.clone(), again] {
         assert!(server.engine.admit(join).is_err());
+    }
+}
+
+#[test]
+fn a_leave_that_claims_to_be_later_earns_no_change_from_a_gap() {
+    let (eve, (mut server, mut model, old)) = ("@eve:outside", closed_room());
+    let secret = change_in_a_gap(&mut server, &mut model, topic(FOUNDER, "A secret"));
+    let start = model.order.len();
+    let join = model.add_after(member(eve, eve, "join"), &old, &[]);
+    let leave = model.sign_after(member(eve, eve, "leave"), &[join], &[]);
+    model.adopt(reissued(model.oracle.version, &leave, "depth", json!(999)));
+    model.add(message(FOUNDER, "Both"));
+
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.view().removal(server_name!("outside")).unwrap().is_some());
+    assert!(!server.ever_serves("outside", &secret));
+}
+
+#[test]
+fn a_true_exit_earns_one_from_before_it_though_it_is_in_a_gap_itself() {
+    for is_in_a_gap in [false, true] {
+        let (mut server, mut model, _) = closed_room();
+        let change = change_in_a_gap(&mut server, &mut model, topic(FOUNDER, "Welcome"));
+        let kick = member(FOUNDER, MALLORY, "leave");
+
+        if is_in_a_gap {
+            change_in_a_gap(&mut server, &mut model, kick);
+        } else {
+            let kick = model.add(kick);
+            server.push(&model, &kick);
+        }
+
+        assert!(server.serves("rogue", &change), "{is_in_a_gap}");
     }
 }

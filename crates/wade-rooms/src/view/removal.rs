@@ -4,6 +4,7 @@ use std::{cmp::Reverse, collections::HashMap};
 
 use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, RoomState};
+use wade_store::rooms::LogIndex;
 
 use crate::{
     Removal, Result, Status, View,
@@ -112,17 +113,24 @@ impl View {
             }
             (Some(row), None) => {
                 row < removal.readable_until
-                    && (event.state_key().is_some() || self.precedes_an_exit(server, event)?)
+                    && (event.state_key().is_some()
+                        || self.precedes_an_exit(server, event, LogIndex::MAX)?)
             }
             (None, None) => {
-                event.state_key().is_some() && self.is_outlier_from_before(server, event)?
+                event.state_key().is_some()
+                    && self.is_outlier_from_before(removal, server, event)?
             }
         })
     }
 
     /// For a change of state that has no row. It may have come with the state across a gap, and be from
     /// after `server` had gone, or the room had closed.
-    fn is_outlier_from_before(&self, server: &ServerName, change: &Event) -> Result<bool> {
+    fn is_outlier_from_before(
+        &self,
+        removal: &Removal,
+        server: &ServerName,
+        change: &Event,
+    ) -> Result<bool> {
         let now = self.status.state;
         if self.status.join_boundary.is_after(change) || is_public_in(self, now.known())? {
             return Ok(true);
@@ -130,7 +138,7 @@ impl View {
         let closing = now.event(self, StateEventType::RoomJoinRules)?;
         let later_closing = closing.filter(|it| seems_newer(it, change));
         Ok(later_closing.map_or(Ok(false), |it| self.was_public_before(&it))?
-            || self.precedes_an_exit(server, change)?)
+            || self.precedes_an_exit(server, change, removal.readable_until)?)
     }
 
     /// Then any server could have had that change of state by joining. One whose join has lost would
@@ -174,13 +182,22 @@ impl View {
         Ok(true)
     }
 
-    /// For an `event` without a state, which may be from long after `server` had gone.
-    fn precedes_an_exit(&self, server: &ServerName, event: &Event) -> Result<bool> {
+    /// For an `event` without a state, which may be from long after `server` had gone. Only exits that
+    /// we had before the row `until` count, since a server that is out can make up a stay of any age.
+    fn precedes_an_exit(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        until: LogIndex,
+    ) -> Result<bool> {
         let exits = self.status.state.known().entries(self, Prefix::server(server));
         for exit in exits.take(MAX_EXITS) {
             let line = self.member_line(self.event(exit?.event)?, MAX_STEPS_OUTSIDE)?;
             let exit = line.windows(2).find(|pair| pair[1].membership() == Some(Membership::Join));
-            if exit.is_some_and(|pair| seems_newer(&pair[0], event)) {
+            if let Some([exit, _]) = exit
+                && seems_newer(exit, event)
+                && self.meta(exit.index)?.log_index.unwrap_or(LogIndex::MIN) < until
+            {
                 return Ok(true);
             }
         }
