@@ -5,7 +5,8 @@
 **The cause.** We overlooked power levels that had lost only if one of the sender's member events had lost with them, and this user had had none.
 
 **The fix.** That is needed only for a message from an earlier participation, where our new resident may merely lack those levels.
+Levels count as lost only if the line of the present ones passes them by, and not if it is too long to follow.
 
-**The test.** `so_it_is_once_a_closing_and_a_mute_have`.
+**The tests.** `so_it_is_once_a_closing_and_a_mute_have` and `a_mute_has_not_lost_because_the_levels_have_often_changed_since`.
 
-**The cost.** None.
+**The cost.** A message stays hidden if the levels have changed over 32 times between their loss and its sender's return.

@@ -359,3 +359,18 @@ fn a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay() {
 
     assert!(!scene.shows(&spam[0]), "known issue: a made-up stay counts once a leave cites it");
 }
+
+#[test]
+fn a_mute_has_not_lost_because_the_levels_have_often_changed_since() {
+    let mut scene = Scene::after(member(BOB, BOB, "leave"));
+    let fork = scene.model.heads();
+    scene.hears([scene.model.levels(FOUNDER, json!({BOB: -1})), rule("invite")]);
+    let join = [scene.model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+    scene.server.push(&scene.model, &join[0]);
+    let spam = scene.hides(BOB, &join);
+
+    (0..40).for_each(|level| scene.hears([scene.model.levels(FOUNDER, json!({MALLORY: level}))]));
+    scene.hears(let_in());
+
+    assert!(!scene.shows(&spam));
+}

@@ -128,7 +128,7 @@ impl Engine {
         let levels = Slot::of(StateEventType::RoomPowerLevels);
         let now = self.current.state().event(&self.buffer, levels)?;
         let Some((now, then)) = now.zip(then.get(&self.buffer, levels)?) else { return Ok(false) };
-        Ok(!self.is_or_replaces(now, then.event)?)
+        Ok(self.follow_back(now, then.event)? < then.event)
     }
 
     /// The hidden message in `row`, and the current state when it came, if that had its sender out.

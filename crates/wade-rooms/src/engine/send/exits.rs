@@ -114,11 +114,17 @@ impl Engine {
     }
 
     /// For a member event or power levels, each of which cites the one before it.
-    pub(crate) fn is_or_replaces(
+    pub(crate) fn is_or_replaces(&self, event: Arc<Event>, earlier: EventIndex) -> Result<bool> {
+        Ok(self.follow_back(event, earlier)? == earlier)
+    }
+
+    /// The first event in the line of `event` that was stored no later than `earlier`, or else the last
+    /// within reach.
+    pub(crate) fn follow_back(
         &self,
         mut event: Arc<Event>,
         earlier: EventIndex,
-    ) -> Result<bool> {
+    ) -> Result<EventIndex> {
         for _ in 0..REACH {
             let cited = AuthEvents::load(&self.buffer, &event.auth)?;
             match event.slot().and_then(|slot| cited.in_slot(slot)) {
@@ -126,6 +132,6 @@ impl Engine {
                 _ => break,
             }
         }
-        Ok(event.index == earlier)
+        Ok(event.index)
     }
 }
