@@ -6,6 +6,7 @@
 
 **The fix.** An event that an earlier participation hid, because its sender had been put out, does not count as an ancestor of a later join (`backfill/hidden_before.rs`). It is
 [held back](../which-old-events-are-history.md#the-rule) when backfill comes to it, or when news brings it into the graph again. It is still shown if a member built on it before hearing of the removal, or if its sender is back.
+Under partial state, anybody whom our last full state does not keep out counts as a member, since they may have joined while we were away.
 
 **The tests.** Those in [tests/cited_backdating.rs](../../crates/wade-rooms/src/tests/cited_backdating.rs).
 
@@ -13,3 +14,6 @@
 If the join itself cites such an event, one page of history is fetched unasked.
 
 **What is left.** An event that we did not have before the join. [Nothing tells it from a true one](../which-old-events-are-history.md#what-no-rule-can-tell).
+
+An answer with several parents, whose state backfill cannot work out, is taken for a merge, so a true message stays hidden (`so_it_is_if_the_answer_has_another_parent`).
+To search its other parents for the removal was tried and dropped: it did not always settle the question, and after a second ban it let true merges pass.

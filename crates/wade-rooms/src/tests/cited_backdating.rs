@@ -166,6 +166,31 @@ fn it_is_shown_if_a_member_had_answered_before_hearing_of_her_removal() {
     });
 }
 
+#[test]
+fn so_it_is_if_that_member_joined_while_we_were_away() {
+    in_each_case(|mut story, scrolls_first| {
+        let carol = "@carol:near";
+        story.model.add_after(member(carol, carol, "join"), &story.spam[2..], &[]);
+        story.model.add(message(FOUNDER, "Together"));
+        story.shown_after_our_return(2, scrolls_first) == 3
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: an answer with two parents is taken for a merge")]
+fn so_it_is_if_the_answer_has_another_parent() {
+    let mut story = Story::new(Hidden::SoftFailed, "ban");
+    let Story { model, spam, .. } = &mut story;
+    let fork = model[&spam[0]].event.prev_events().to_vec();
+    let aside = model.add_after(message(FOUNDER, "By the way"), &fork, &[]);
+    model.add_after(message(FOUNDER, "Enough"), &[spam[2].clone(), aside], &[]);
+    model.add(message(FOUNDER, "Together"));
+
+    let shown = story.shown_after_our_return(2, false);
+
+    assert_eq!(shown, 3, "known issue: an answer with two parents is taken for a merge");
+}
+
 fn lets_her_back(model: &mut Model) {
     model.add(member(FOUNDER, MALLORY, "leave"));
     model.add(member(MALLORY, MALLORY, "join"));

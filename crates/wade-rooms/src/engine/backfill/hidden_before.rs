@@ -64,7 +64,13 @@ impl Engine {
             None => child.prev_events().len() == 1,
         };
         let Some(latest) = self.latest_full_state()? else { return Ok(false) };
-        Ok(had_them_in && self.standing_in(latest, child)? == Standing::Member)
+        Ok(had_them_in
+            && match self.standing_in(latest, child)? {
+                Standing::Member => true,
+                // They may have joined while we were away.
+                Standing::Stranger => self.join.is_partial(),
+                Standing::ShutOut(_) => false,
+            })
     }
 
     /// The current state, or else the one with which the last participation ended.
