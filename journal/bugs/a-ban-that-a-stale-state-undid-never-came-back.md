@@ -9,7 +9,8 @@ The spammer was joined here for good, though other servers had the ban in that s
 
 **The tests.** `a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that_has_it`, and the four after it.
 
-**The cost.** While a gap is open, a member can bring back such an entry though it has truly lost. It could have told us the same state in the first place.
+**The cost.** While a gap is open, a member can bring back such an entry though it has truly lost. That takes a true fork from before the entry, for which it could have told us the same state in the first place.
+At first it could also bring back [the loser of a race](a-member-brought-back-the-loser-of-a-race.md).
 
 ## What is left
 

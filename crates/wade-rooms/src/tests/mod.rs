@@ -36,6 +36,7 @@ mod late_boundary_events;
 mod latecomers;
 mod later_servers;
 mod long_gaps;
+mod losers;
 mod lost_settings;
 mod merging;
 mod model;

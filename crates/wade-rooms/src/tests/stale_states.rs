@@ -2,7 +2,7 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::{Draft, RoomVersion, Trust};
+use wade_graph::{Draft, EventHash, RoomVersion, Trust};
 
 use super::{
     latecomers::{MALLORY, ada_joins, follow},
@@ -10,6 +10,7 @@ use super::{
     oracle::WholeState,
     server::Server,
 };
+use crate::StateIds;
 
 pub(super) const BO: &str = "@bo:far";
 pub(super) const SPAMMER: &str = "@spammer:shady";
@@ -47,7 +48,7 @@ impl Scene {
     }
 
     /// A message of Mallory's with this depth and time, whose parent follows `fork` and is withheld.
-    fn bait(&mut self, fork: &[OwnedEventId], depth: u64, time: u32) -> OwnedEventId {
+    pub(super) fn bait(&mut self, fork: &[OwnedEventId], depth: u64, time: u32) -> OwnedEventId {
         let (model, version) = (&mut self.model, self.server.view().version());
         let withheld = model.add_after(message(MALLORY, "Withheld"), fork, &[]);
         let bait = model.sign_after(message(MALLORY, "Hello"), &[withheld], &[]);
@@ -121,6 +122,12 @@ fn once_its_gap_is_filled_no_member_brings_that_ban_back() {
     let Scene { mut server, model } = Scene::with_a_stale_state(RoomVersion::V11, Fork::True);
     let [.., ban, withheld, bait, _] = &model.order[..] else { unreachable!() };
     server.push(&model, withheld);
+
+    // The engine would derive the state again, but not before it had believed the lie.
+    let (view, ids) = (server.view(), model[ban].after.values().filter_map(|id| EventHash::of(id)));
+    let (at, ids) = (view.find(bait).unwrap().unwrap().index, StateIds::Whole(ids.collect()));
+    let ours = view.meta(at).unwrap().supplied_state.unwrap();
+    assert!(view.reconcile(at, ours, &ids, Trust::Stranger).unwrap().unwrap().edits.is_empty());
 
     let lie = |id: &_| if id == bait { &model[ban].after } else { &model[id].before }.clone();
     server.compare(&model, Trust::Stranger, lie);

@@ -183,6 +183,9 @@ impl View {
             }
             // It allowed these until a stale state took them, and we would differ from that peer for good.
             edits.extend(regained);
+            if !edits.is_empty() && self.would_revive_a_loser(scratch, kept, &edits)? {
+                edits.clear();
+            }
         }
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));

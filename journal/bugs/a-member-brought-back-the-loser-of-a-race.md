@@ -1,0 +1,18 @@
+# A member brought back the loser of a race
+
+**How it showed.** In a review, in room version 12. A moderator promoted a member while the founder banned him, so the promotion lost. The member had invented a parent meanwhile.
+In a cross-check it then told the state there with both events, and had its power back, here alone. A ban, a join rule and a join that had lost came back in the same way.
+
+**The cause.** Resolution in version 12 [ignores what two states share](a-forgery-rides-on-a-supplied-state.md). We tested each addition to a supplied state, and not what it did to the entries that were there already.
+The loser could be there from the start, or come in as one that [a stale state seemed to have undone](a-ban-that-a-stale-state-undid-never-came-back.md).
+
+**The fix.** A stranger's additions are refused if resolving the result with our state would bring in what ours does not allow, and would not without them. The rule is in [losers.rs](../../crates/wade-rooms/src/view/losers.rs).
+
+**The test.** `a_member_does_not_regain_power_by_adding_to_a_supplied_state_what_had_defeated_it`.
+
+**The cost.** Two resolutions whenever a stranger adds to a supplied state. Its other additions to that state are refused too.
+
+## What is left
+
+A member who has the winner before we do can tell both at once, and the loser then stays until the gap is filled or its slot changes again (`nor_by_telling_both_before_the_winner_has_reached_us`).
+At that moment it is just what we would be told if the winner followed the loser. A cure would test every supplied state again when one of its entries joins the graph. That has not been built.
