@@ -578,3 +578,16 @@ fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deepe
 
     assert!(descends(&model, &second, &first));
 }
+
+#[test]
+fn a_message_follows_a_leave_before_which_our_clock_went_back() {
+    let (mut server, mut model, _) = under_full_state();
+    let first = says(&mut server, &mut model, ADA);
+    model.clock -= 15;
+    let leave = leaves(&mut server, &mut model, ADA);
+
+    returns(&mut server, &mut model, &[first]);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &leave));
+}

@@ -58,16 +58,10 @@ impl Engine {
             if self.may_skip_last_event(&event)? {
                 continue;
             }
-            // A join, or an event that was lost with a disk, can be queued after its descendants.
-            // A leave that a resident took can come back on a deeper branch, after what was sent since.
-            let is_leave = event.membership() == Some(Membership::Leave)
-                && event.target() == Some(event.sender());
-            let follows = |other: &Arc<Event>| {
-                other.depth() <= event.depth()
-                    && !(is_leave && event.origin_server_ts() < other.origin_server_ts())
-            };
             if event.sender().server_name() == self.identity.server_name
-                && last.get(event.sender()).is_none_or(follows)
+                && last
+                    .get(event.sender())
+                    .map_or(Ok(true), |it| self.was_sent_after(&event, it))?
             {
                 last.insert(event.sender().to_owned(), event);
             }
@@ -88,6 +82,24 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether `event`, which was queued after `other`, was also sent after it.
+    fn was_sent_after(&mut self, event: &Event, other: &Event) -> Result<bool> {
+        // A join, or an event that was lost with a disk, can be queued after its descendants.
+        if event.depth() < other.depth() {
+            return Ok(false);
+        }
+        // A leave that a resident took can come back on a deeper branch, after what was sent since.
+        let is_leave =
+            event.membership() == Some(Membership::Leave) && event.target() == Some(event.sender());
+        if !is_leave || event.origin_server_ts() >= other.origin_server_ts() {
+            return Ok(true);
+        }
+        // Or our clock has gone back.
+        let Some(row) = self.buffer.meta(other.index)?.log_index else { return Ok(false) };
+        let ancestors = self.trace(event, row)?.unwrap_or_default().in_graph;
+        Ok(ancestors.iter().any(|(_, ancestor)| ancestor.index == other.index))
     }
 
     /// Our first join, if the room counted users of ours in by then. It follows what they said before,
