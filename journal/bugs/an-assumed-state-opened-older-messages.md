@@ -7,6 +7,7 @@
 **The fix.** If the setting has changed within 2,000 generations of such a message, or is `invited`, only users whom its provisional state has joined may read it. The others get a `limited` sync when its state is known.
 And a waiting ban or stricter setting now counts against an early message if it is shallower or dated earlier, since anybody can pull a depth down.
 Nor does the assumed setting of such a message open a descendant that is shown early.
+Of the few ancestors that are recorded for an early message, those that have most of our users come first, so that messages which crossed a join do not crowd it out (`messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it`).
 
 **The tests.** `an_assumed_state_opens_nothing_that_may_be_older_than_its_setting`, `nor_does_it_open_a_later_message_that_is_shown_early` and `though_a_false_depth_makes_the_message_seem_older_than_the_ban`.
 

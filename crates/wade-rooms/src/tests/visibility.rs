@@ -152,6 +152,32 @@ fn nor_does_it_open_a_later_message_that_is_shown_early() {
     assert!(seen.contains(&welcome) && !seen.contains(&later));
 }
 
+#[test]
+fn messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it() {
+    for (setting, user) in [("shared", ADA), ("shared", "@bo:newcomer"), ("joined", ADA)] {
+        let mut model = room();
+        chatter(&mut model);
+        let heard = [model.add(visibility(setting))];
+        let mut say = |n| model.add_after(message(FOUNDER, &format!("{n}")), &heard, &[]);
+        let (missing, mut heads) = (say(0), Vec::from_iter((1..9).map(say)));
+        let join = model.add_after(member(ADA, ADA, "join"), &heard, &[]);
+        let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+        server.join(&model, &join);
+        let meanwhile =
+            model.add_after(member(user, user, "join"), std::slice::from_ref(&join), &[]);
+        for id in heads.iter().chain([&meanwhile]) {
+            server.push(&model, id);
+        }
+        heads.extend([join, missing]);
+        let welcome = model.add_after(message(FOUNDER, "welcome"), &heads, &[]);
+
+        server.push(&model, &welcome);
+        show_early(&mut server, &welcome, &welcome);
+
+        assert!(seen_by_ada(&server).contains(&welcome), "{setting}, {user}");
+    }
+}
+
 /// Ada's server gets a secret under partial state. She leaves and joins again. Gives the secret, and a reply to it
 /// that she may read.
 fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, OwnedEventId) {

@@ -13,7 +13,9 @@ use std::{
 
 use ruma::events::{StateEventType, TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership, RoomState, Slot, State};
+use wade_graph::{
+    Entry, Event, EventIndex, Graph, HistoryVisibility, Membership, RoomState, Slot, State,
+};
 use wade_store::rooms::LogRow;
 
 use crate::{
@@ -142,7 +144,7 @@ impl Engine {
         Ok(counting)
     }
 
-    /// The latest of those that we can reach, and first those that have our users as they are now. A
+    /// The latest of those that we can reach, and first those that have most of our users as they are now. A
     /// message descends from its auth events too.
     fn ancestors_in_graph(&mut self, message: &Event) -> Result<Vec<EventIndex>> {
         let (mut found, mut unvisited) = (BTreeSet::new(), vec![message.index]);
@@ -153,8 +155,10 @@ impl Engine {
                 && index != message.index
             {
                 let (now, ours) = (self.current.state(), self.local_prefix());
-                let has_other_users = !result.after.diff(&self.buffer, now, ours)?.is_empty();
-                found.insert((has_other_users, Reverse(meta.log_index), index));
+                let changes = result.after.diff(&self.buffer, now, ours)?;
+                let membership = |entry: Option<Entry>| entry?.membership;
+                let moved = changes.iter().filter(|it| membership(it.old) != membership(it.new));
+                found.insert((moved.count(), !changes.is_empty(), Reverse(meta.log_index), index));
                 continue;
             }
             let mut earlier = self.early.readers.recent.get(&index).cloned().unwrap_or_default();
