@@ -136,6 +136,39 @@ async fn nor_does_he_if_a_peer_that_knows_no_state_gives_the_page_again() {
 }
 
 #[tokio::test]
+async fn a_peer_that_owes_the_states_is_asked_each_time_though_the_room_has_many_servers() {
+    let world = World::new();
+    let (debtor, debtors_gate) = world.gated_wade().await;
+    let cy = debtor.user("cy").await;
+    let Scene { bob, room, gate, _hub: hub, _world: world, .. } =
+        &a_join_after_secrets_in(world, Some(&cy), 30).await;
+    let mut others = Vec::new();
+    for _ in 0..8 {
+        let (other, others_gate) = world.gated_wade().await;
+        others_gate.forbid(&["/backfill/"]);
+        let user = other.user("guest").await;
+        user.join(room, hub.name()).await;
+        converge(&user, bob, room).await;
+        others.push((other, others_gate));
+    }
+    gate.forbid(&["/backfill/"]);
+    debtors_gate.lose_answers("/state_ids/");
+    let asks_debtor = async || {
+        let count =
+            || debtors_gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+        let before = count();
+        bob.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await.ok();
+        count() > before
+    };
+
+    eventually("the lot falls on it", async || asks_debtor().await.then_some(())).await;
+
+    for _ in 0..8 {
+        assert!(asks_debtor().await);
+    }
+}
+
+#[tokio::test]
 #[ignore = "waits out two minutes of failures"]
 async fn a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_page() {
     let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
