@@ -31,13 +31,15 @@ impl PeerClient {
 
     async fn attend_overflow(self) {
         let (overflows, room) = (&self.clients.recoveries.overflows, self.room.id());
-        let (mut pause, mut waited) = (RETRIES.first, Duration::ZERO);
+        let (mut pause, mut waited, mut was_out) = (RETRIES.first, Duration::ZERO, false);
         loop {
-            let was_out = self.room.status().local_members == 0;
             time::sleep(RETRIES.first).await;
-            if was_out && self.room.status().local_members > 0 {
+            // We may also have returned during the last round, after it had passed some over.
+            let is_out = self.room.status().local_members == 0;
+            if was_out && !is_out {
                 pause = RETRIES.first;
             }
+            was_out = is_out;
             waited += RETRIES.first;
             let has_grown = overflows.lock().insert(room.to_owned(), false) == Some(true);
             if !has_grown && waited < pause {

@@ -30,10 +30,11 @@ struct Scene {
 impl Scene {
     /// The hub redacts other servers' events, as Synapse does while its state is partial.
     async fn new() -> Self {
-        Self::in_world(World::new()).await
+        Self::in_world(World::new(), 1).await
     }
 
-    async fn in_world(world: World) -> Self {
+    /// That message is the last of so many, which all lack their content.
+    async fn in_world(world: World, messages: usize) -> Self {
         let plain = || world.gated(Speaks::PlainMatrix);
         let ((hub, gate), (author, authors_gate), (home, homes_gate), (bystander, bystanders_gate)) =
             tokio::join!(plain(), plain(), plain(), plain());
@@ -54,9 +55,12 @@ impl Scene {
         homes_gate.shut_out(author.name());
         [&authors_gate, &bystanders_gate].iter().for_each(|gate| gate.shut_out(home.name()));
 
-        let message = cleo.say(&room, "Mark my words").await;
-        tokio::join!(ada.sees(&room, &message), dan.sees(&room, &message));
-        bob.sees(&room, &ada.say(&room, "I will").await).await;
+        let mut message = String::new();
+        for _ in 0..messages {
+            message = cleo.say(&room, "Mark my words").await;
+            tokio::join!(ada.sees(&room, &message), dan.sees(&room, &message));
+            bob.sees(&room, &ada.say(&room, "I will").await).await;
+        }
         let _rest = (world, [author, bystander], [gate, homes_gate]);
         let scene = Self { room, message, bob, home, hub, authors_gate, bystanders_gate, _rest };
         assert_eq!(scene.content().await, json!({}));
@@ -70,6 +74,28 @@ impl Scene {
     async fn the_content_comes(&self) {
         let is_whole = async || (self.content().await["body"] == "Mark my words").then_some(());
         eventually("the content is there", is_whole).await;
+    }
+
+    async fn a_return_brings_the_content(&self) {
+        self.authors_gate.hold("/send/");
+        self.authors_gate.shut_out_nobody();
+
+        self.bob.join(&self.room, self.hub.name()).await;
+
+        let is_sought = self.authors_gate.is_asked("/v1/event/");
+        time::timeout(Duration::from_secs(10), is_sought).await.expect("it waits out a pause");
+        self.the_content_comes().await;
+    }
+
+    async fn is_stopped_for_a_month(&mut self) {
+        self.home.stop().await;
+        let (store, mut batch) = (Store::open_in(&self.home.data_dir()).unwrap(), Batch::default());
+        for mut ticket in store.redacted_copies().unwrap() {
+            batch.forget_redacted_copy(&ticket);
+            ticket.since.0 -= (30 * 86_400_000_u32).into();
+            batch.note_redacted_copy(&ticket);
+        }
+        store.commit(batch).await.unwrap();
     }
 }
 
@@ -112,31 +138,27 @@ async fn a_message_without_its_content_gets_it_after_a_crash() {
 /// The pauses between tries have doubled to 16 s by then.
 #[tokio::test]
 async fn its_content_is_sought_as_soon_as_we_are_back_in_the_room() {
-    let scene @ Scene { room, bob, authors_gate, .. } = &Scene::new().await;
-    bob.leave(room).await;
+    let scene = Scene::new().await;
+    scene.bob.leave(&scene.room).await;
     time::sleep(Duration::from_secs(16)).await;
-    authors_gate.hold("/send/");
-    authors_gate.shut_out_nobody();
+    scene.a_return_brings_the_content().await;
+}
 
-    bob.join(room, scene.hub.name()).await;
-
-    let is_sought = time::timeout(Duration::from_secs(10), authors_gate.is_asked("/v1/event/"));
-    is_sought.await.expect("it waits out a pause");
-    scene.the_content_comes().await;
+/// A round of these sixteen takes 1.6 s. The fifth has begun by then, and a pause of 16 s follows it.
+#[tokio::test]
+async fn so_it_is_if_we_return_during_a_round_of_the_searches_on_disk() {
+    let mut scene = Scene::in_world(World::on_sqlite(), 16).await;
+    scene.bob.leave(&scene.room).await;
+    scene.is_stopped_for_a_month().await;
+    scene.home.start().await;
+    time::sleep(Duration::from_millis(22_800)).await;
+    scene.a_return_brings_the_content().await;
 }
 
 #[tokio::test]
 async fn a_message_without_its_content_gets_it_after_a_month() {
-    let mut scene = Scene::in_world(World::on_sqlite()).await;
-    scene.home.stop().await;
-    let (store, mut batch) = (Store::open_in(&scene.home.data_dir()).unwrap(), Batch::default());
-    for mut ticket in store.redacted_copies().unwrap() {
-        batch.forget_redacted_copy(&ticket);
-        ticket.since.0 -= (30 * 86_400_000_u32).into();
-        batch.note_redacted_copy(&ticket);
-    }
-    store.commit(batch).await.unwrap();
-    drop(store);
+    let mut scene = Scene::in_world(World::on_sqlite(), 1).await;
+    scene.is_stopped_for_a_month().await;
 
     scene.authors_gate.hold("/send/");
     scene.authors_gate.shut_out_nobody();
