@@ -4,8 +4,8 @@
 
 **The cause.** A returning user's timeline is cut at the last leave or ban that they were shown. We looked only at the newest, which was the declining. That had gone through another server and was in no timeline, so nothing was cut.
 
-**The fix.** We take the newest of them that is in a timeline.
+**The fix.** We take the newest of them that is in a timeline. We look back over 16 member events. If there is none among so many, the timeline is cut at the client's token.
 
-**The test.** `nor_is_a_message_that_came_before_a_ban_which_has_been_shown`.
+**The tests.** `nor_is_a_message_that_came_before_a_ban_which_has_been_shown` and `nor_is_it_however_many_invites_have_been_declined_since`.
 
 **The cost.** Such a timeline is `limited`.

@@ -15,6 +15,7 @@ use crate::reading::{Page, Scan};
 const DEFAULT_LIMIT: usize = 10;
 const MAX_LIMIT: usize = 10_000;
 /// How many of a user's invites and knocks are followed back to find their last leave or ban.
+/// If it is further back, it may lie anywhere before their token.
 const MAX_STEPS_OUTSIDE: usize = 16;
 
 pub(super) struct Timeline {
@@ -114,13 +115,17 @@ impl Timeline {
         };
         let member = at_since.state.known().event(view, Slot::member(user))?;
         let line = member.map(|it| view.member_line(it, MAX_STEPS_OUTSIDE)).transpose()?;
+        let line = line.unwrap_or_default();
         // A later one may be in no timeline, as when an invite was declined through another server.
-        let farewells = line.into_iter().flatten().filter(|event| is_farewell(event));
+        let farewells = line.iter().filter(|event| is_farewell(event));
         let mut shown = farewells.filter_map(|event| view.live_entry(event.index).transpose());
-        let last = shown.next().transpose()?;
+        let shown_until = match shown.next().transpose()? {
+            Some(last) => last.log_index,
+            None if line.len() == MAX_STEPS_OUTSIDE => log_end,
+            None => LogIndex::MIN,
+        };
         Ok(self.entries.iter().rposition(|LogEntry { log_index: place, event, .. }| {
-            *place < log_end
-                && (is_farewell(event) || last.as_ref().is_some_and(|it| *place < it.log_index))
+            *place < log_end && (is_farewell(event) || *place < shown_until)
         }))
     }
 

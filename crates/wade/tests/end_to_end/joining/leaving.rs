@@ -137,6 +137,15 @@ async fn a_knock_is_in_no_timeline_once_its_end_has_been_shown() {
 
 #[tokio::test]
 async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
+    assert!(!does_a_message_come_after_the_ban(1).await);
+}
+
+#[tokio::test]
+async fn nor_is_it_however_many_invites_have_been_declined_since() {
+    assert!(!does_a_message_come_after_the_ban(9).await);
+}
+
+async fn does_a_message_come_after_the_ban(declined_invites: usize) -> bool {
     let world = World::new();
     let ((hub, gate), (home, home_gate)) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
@@ -170,18 +179,19 @@ async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
     assert_eq!(texts(&left["timeline"]["events"], "/content/membership"), ["ban"]);
     ada.act(&room, "unban", &cleo).await.ok();
     catch_up().await;
-    fall_behind();
-    ada.say(&room, "Meanwhile").await;
-    ada.act(&room, "invite", &cleo).await.ok();
-    cleo.leave(&room).await;
-    catch_up().await;
+    for _ in 0..declined_invites {
+        fall_behind();
+        ada.say(&room, "Meanwhile").await;
+        ada.act(&room, "invite", &cleo).await.ok();
+        cleo.leave(&room).await;
+        catch_up().await;
+    }
     let token = cleo.token_now().await;
 
     cleo.join(&room, hub.name()).await;
 
     let joined = cleo.sync(Some(&token)).await["rooms"]["join"][&room].take();
-    let is_late = texts(&joined["timeline"]["events"], "/event_id").contains(&crossing);
-    assert!(!is_late);
+    texts(&joined["timeline"]["events"], "/event_id").contains(&crossing)
 }
 
 #[tokio::test]
