@@ -429,6 +429,10 @@ fn what_a_banned_user_has_deleted_beside_their_ban_stays_deleted() {
 /// Whether a message stays that the banned Mallory pushes under partial state, on parents from before
 /// her ban. Nothing soft-fails then, and it does not even claim to be old.
 fn stays_if_pushed_during_the_resync(depth: u64, listed: &[OwnedServerName]) -> bool {
+    stays_if_it_claims(&[("depth", depth)], listed)
+}
+
+fn stays_if_it_claims(claims: &[(&str, u64)], listed: &[OwnedServerName]) -> bool {
     let mut model = room();
     let before_the_ban = model.heads();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
@@ -437,8 +441,11 @@ fn stays_if_pushed_during_the_resync(depth: u64, listed: &[OwnedServerName]) -> 
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.engine.add_listed_servers(server_name!("hub"), listed).unwrap();
-    let spam = model.sign_after(message(MALLORY, "Spam"), &before_the_ban, &[]);
-    let spam = model.adopt(reissued(model.oracle.version, &spam, "depth", json!(depth)));
+    let mut spam = model.sign_after(message(MALLORY, "Spam"), &before_the_ban, &[]);
+    for (field, value) in claims {
+        spam = reissued(model.oracle.version, &spam, field, json!(value));
+    }
+    let spam = model.adopt(spam);
     server.push(&model, &spam);
     server.fetch_all(&model);
 
@@ -457,4 +464,15 @@ fn a_message_that_a_banned_server_pushes_under_partial_state_is_withdrawn_whatev
 fn so_it_is_if_that_server_is_listed() {
     let stays = stays_if_pushed_during_the_resync(7, &[server_name!("rogue").to_owned()]);
     assert!(!stays, "known issue: a banned user of a listed server writes to a newcomer");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an old date is overlooked in an event that is deep")]
+fn so_it_is_if_it_is_dated_before_our_join() {
+    let stays_at = |depth| {
+        let listed = [server_name!("rogue").to_owned()];
+        stays_if_it_claims(&[("origin_server_ts", 1), ("depth", depth)], &listed)
+    };
+    assert!(!stays_at(7));
+    assert!(!stays_at(1000), "known issue: an old date is overlooked in an event that is deep");
 }

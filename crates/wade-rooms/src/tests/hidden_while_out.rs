@@ -374,3 +374,25 @@ fn a_mute_has_not_lost_because_the_levels_have_often_changed_since() {
 
     assert!(!scene.shows(&spam));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a knock from before a kick hides the kick")]
+fn nor_is_a_kicked_user_whose_knock_came_before_the_kick_and_outlasts_it() {
+    let mut scene = Scene::after(rule("knock"));
+    let fork = scene.model.heads();
+    // Resolution applies the kick first, and then the knock, which cites no member event.
+    let left = [scene.model.add_after(member(BOB, BOB, "leave"), &fork, &[])];
+    let knock = scene.model.sign_after(member(BOB, BOB, "knock"), &left, &[]);
+    let mut cited = knock.auth_events().to_vec();
+    cited.retain(|id| *id != left[0]);
+    let knock = scene.model.adopt(reissued(RoomVersion::V11, &knock, "auth_events", json!(cited)));
+    let kick = scene.model.add_after(member(FOUNDER, BOB, "leave"), &fork, &[]);
+    [&left[0], &knock, &kick].into_iter().for_each(|id| scene.server.push(&scene.model, id));
+    let heads = scene.model.heads();
+    let spam = scene.hides_one_backdated_to_his_stay();
+
+    let leave = scene.model.add_after(member(BOB, BOB, "leave"), &heads, &scene.stay);
+    scene.server.push(&scene.model, &leave);
+
+    assert!(!scene.shows(&spam), "known issue: a knock from before a kick hides the kick");
+}

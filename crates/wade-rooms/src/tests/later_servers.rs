@@ -328,15 +328,20 @@ fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_sa
 }
 
 /// The kick cannot be stored until the join that it ends has come, whose key may be slow.
+fn a_further_join_after_a_kick_that_waits() -> (Model, Server, OwnedEventId) {
+    let (mut model, mut server) = partial_room();
+    let kick = model.add(member(FOUNDER, MALLORY, "leave"));
+    let between = model.add(message(FOUNDER, "She is gone"));
+    let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+    [&join, &between, &kick].into_iter().for_each(|id| server.push(&model, id));
+    assert!(server.view().find(&kick).unwrap().is_none());
+    (model, server, join)
+}
+
 #[test]
 fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
     for does_it_come in [false, true] {
-        let (mut model, mut server) = partial_room();
-        let kick = model.add(member(FOUNDER, MALLORY, "leave"));
-        let between = model.add(message(FOUNDER, "She is gone"));
-        let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
-        [&join, &between, &kick].into_iter().for_each(|id| server.push(&model, id));
-        assert!(server.view().find(&kick).unwrap().is_none());
+        let (mut model, mut server, join) = a_further_join_after_a_kick_that_waits();
 
         server.engine.count_join(&join, server_name!("hub")).unwrap();
         server.run();
@@ -369,4 +374,14 @@ fn nor_in_an_open_room_whose_closing_waits_behind_the_kick() {
 
         assert!(!descends(&model, &said, &join) || !server.ever_serves("rogue", &said));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a further join waits behind a pending kick")]
+fn a_further_join_does_not_wait_for_such_a_kick() {
+    let (_, mut server, join) = a_further_join_after_a_kick_that_waits();
+
+    let counts = server.engine.count_join(&join, server_name!("hub")).unwrap();
+
+    assert!(counts, "known issue: a further join waits behind a pending kick");
 }
