@@ -17,3 +17,6 @@ If the join itself cites such an event, one page of history is fetched unasked.
 
 An answer with several parents, whose state backfill cannot work out, is taken for a merge, so a true message stays hidden (`so_it_is_if_the_answer_has_another_parent`).
 To search its other parents for the removal was tried and dropped: it did not always settle the question, and after a second ban it let true merges pass.
+
+Nor does an answer always count if we learn of it at a second return, after a stay that ended under partial state and in which nobody scrolled back (`so_it_is_if_we_learn_of_the_answer_only_at_a_second_return`).
+To take a parent that an anchored event awaits for an ancestor mended that only where the state was full before the scroll.

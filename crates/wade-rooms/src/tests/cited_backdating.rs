@@ -191,6 +191,24 @@ fn so_it_is_if_the_answer_has_another_parent() {
     assert_eq!(shown, 3, "known issue: an answer with two parents is taken for a merge");
 }
 
+#[test]
+#[should_panic(expected = "known issue: an answer does not count across a short stay")]
+fn so_it_is_if_we_learn_of_the_answer_only_at_a_second_return() {
+    let mut story = Story::new(Hidden::SoftFailed, "ban");
+    story.merge();
+    let Story { model, server, spam } = &mut story;
+    let heads = model.heads();
+    returns(server, model, &heads);
+    let kick = model.add(member(FOUNDER, ADA, "leave"));
+    server.push(model, &kick);
+    model.add_after(message(FOUNDER, "Enough"), &spam[2..], &[]);
+    model.add(message(FOUNDER, "Together"));
+
+    let shown = story.shown_after_our_return(3, false);
+
+    assert_eq!(shown, 3, "known issue: an answer does not count across a short stay");
+}
+
 fn lets_her_back(model: &mut Model) {
     model.add(member(FOUNDER, MALLORY, "leave"));
     model.add(member(MALLORY, MALLORY, "join"));
