@@ -8,8 +8,9 @@ use wade_graph::{Body, RoomVersion, Verified};
 use wade_store::{Limits, Sqlite, Store, rooms::ClientTransaction};
 
 use super::{
-    latecomers::{ADA, MALLORY, ada_joins, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
+    returns::{leaves, returns},
     server::Server,
 };
 use crate::{Arrival::Pushed, Display, LogIndex, Members};
@@ -515,4 +516,19 @@ fn a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_
     server.resync(&model);
 
     assert!(!server.serves("far", &secret) && server.serves("hub", &secret));
+}
+
+#[test]
+fn nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged() {
+    let (mut model, mut server, secret) = a_true_ban_behind_forged_levels("@carol:hub");
+    leaves(&mut server, &mut model, ADA);
+    model.add(member(LATE, LATE, "join"));
+    chatter(&mut model);
+    let heads = model.heads();
+
+    returns(&mut server, &mut model, &heads);
+    server.resync(&model);
+
+    assert!(server.view().is_open_to(server_name!("later")).unwrap());
+    assert!(server.serves("later", &secret) || !is_ever_given(&server, "later", &secret));
 }

@@ -330,8 +330,9 @@ impl View {
         };
         // While the full state before a message is yet to come, it is withheld and not redacted. The
         // server may turn out to be entitled to it, and would keep the redacted copy.
+        let is_unjudged = self.status.state.is_partial() || self.is_rejected_for_now(event)?;
         let is_decided = meta.state_before().is_some_and(|state| !state.is_partial())
-            || meta.log_index.is_some() && !(was_there && self.status.state.is_partial())
+            || meta.log_index.is_some() && !(was_there && is_unjudged)
             || meta.is_rejected()
             // It may be needed as an auth event.
             || !was_there && event.state_key().is_some();
