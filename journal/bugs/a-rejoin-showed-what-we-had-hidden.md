@@ -20,3 +20,6 @@ To search its other parents for the removal was tried and dropped: it did not al
 
 Nor does an answer always count if we learn of it at a second return, after a stay that ended under partial state and in which nobody scrolled back (`so_it_is_if_we_learn_of_the_answer_only_at_a_second_return`).
 To take a parent that an anchored event awaits for an ancestor mended that only where the state was full before the scroll.
+
+An accomplice who joins on top of a hidden message counts as having answered it. Under partial state that is so even if they have been banned, or their join has lost to a closing, and full state does not
+hide the message again (`but_not_if_that_one_was_banned_too`). To count no stranger hid true messages for good.

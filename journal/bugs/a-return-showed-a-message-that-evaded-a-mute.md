@@ -21,6 +21,7 @@ and each path that a membership could take needed a case of its own.
 
 **What is left.** A kicked user's message stays hidden if the join that it cites never counts, since anybody can make such a join on old parents. So does a message whose sender's ban lost while we were out,
 as it always has: the state at our return does not say whether the ban has lost or is only missing (`a_message_is_shown_if_its_senders_ban_loses_while_we_are_out`).
+Power levels are followed back through 32 changes, so a mute that lost before those is taken to have stood (`nor_has_one_stood_that_lost_before_all_those_changes`).
 
 ## A stay that is made up
 

@@ -8,6 +8,7 @@
 
 **The test.** `nor_does_a_threads_count_tell_how_much_was_said`.
 
-**The cost.** Counting reads each reply, where it read a row of the index. The threads of one page share 10,000 such reads, and each further thread gets 200, so a longer one is then counted short.
+**The cost.** Counting reads each reply, where it read a row of the index. The threads of one page share 10,000 such reads, and each further thread gets 200, so a longer one is then counted short
+(`a_thread_is_counted_in_full_however_long_the_others_on_its_page_are`).
 `/threads` spends that twice, to choose the threads and to present them. The index still records `was_hidden`, which no longer decides anything.
 With warm caches a thread of 2,300 replies is counted in about 40 ms by a debug build.

@@ -15,6 +15,9 @@ it is deeper than their member event (`nor_to_a_user_whose_ban_is_shelved_in_a_l
 A ban or a change of visibility that we do not hold at all still cannot count, nor can a join rule to which the reader's join will lose. Only showing nothing early
 would cure that, and any late event would then stop the timeline. `nor_to_a_user_whose_ban_is_missing` shows it.
 
+Four ancestors are recorded, by how few of our users have another membership there. That does not tell an earlier stay from the present one, so they may all be of no use to a user who has
+come back (`nor_do_messages_from_her_earlier_stay`).
+
 **The tests.** `a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow`, `nor_to_a_user_who_was_away_when_it_was_sent` and `nor_to_a_user_whose_ban_is_waiting_too`.
 
 **The cost.** In such rooms a recent member waits for a gap to close, and then has those messages by scrolling back and without a push. One record on disk for each early message there.

@@ -177,6 +177,18 @@ fn so_it_is_if_that_member_joined_while_we_were_away() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: under partial state a banned newcomer's answer counts")]
+fn but_not_if_that_one_was_banned_too() {
+    let (mut story, eve) = (Story::new(Hidden::SoftFailed, "ban"), "@eve:rogue");
+    story.model.add_after(member(eve, eve, "join"), &story.spam[2..], &[]);
+    story.model.add(member(FOUNDER, eve, "ban"));
+
+    let shown = story.shown_after_our_return(2, true);
+
+    assert_eq!(shown, 0, "known issue: under partial state a banned newcomer's answer counts");
+}
+
+#[test]
 #[should_panic(expected = "known issue: an answer with two parents is taken for a merge")]
 fn so_it_is_if_the_answer_has_another_parent() {
     let mut story = Story::new(Hidden::SoftFailed, "ban");

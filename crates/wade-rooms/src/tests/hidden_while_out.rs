@@ -396,3 +396,21 @@ fn nor_is_a_kicked_user_whose_knock_came_before_the_kick_and_outlasts_it() {
 
     assert!(!scene.shows(&spam), "known issue: a knock from before a kick hides the kick");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a mute that lost long ago is taken to have stood")]
+fn nor_has_one_stood_that_lost_before_all_those_changes() {
+    let mut scene = Scene::after(member(BOB, BOB, "leave"));
+    let fork = scene.model.heads();
+    scene.hears([scene.model.levels(FOUNDER, json!({BOB: -1})), rule("invite")]);
+    let join = [scene.model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+    scene.server.push(&scene.model, &join[0]);
+    let hello = scene.hides(BOB, &join);
+    let winner = scene.model.add_after(scene.model.levels(FOUNDER, json!({})), &fork, &[]);
+    scene.server.push(&scene.model, &winner);
+
+    (0..32).for_each(|level| scene.hears([scene.model.levels(FOUNDER, json!({MALLORY: level}))]));
+    scene.hears(let_in());
+
+    assert!(scene.shows(&hello), "known issue: a mute that lost long ago is taken to have stood");
+}

@@ -178,6 +178,29 @@ fn messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: messages from an earlier stay hide an early one")]
+fn nor_do_messages_from_her_earlier_stay() {
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    model.add(visibility("joined"));
+    let heard = [model.add(member("@cy:newcomer", "@cy:newcomer", "join"))];
+    model.add(member(ADA, ADA, "leave"));
+    let join = model.add(member(ADA, ADA, "join"));
+    model.add(member("@bo:newcomer", "@bo:newcomer", "join"));
+    let say = |n| model.add_after(message(FOUNDER, &format!("{n}")), &heard, &[]);
+    let mut heads = Vec::from_iter((0..4).map(say));
+    follow(&mut server, &model, start);
+    heads.extend([join, model.add_after(message(FOUNDER, "missing"), &heard, &[])]);
+    let welcome = model.add_after(message(FOUNDER, "welcome"), &heads, &[]);
+
+    server.push(&model, &welcome);
+    show_early(&mut server, &welcome, &welcome);
+
+    let is_seen = seen_by_ada(&server).contains(&welcome);
+    assert!(is_seen, "known issue: messages from an earlier stay hide an early one");
+}
+
 /// Ada's server gets a secret under partial state. She leaves and joins again. Gives the secret, and a reply to it
 /// that she may read.
 fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, OwnedEventId) {
