@@ -78,6 +78,8 @@ struct Case {
     /// Those that have failed since the last pause.
     failed: Vec<Candidate>,
     pause: Duration,
+    /// Whether it is `due` at the end of that pause.
+    is_pausing: bool,
 }
 
 /// Peers that have shown a different state. Strangers have a queue of their own, so that however
@@ -115,6 +117,7 @@ impl Machine {
                 is_unresolved: false,
                 failed: Vec::new(),
                 pause: Duration::ZERO,
+                is_pausing: false,
             });
         }
     }
@@ -167,7 +170,12 @@ impl Machine {
     ) {
         for event in asked {
             match self.cases.get_mut(event) {
-                Some(case) if answered.contains(event) => case.heard.push(witness.clone()),
+                Some(case) if answered.contains(event) => {
+                    case.heard.push(witness.clone());
+                    if case.is_pausing {
+                        case.due = case.since;
+                    }
+                }
                 Some(case) => case.failed.push(witness.clone()),
                 None => {}
             }
@@ -218,6 +226,10 @@ impl Machine {
         }
         let (mut checked, mut next, mut is_in_doubt) = (Vec::new(), None, false);
         for (&event, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
+            if std::mem::take(&mut case.is_pausing) {
+                // It may have come along with another meanwhile, which does not use up this round.
+                case.failed.clear();
+            }
             let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
             match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
                 Some(&witness) => next = next.or(Some((event, witness))),
@@ -229,7 +241,7 @@ impl Machine {
                     is_in_doubt |= ripe <= now;
                     case.failed.clear();
                     case.pause = BACKOFF.after(case.pause);
-                    case.due = now + case.pause;
+                    (case.due, case.is_pausing) = (now + case.pause, true);
                 }
             }
         }
@@ -248,7 +260,10 @@ impl Machine {
                 **event != first && case.still_to_hear(candidates).contains(&witness)
             });
             let others = others.map(|(&event, case)| {
-                case.due = case.due.min(now);
+                // Only an answer ends a pause, or two cases could end each other's for ever.
+                if !case.is_pausing {
+                    case.due = case.due.min(now);
+                }
                 event
             });
             let events = Vec::from_iter([first].into_iter().chain(others));

@@ -57,6 +57,7 @@ impl Room {
                     let answered = if answers(witness.server.as_str()) { &events[..] } else { &[] };
                     self.machine.heard(&witness, &events, answered);
                     asked.push((witness.server.into(), events.len(), self.now - self.start));
+                    assert!(asked.len() < 10_000, "the questions never pause");
                 }
                 Effect::Settle(peer) => {
                     self.machine.settled(self.now, &peer, 0);
@@ -127,6 +128,21 @@ fn a_witness_that_fails_gives_its_seat_to_the_next() {
     let answers = |server: &str| server == "alive";
     assert_eq!(names(&room.run(Duration::ZERO, answers)), ["dead", "gone", "alive"]);
     assert_eq!(names(&room.run(DAY, answers)), ["dead", "gone"].repeat(12));
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn a_state_that_comes_during_a_round_does_not_end_the_pauses_of_an_earlier_one() {
+    let candidates = ["mod", "via", "far"].map(|name| wade(name, Vouched));
+    let mut room = Room::new(&["hub"], candidates.to_vec());
+    room.machine.observe(room.now, &room.unchecked);
+    room.machine.heard(&candidates[0], &[EventIndex(0)], &[]);
+    room.unchecked.insert(EventIndex(1), "hub".try_into().unwrap());
+
+    let asked = room.run(Duration::from_mins(10), |_| false);
+    assert!(asked.len() < 60, "{} questions", asked.len());
+
+    room.run(Duration::from_mins(10), |_| true);
     assert!(room.unchecked.is_empty());
 }
 
