@@ -2,6 +2,7 @@
 
 use serde_json::json;
 use wade_graph::{Listed, RoomVersion};
+use wade_store::{Sqlite, Store};
 
 use crate::{
     Credence,
@@ -111,4 +112,36 @@ fn a_change_that_crossed_its_senders_kick_is_undone_though_the_kicks_parent_is_l
 
     assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
     assert!(!state.contains(&change), "known issue: a change outlasts a kick whose parent is lost");
+}
+
+/// The others set the change aside, since it does not follow from the membership that they have.
+#[test]
+#[should_panic(
+    expected = "known issue: only our own server counts a change of name that an unban lets in"
+)]
+fn servers_agree_on_a_user_whose_change_of_name_crossed_their_ban_and_unban() {
+    let mut model = room();
+    let (mut ours, fork) = (ada_joins(&mut model), model.heads());
+    ours.resync(&model);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut theirs = Server::founding(&store, "home", &model);
+    follow(&mut theirs, &model, 1);
+    let name = json!({"membership": "join", "displayname": "Countess"});
+    let change = ours.send(&mut model, draft(ADA, "m.room.member", Some(ADA), name)).unwrap();
+    let ban = [model.add_after(member(FOUNDER, ADA, "ban"), &fork, &[])];
+    let unban = model.add_after(member(FOUNDER, ADA, "leave"), &ban, &[]);
+
+    for server in [&mut ours, &mut theirs] {
+        [&ban[0], &change, &unban].into_iter().for_each(|id| server.push(&model, id));
+    }
+    if let Some(merge) = ours.merge_any_fork(&mut model) {
+        theirs.push(&model, &merge);
+    }
+
+    let [ours, theirs] =
+        [ours, theirs].map(|it| it.whole(&model, it.engine.status().state.known()));
+    assert!(
+        ours == theirs,
+        "known issue: only our own server counts a change of name that an unban lets in"
+    );
 }
