@@ -6,7 +6,7 @@ In a cross-check it then told the state there with both events, and had its powe
 **The cause.** Resolution in version 12 [ignores what two states share](a-forgery-rides-on-a-supplied-state.md). We tested each addition to a supplied state, and not what it did to the entries that were there already.
 The loser could be there from the start, or come in as one that [a stale state seemed to have undone](a-ban-that-a-stale-state-undid-never-came-back.md).
 
-**The fix.** A stranger's additions are refused if resolving the result with our state would bring in what ours does not allow, and would not without them. The rule is in [losers.rs](../../crates/wade-rooms/src/view/losers.rs).
+**The fix.** From version 12, a stranger's additions are refused if resolving the result with our state would bring in what ours does not allow, and would not without them. The rule is in [losers.rs](../../crates/wade-rooms/src/view/losers.rs).
 
 **The test.** `a_member_does_not_regain_power_by_adding_to_a_supplied_state_what_had_defeated_it`.
 
@@ -16,3 +16,6 @@ The loser could be there from the start, or come in as one that [a stale state s
 
 A member who has the winner before we do can tell both at once, and the loser then stays until the gap is filled or its slot changes again (`nor_by_telling_both_before_the_winner_has_reached_us`).
 At that moment it is just what we would be told if the winner followed the loser. A cure would test every supplied state again when one of its entries joins the graph. That has not been built.
+
+The rule can refuse the truth too: a demotion that undoes a closing, so that a join counts again (`so_it_does_in_version_12`). That lasts until a witness is heard or the gap is filled.
+At first it did so in every version, though it protects nothing in the earlier ones (`an_honest_member_adds_a_demotion_that_lets_a_join_count_again`).

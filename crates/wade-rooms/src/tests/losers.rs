@@ -6,7 +6,7 @@ use wade_graph::{RoomVersion, Trust};
 
 use super::{
     latecomers::MALLORY,
-    model::{FOUNDER, RECENT_VERSIONS, member, message},
+    model::{FOUNDER, RECENT_VERSIONS, draft, member, message},
     oracle::WholeState,
     stale_states::{BO, Scene},
 };
@@ -81,4 +81,40 @@ fn nor_by_telling_both_before_the_winner_has_reached_us() {
         race.ends_as_elsewhere(),
         "known issue: a member who sees a race first keeps its loser"
     );
+}
+
+/// During a gap somebody joins, and Bo closes the room and is demoted. Mallory's state omits the demotion.
+/// Bo closes the room on our branch too, so that the join loses until we learn of the demotion.
+fn is_corrected_by_an_honest_member(version: RoomVersion) -> bool {
+    let rule = |by, rule| draft(by, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
+    let mut scene = Scene::new(version);
+    let fork = scene.model.heads();
+    scene.model.add(member("@cy:far", "@cy:far", "join"));
+    scene.model.add(rule(FOUNDER, "public"));
+    scene.model.add(rule(BO, "invite"));
+    let stale = scene.model.current();
+    let demotion = scene.model.add(scene.model.levels(FOUNDER, json!({})));
+    let bait = scene.bait(&[demotion], 100, 10_000);
+    let Scene { server, model } = &mut scene;
+    server.store_outliers(model, model[&bait].event.authorizers(version));
+    server.push(model, &bait);
+    assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+    let closing = model.add_after(rule(BO, "invite"), &fork, &[]);
+    server.push(model, &closing);
+
+    server.compare(model, Trust::Stranger, |id| model[id].before.clone());
+
+    scene.state() == scene.model.current()
+}
+
+#[test]
+fn an_honest_member_adds_a_demotion_that_lets_a_join_count_again() {
+    assert!([RoomVersion::V10, RoomVersion::V11].into_iter().all(is_corrected_by_an_honest_member));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a true correction passes for the loser of a race")]
+fn so_it_does_in_version_12() {
+    let is_corrected = is_corrected_by_an_honest_member(RoomVersion::V12);
+    assert!(is_corrected, "known issue: a true correction passes for the loser of a race");
 }

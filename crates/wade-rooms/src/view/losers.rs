@@ -15,6 +15,11 @@ impl View {
         supplied: State,
         edits: &Edits,
     ) -> Result<bool> {
+        // Earlier versions are not open to that, and the test below can refuse what is true.
+        let rules = self.version().rules().state_res;
+        if !rules.v2_rules().is_some_and(|it| it.begin_iterative_auth_checks_with_empty_state_map) {
+            return Ok(false);
+        }
         let Some(present) = self.status.state.full().map(|it| it.state()) else { return Ok(false) };
         let (version, edited) = (self.version(), supplied.edited(scratch, edits.clone())?);
         let with = resolve(scratch, version, &[present, edited])?.write(scratch)?;
