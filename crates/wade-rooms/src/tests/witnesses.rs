@@ -296,6 +296,7 @@ fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state(
 /// Ada may change the levels only in the stale state. She leaves, and comes back through the same liar.
 fn back_after_changing_the_levels_on_a_false_state() -> (Server, Model) {
     let mut model = room();
+    model.add(member(FOUNDER, "@cy:newcomer", "invite"));
     let old_levels = [model.add(model.levels(FOUNDER, json!({ADA: 50})))];
     let mut stale = model.current();
     model.add(model.levels(FOUNDER, json!({})));
@@ -326,8 +327,32 @@ fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() 
 }
 
 #[test]
+fn a_second_user_returns_though_our_rejoin_cites_levels_that_have_lost_a_race() {
+    const BOB: &str = "@bob:newcomer";
+    let mut model = room();
+    let fork = model.heads();
+    model.add(model.levels(FOUNDER, json!({MALLORY: 40})));
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+    server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    for user in [BOB, ADA] {
+        leaves(&mut server, &mut model, user);
+    }
+    let lost = model.add_after(model.levels(MALLORY, json!({MALLORY: 50, BOB: 1})), &fork, &[]);
+    let merge = [model.add(message(FOUNDER, "Both"))];
+    let back = model.add_after(member(ADA, ADA, "join"), &merge, &[lost]);
+    server.join(&model, &back);
+    server.resync_on_one_peers_word(&model);
+
+    let join = server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    model.add_after(message(FOUNDER, "Meanwhile"), &[back], &[]);
+
+    assert!(model.current().values().any(|id| *id == join));
+}
+
+#[test]
 fn so_does_one_that_follows_a_new_membership() {
-    for user in [ADA, "@bob:newcomer"] {
+    for user in [ADA, "@bob:newcomer", "@cy:newcomer"] {
         let (mut server, mut model) = back_after_changing_the_levels_on_a_false_state();
 
         server.send(&mut model, member(user, user, "join")).unwrap();

@@ -39,10 +39,16 @@ impl Engine {
         let join = self.buffer.log_row(self.log.start())?.filter(|_| follows_join);
         let join = join.map(|row| self.buffer.event(row.event)).transpose()?;
         let by_join = AuthEvents::load(&self.buffer, join.as_ref().map_or(&[][..], |it| &it.auth))?;
+        // The join's levels may have lost a race to those that the replaced membership cites.
+        let mut rests_on = levels_in(&by_join);
+        while let Some((later, _)) = rests_on.zip(levels_in(&its_auth)).filter(|(a, b)| a > b) {
+            let later = self.buffer.event(later)?;
+            rests_on = levels_in(&AuthEvents::load(&self.buffer, &later.auth)?);
+        }
         let as_at_join = |event: &Arc<Event>| {
             let slot = event.slot().filter(|slot| may_cite_older && [levels, rules].contains(slot));
             if let Some(cited) = slot.and_then(|slot| by_join.in_slot(slot))
-                && levels_in(&its_auth) <= levels_in(&by_join)
+                && levels_in(&its_auth).is_none_or(|its| Some(its) == rests_on)
             {
                 return Ok(cited.clone());
             }
