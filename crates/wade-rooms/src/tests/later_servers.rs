@@ -2,6 +2,7 @@
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
+use wade_graph::Draft;
 use wade_store::{Sqlite, Store};
 
 use super::{
@@ -356,24 +357,36 @@ fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
     }
 }
 
+/// Whether Mallory's server is given a message that follows her kick, `closing` and a further join.
+fn is_served_past_a_kick_and(closing: Draft) -> bool {
+    let (mut model, mut server) = joined_partially(room());
+    let start = model.order.len();
+    model.add(member(FOUNDER, MALLORY, "leave"));
+    model.add(member(FOUNDER, "@dee:newcomer", "invite"));
+    model.add(closing);
+    let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+    server.run();
+    let said = ada_says(&mut model, &mut server);
+
+    descends(&model, &said, &join) && server.ever_serves("rogue", &said)
+}
+
 #[test]
 fn nor_in_an_open_room_whose_closing_waits_behind_the_kick() {
     let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "knock"}));
-    for closing in [visibility("joined"), rule] {
-        let (mut model, mut server) = joined_partially(room());
-        let start = model.order.len();
-        model.add(member(FOUNDER, MALLORY, "leave"));
-        model.add(member(FOUNDER, "@dee:newcomer", "invite"));
-        model.add(closing);
-        let join = model.add(member("@dee:newcomer", "@dee:newcomer", "join"));
-        model.order[start..].iter().for_each(|id| server.push(&model, id));
+    assert!(!is_served_past_a_kick_and(visibility("joined")));
+    assert!(!is_served_past_a_kick_and(rule));
+}
 
-        server.engine.count_join(&join, server_name!("hub")).unwrap();
-        server.run();
-        let said = ada_says(&mut model, &mut server);
-
-        assert!(!descends(&model, &said, &join) || !server.ever_serves("rogue", &said));
-    }
+#[test]
+#[should_panic(expected = "known issue: a further join leads our messages past an ACL that waits")]
+fn nor_if_an_acl_waits_behind_the_kick() {
+    let acl = json!({"allow": ["*"], "deny": ["rogue"]});
+    let is_served = is_served_past_a_kick_and(draft(FOUNDER, "m.room.server_acl", Some(""), acl));
+    assert!(!is_served, "known issue: a further join leads our messages past an ACL that waits");
 }
 
 #[test]
