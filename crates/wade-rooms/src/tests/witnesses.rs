@@ -361,3 +361,39 @@ fn so_does_one_that_follows_a_new_membership() {
         assert!(model[&said].accepted);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a leave loses after a rejoin that cites lost levels")]
+fn a_leave_counts_though_our_rejoin_cites_levels_that_have_lost_a_race() {
+    let mut model = Model::new(RoomVersion::V12, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let fork = [model.add(model.levels(FOUNDER, json!({MALLORY: 50})))];
+    model.add(model.levels(FOUNDER, json!({MALLORY: 40})));
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+    let heard = model.heads();
+    server.send(&mut model, member("@bob:newcomer", "@bob:newcomer", "join")).unwrap();
+    leaves(&mut server, &mut model, "@bob:newcomer");
+    leaves(&mut server, &mut model, ADA);
+    let lost = model.add_after(model.levels(MALLORY, json!({MALLORY: 50, ADA: 1})), &fork, &[]);
+    model.add(message(FOUNDER, "Both"));
+    let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    let back = model.add_after(member(ADA, ADA, "join"), &lagging, &[lost]);
+    server.join(&model, &back);
+    server.resync_on_one_peers_word(&model);
+    let heads = model.heads();
+    server.send(&mut model, member(ADA, ADA, "join")).unwrap();
+    model.add_after(message(FOUNDER, "Welcome back"), &heads, &[]);
+    let heads = model.heads();
+
+    let leave = leaves(&mut server, &mut model, ADA);
+    model.add_after(message(FOUNDER, "This crosses the leave"), &heads, &[]);
+
+    let mut entries = model.current().into_values().map(|id| &model[&id].event);
+    assert!(
+        entries
+            .any(|it| it.state_key() == Some(ADA)
+                && it.membership() == model[&leave].event.membership()),
+        "known issue: a leave loses after a rejoin that cites lost levels"
+    );
+}
