@@ -87,6 +87,41 @@ fn even_if_a_branch_is_found_after_its_ancestors() {
     );
 }
 
+/// Our store has all the history but one message. Gives that, and its parent before it.
+fn with_a_message_missing_from_the_store() -> (Server, Model, [OwnedEventId; 2]) {
+    let mut model = room();
+    let parent = model.add(topic(FOUNDER, "Knitting"));
+    let missing = model.add(message(MALLORY, "Missing"));
+    model.add_after(message(FOUNDER, "Both"), &[parent.clone(), missing.clone()], &[]);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, model.order.iter().filter(|&id| *id != missing).cloned());
+    (server, model, [parent, missing])
+}
+
+/// History goes on from the store when a peer refuses a page.
+#[test]
+#[should_panic(expected = "known issue: a page from an incomplete store breaks a later scroll")]
+fn a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store() {
+    let rng = &mut Case::chosen(0, &[]).rng();
+    let (mut server, model, _) = with_a_message_missing_from_the_store();
+    assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
+    let (mut server, model, [parent, missing]) = with_a_message_missing_from_the_store();
+    server.engine.backfill_from_store(1).unwrap().unwrap();
+    server.run();
+    let stored = server.shown(Display::Quiet);
+    assert!(stored.contains(&parent) && !stored.contains(&missing));
+
+    let shown = scroll_back(&mut server, &model, rng);
+
+    assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
+    let place = |id| shown.iter().position(|it| it == id).unwrap();
+    assert!(
+        place(&parent) < place(&missing),
+        "known issue: a page from an incomplete store breaks a later scroll"
+    );
+}
+
 #[test]
 fn a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others() {
     let mut model = room();

@@ -16,6 +16,8 @@ use crate::{
     },
 };
 
+const EVE: &str = "@eve:gone";
+
 /// No witness names the change as a head, and we lack the history that would show it to be one.
 #[test]
 #[should_panic(expected = "known issue: a change on a shallow branch does not count by itself")]
@@ -33,6 +35,46 @@ fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
     assert!(
         server.whole(&model, server.engine.status().state.known()) == model.current(),
         "known issue: a change on a shallow branch does not count by itself"
+    );
+}
+
+/// A branch below our join undoes Bob's ban, and ends in a message of `last_sender`. Bob joins on top
+/// of it, and a witness counts that. Says whether we do, before a member's event follows the join.
+fn a_join_counts_after_a_shallow_branch_that_ends_with(last_sender: &str) -> bool {
+    const BOB: &str = "@bob:far";
+    let mut model = room();
+    let fork = [model.add(member(EVE, EVE, "join"))];
+    model.add(member(MALLORY, BOB, "ban"));
+    model.add(member(EVE, EVE, "leave"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let demotion = [model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
+    let last = model.add_after(message(last_sender, "She had no right"), &demotion, &[]);
+    let join = model.add(member(BOB, BOB, "join"));
+    assert!(model.current().values().any(|id| *id == join));
+
+    follow(&mut server, &model, start);
+    server.resync(&model);
+    server.cite_on_a_witnesses_word(&mut model, &last);
+    server.cite_on_a_witnesses_word(&mut model, &join);
+
+    let state = server.whole(&model, server.engine.status().state.known());
+    let welcome = model.add(message(FOUNDER, "Welcome"));
+    server.push(&model, &welcome);
+    server.assert_agrees(&model);
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+    state.values().any(|id| *id == join)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a join on a leaver's shallow branch is set aside")]
+fn a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_has_left() {
+    assert!(a_join_counts_after_a_shallow_branch_that_ends_with(FOUNDER));
+    assert!(
+        a_join_counts_after_a_shallow_branch_that_ends_with(EVE),
+        "known issue: a join on a leaver's shallow branch is set aside"
     );
 }
 

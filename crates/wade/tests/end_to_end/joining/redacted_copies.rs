@@ -12,14 +12,16 @@ use serde_json::{Value, json};
 use tokio::{sync::Notify, time};
 use wade_store::{Batch, Store};
 
-use super::{Pen, converge, pdu, public_room, push, scroll_back};
+use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
 
 /// Bob's server has a message of Cleo's without its content, and can reach only the hub.
 struct Scene {
     room: String,
     message: String,
+    ada: User,
     bob: User,
+    dan: User,
     home: Server,
     hub: Server,
     authors_gate: Gate,
@@ -62,7 +64,8 @@ impl Scene {
             bob.sees(&room, &ada.say(&room, "I will").await).await;
         }
         let _rest = (world, [author, bystander], [gate, homes_gate]);
-        let scene = Self { room, message, bob, home, hub, authors_gate, bystanders_gate, _rest };
+        let scene =
+            Self { room, message, ada, bob, dan, home, hub, authors_gate, bystanders_gate, _rest };
         assert_eq!(scene.content().await, json!({}));
         scene
     }
@@ -183,6 +186,28 @@ async fn so_it_does_if_its_own_server_has_no_content_either() {
     scene.authors_gate.shut_out_nobody();
     scene.bystanders_gate.release();
     scene.the_content_comes().await;
+}
+
+/// Bob's server is stopped while the way to Dan's opens, so no search from before the ban gets through.
+#[tokio::test]
+#[should_panic(expected = "known issue: content is not sought from a server that is out")]
+async fn and_if_only_a_server_that_is_out_of_the_room_has_the_content() {
+    let mut scene = Scene::in_world(World::on_sqlite(), 1).await;
+    let Scene { room, message, ada, bob, dan, .. } = &scene;
+    assert_eq!(dan.event(room, &escape(message)).await.ok()["content"]["body"], "Mark my words");
+    ada.act(room, "ban", dan).await.ok();
+    has_membership(bob, room, dan, "ban").await;
+    scene.home.stop().await;
+    scene.hub.stop().await;
+    scene.authors_gate.falsify("/v1/event/", |answer| answer["pdus"][0]["content"] = json!({}));
+    scene.authors_gate.hold("/send/");
+    scene.authors_gate.shut_out_nobody();
+    scene.bystanders_gate.release();
+
+    scene.home.start().await;
+
+    let comes = time::timeout(Duration::from_secs(5), scene.the_content_comes());
+    comes.await.expect("known issue: content is not sought from a server that is out");
 }
 
 #[tokio::test]
