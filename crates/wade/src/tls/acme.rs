@@ -82,12 +82,7 @@ impl Acme {
         let account = self.account(folder, web).await?;
         let identifiers = Vec::from_iter(names.into_iter().map(Identifier::Dns));
         let mut order = account.new_order(&NewOrder::new(&identifiers)).await?;
-        answer_challenges(&mut order, presented).await?;
-        let status = order.poll_ready(&POLLING).await;
-        if !matches!(status, Ok(OrderStatus::Ready)) {
-            check_challenges(&mut order).await?;
-            bail!("the authority says that the order is {:?}", status?);
-        }
+        prove_names(&mut order, presented).await?;
         let key = order.finalize().await?;
         let chain = order.poll_certificate(&POLLING).await?;
 
@@ -132,6 +127,20 @@ impl Acme {
 
 fn write(folder: &DataDir, name: &str, text: String) -> Result<()> {
     folder.create(name, |draft| Ok(fs::write(draft, text)?))
+}
+
+/// An authority can tell of a failure as it takes our answer, or later. Both are reported alike.
+async fn prove_names(order: &mut Order, presented: &Presented) -> Result<()> {
+    let status = async {
+        answer_challenges(order, presented).await?;
+        anyhow::Ok(order.poll_ready(&POLLING).await?)
+    };
+    let status = status.await;
+    if !matches!(status, Ok(OrderStatus::Ready)) {
+        check_challenges(order).await?;
+        bail!("the authority says that the order is {:?}", status?);
+    }
+    Ok(())
 }
 
 async fn answer_challenges(order: &mut Order, presented: &Presented) -> Result<()> {
@@ -188,5 +197,66 @@ impl HttpClient for Http {
             let response = response.map_err(|error| instant_acme::Error::Other(error.into()))?;
             Ok(response.map(Full::new).into())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// An authority that fails to reach us, and says so in its answer to `/challenge` if `is_quick`.
+    struct Authority {
+        is_quick: bool,
+    }
+
+    impl HttpClient for Authority {
+        fn request(
+            &self,
+            request: http::Request<BodyWrapper<Bytes>>,
+        ) -> BoxFuture<'static, Result<BytesResponse, instant_acme::Error>> {
+            let challenge = |has_failed: bool| {
+                let error = has_failed.then(|| json!({ "detail": "no route" }));
+                let status = if has_failed { "invalid" } else { "processing" };
+                json!({ "type": "tls-alpn-01", "url": "/challenge", "status": status, "error": error })
+            };
+            let body = match request.uri().path() {
+                "/" => json!({ "newNonce": "/new", "newAccount": "/new", "newOrder": "/order" }),
+                "/order" => {
+                    json!({ "status": "invalid", "authorizations": ["/name"], "finalize": "/end" })
+                }
+                "/name" => json!({
+                    "identifier": { "type": "dns", "value": "chat.test" },
+                    "status": "pending",
+                    "challenges": [challenge(true)],
+                }),
+                "/challenge" => challenge(self.is_quick),
+                _ => json!({}),
+            };
+            let head = http::Response::builder().header("location", "/order");
+            let response =
+                head.header("replay-nonce", "1").body(Full::<Bytes>::from(body.to_string()));
+            Box::pin(async { Ok(response.unwrap().into()) })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_failed_challenge_is_reported_with_its_name_however_soon_it_fails() {
+        for is_quick in [false, true] {
+            let new = NewAccount {
+                contact: &[],
+                terms_of_service_agreed: true,
+                only_return_existing: false,
+            };
+            let builder = Account::builder_with_http(Box::new(Authority { is_quick }));
+            let (account, _) = builder.create(&new, "/".into(), None).await.unwrap();
+            let names = [Identifier::Dns("chat.test".into())];
+            let mut order = account.new_order(&NewOrder::new(&names)).await.unwrap();
+
+            let error = prove_names(&mut order, &Presented::new("chat.test", None)).await;
+            let expected = "the authority could not confirm chat.test: API error: no route";
+            assert_eq!(error.unwrap_err().to_string(), expected, "quick: {is_quick}");
+        }
     }
 }
