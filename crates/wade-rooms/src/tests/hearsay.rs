@@ -7,7 +7,7 @@ use super::{
     cases::Case,
     history_states::visibility,
     latecomers::{ADA, MALLORY, room},
-    model::{FOUNDER, Model, member, message, reissued},
+    model::{FOUNDER, Model, draft, member, message, reissued},
     server::Server,
     visibility::{DEE, among_members, may_read},
 };
@@ -175,4 +175,33 @@ fn nor_does_it_open_one_from_a_fast_clock() {
 
     let may_read = may_read(&server, DEE, &secret);
     assert!(!may_read, "known issue: a false state across a gap opens a postdated message");
+}
+
+/// Dee joins on our side of a partition. On the other the room is closed, or not, and then come two
+/// messages. We get only the second, and the true state before it. Says whether Dee may read that.
+fn reads_across_a_partition(join_rule: &str) -> bool {
+    let (mut server, mut model) = among_members();
+    let fork = model.heads();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": join_rule }));
+    let rule = model.add_after(rule, &fork, &[]);
+    let missing = model.add_after(message(BO, "Late"), &[rule], &[]);
+    let secret = model.add_after(message(BO, "Between us"), &[missing], &[]);
+
+    server.push(&model, &secret);
+    assert!(server.is_told_state(&model, &secret, &model[&secret].before, "far"));
+
+    may_read(&server, DEE, &secret)
+}
+
+/// The true state would undo her join, so ours stands in for it.
+#[test]
+#[should_panic(expected = "known issue: a join that is about to lose opens a message across a gap")]
+fn a_join_that_is_about_to_lose_opens_no_message_from_the_other_side_of_a_partition() {
+    assert!(!reads_across_a_partition("public"));
+
+    assert!(
+        !reads_across_a_partition("invite"),
+        "known issue: a join that is about to lose opens a message across a gap"
+    );
 }

@@ -612,3 +612,36 @@ fn a_leave_outlasts_a_fork_though_our_clock_went_back() {
         "known issue: a leave that is dated before its join loses to it"
     );
 }
+
+/// Ada leaves a room that has this join `rule`. The founder has not heard of that, kicks her and invites
+/// her again, so her return stands. Says whether she can speak at once.
+fn speaks_at_once_behind_her_leave(rule: &str) -> bool {
+    let mut model = room();
+    model.add(member(FOUNDER, ADA, "invite"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": rule })));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heard = model.heads();
+    leaves(&mut server, &mut model, ADA);
+    let kick = model.add_after(member(FOUNDER, ADA, "leave"), &heard, &[]);
+    let invite = model.add_after(member(FOUNDER, ADA, "invite"), &[kick], &[]);
+    returns(&mut server, &mut model, &[invite]);
+
+    let first = server.send(&mut model, message(ADA, "Hello"));
+
+    server.resync(&model);
+    let second = says(&mut server, &mut model, ADA);
+    assert!(model[&second].accepted);
+    !matches!(first, Err(Error::PartialState))
+}
+
+#[test]
+#[should_panic(expected = "known issue: a user who returns to a closed room waits for full state")]
+fn a_user_who_returns_behind_their_leave_speaks_at_once() {
+    assert!(speaks_at_once_behind_her_leave("public"));
+
+    assert!(
+        speaks_at_once_behind_her_leave("invite"),
+        "known issue: a user who returns to a closed room waits for full state"
+    );
+}

@@ -327,3 +327,30 @@ async fn a_lazy_client_is_given_back_a_member_whose_change_was_lost_for_good() {
         texts(&sync["rooms"]["join"][&room]["state"]["events"], "/state_key").contains(&bob.id)
     );
 }
+
+/// Our server holds the join again, but it never enters the state, so no sync sees it go.
+#[tokio::test]
+#[should_panic(expected = "known issue: a client keeps a member whose join has lost since")]
+async fn a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_client() {
+    let world = World::new();
+    let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, member) = (server.user("ada").await, peer.user().to_string());
+    let room = ada.create_public_room().await;
+    let copy = copy_disk(&world, &mut server).await;
+    let template = peer.make_join(&room, server.name()).await.ok();
+    peer.ask(server.name(), peer.send_join(&room, &template)).await.ok();
+    let (id, join) = peer.sign(&template);
+    ada.sees(&room, id.as_str()).await;
+    let token = ada.token_now().await;
+
+    go_back_to(&copy, &mut server).await;
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    push(&peer, &server, &[json!(join)]).await.ok();
+    assert!(!ada.state(&room).await.contains_key(&("m.room.member".into(), member.clone())));
+
+    let sync = ada.sync(Some(&token)).await;
+    let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
+    let has_left =
+        state.iter().any(|it| it["state_key"] == member && it["content"]["membership"] == "leave");
+    assert!(has_left, "known issue: a client keeps a member whose join has lost since");
+}
