@@ -24,7 +24,7 @@ impl Pebble {
         let folder = world.folder("pebble");
         let [directory, management, dns, dns_management] = [(); 4].map(|()| Port::reserve());
         let [dns_address, dns_management] =
-            [&dns, &dns_management].map(|it| it.address().to_string());
+            [name_server_address(&dns), dns_management.address()].map(|it| it.to_string());
         let mut name_server = Command::new("pebble-challtestsrv");
         name_server.args(["-http01=", "-https01=", "-tlsalpn01=", "-defaultIPv6="]);
         name_server.args(["-dns01", &dns_address, "-management", &dns_management]);
@@ -83,6 +83,13 @@ impl Pebble {
     }
 
     fn name_servers(&self) -> Vec<SocketAddr> {
-        vec![self.dns.address()]
+        vec![name_server_address(&self.dns)]
     }
+}
+
+/// A [`Port`] is ours only for TCP, and anybody's query may be sent from the same one over UDP.
+/// So its number names an address of our own, with a port that Linux does not hand out.
+fn name_server_address(reserved: &Port) -> SocketAddr {
+    let [high, low] = reserved.address().port().to_be_bytes();
+    ([127, 53, high, low], 8053).into()
 }
