@@ -43,7 +43,7 @@ async def story(world):
     later = room.say(hub, "Welcome back")
     succeeded(await hub.push(home, [later]), "a message that follows her join")
     need(await until(lambda: alice.sees(room.id, event_id(later)), 60), "she cannot read what follows her join")
-    expect(not await until(lambda: alice.sees(room.id, event_id(secret)), 3), "the banned user read a message from the branch of her ban")
+    expect(not await until(lambda: alice.sees(room.id, event_id(secret)), 20), "the banned user read a message from the branch of her ban")
     path, window = f"/v3/rooms/{escape(room.id)}", {"ranges": [[0, 0]], "timeline_limit": 20, "required_state": []}
     lazy = '{"lazy_load_members":true}'
     lazy_sync = '{"room":{"state":%s}}' % lazy
