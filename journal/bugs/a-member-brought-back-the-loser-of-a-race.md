@@ -19,3 +19,6 @@ At that moment it is just what we would be told if the winner followed the loser
 
 The rule can refuse the truth too: a demotion that undoes a closing, so that a join counts again (`so_it_does_in_version_12`). That lasts until a witness is heard or the gap is filled.
 At first it did so in every version, though it protects nothing in the earlier ones (`an_honest_member_adds_a_demotion_that_lets_a_join_count_again`).
+
+They are open to a lesser form, with the rule or without it. A kick can lose to its target's new name, which the target follows by closing the room. A member who tells a state with the kick and the closing
+has the kick win here, until the gap is filled (`before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost`). The rule lets it pass, since our state allows that kick.

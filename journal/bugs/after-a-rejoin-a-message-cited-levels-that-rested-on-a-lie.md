@@ -17,3 +17,6 @@ They do so only if the join's levels are, or descend from, those of the membersh
 **The cost.** None. A message that the older levels do not allow cites the present ones, as before.
 
 **What is left.** If the resident puts that change among the auth events of the new join, the join itself is rejected, as it is with any other false levels (limit 8).
+
+If the membership that is replaced cites levels that have lost a race, the new one cites those of the state at the new join, false or not
+(`a_join_counts_after_such_a_return_though_its_invite_cites_levels_that_have_lost`). It could cite the lost levels too, but then only the two servers' clocks would order it and the invite.

@@ -118,3 +118,32 @@ fn so_it_does_in_version_12() {
     let is_corrected = is_corrected_by_an_honest_member(RoomVersion::V12);
     assert!(is_corrected, "known issue: a true correction passes for the loser of a race");
 }
+
+/// The kick loses to Bo's new name, since the room is still public when that is judged. In a
+/// resolution with Mallory's state the closing is in no conflict, and so keeps him out.
+#[test]
+#[should_panic(expected = "known issue: a member makes a kick count that has lost a race")]
+fn before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost() {
+    let mut scene = Scene::new(RoomVersion::V11);
+    let (fork, mut lie) = (scene.model.heads(), scene.state());
+    scene.hears(member(BO, BO, "join"));
+    let closing = draft(BO, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    let closing = scene.hears(closing);
+    let kick = scene.model.add_after(member(FOUNDER, BO, "leave"), &fork, &[]);
+    let bait = scene.bait(&fork, 100, 10_000);
+    let Scene { server, model } = &mut scene;
+    [&kick, &bait].iter().for_each(|id| server.push(model, id));
+    assert!(server.is_told_state(model, &bait, &lie, "rogue"));
+    let both = [closing, kick];
+    lie.extend(model.oracle.state_of(both.clone()));
+
+    let word = |id: &_| if id == bait { &lie } else { &model[id].before }.clone();
+    server.compare(model, Trust::Stranger, word);
+    let merge = model.add_after(message(FOUNDER, "Both"), &both, &[]);
+    server.push(model, &merge);
+
+    let agrees = scene.state() == scene.model.current();
+    scene.server.resync(&scene.model);
+    assert!(scene.state() == scene.model.current(), "it ends when the gap is filled");
+    assert!(agrees, "known issue: a member makes a kick count that has lost a race");
+}

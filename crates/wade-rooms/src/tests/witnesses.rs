@@ -297,7 +297,13 @@ fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state(
 fn back_after_changing_the_levels_on_a_false_state() -> (Server, Model) {
     let mut model = room();
     model.add(member(FOUNDER, "@cy:newcomer", "invite"));
-    let old_levels = [model.add(model.levels(FOUNDER, json!({ADA: 50})))];
+    let heads = model.heads();
+    back_on_a_false_state(model, &heads)
+}
+
+/// The same, where the levels that she goes by follow `parents`.
+fn back_on_a_false_state(mut model: Model, parents: &[OwnedEventId]) -> (Server, Model) {
+    let old_levels = [model.add_after(model.levels(FOUNDER, json!({ADA: 50})), parents, &[])];
     let mut stale = model.current();
     model.add(model.levels(FOUNDER, json!({})));
     let parent = [model.add(message(FOUNDER, "She is no moderator"))];
@@ -360,6 +366,22 @@ fn so_does_one_that_follows_a_new_membership() {
 
         assert!(model[&said].accepted);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a join after an invite on lost levels cites false ones")]
+fn a_join_counts_after_such_a_return_though_its_invite_cites_levels_that_have_lost() {
+    const CY: &str = "@cy:newcomer";
+    let mut model = room();
+    let fork = model.heads();
+    model.add(model.levels(MALLORY, json!({MALLORY: 50, CY: 1})));
+    model.add(member(FOUNDER, CY, "invite"));
+    let (mut server, mut model) = back_on_a_false_state(model, &fork);
+
+    let join = server.send(&mut model, member(CY, CY, "join")).unwrap();
+
+    let counts = model[&join].accepted;
+    assert!(counts, "known issue: a join after an invite on lost levels cites false ones");
 }
 
 #[test]
