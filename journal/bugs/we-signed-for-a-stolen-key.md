@@ -11,4 +11,5 @@ signature, so whoever takes our word for keys would have believed that key to be
 
 **The cost.** If a moderator has fetched a document over a day later than we have, we get its signature only after our next fetch.
 
-**What is left.** Three signatures are kept for each server, whatever the room. Three moderators of another room can push out that of one who has died, which is then as if we never had it.
+**What is left.** Three signatures are kept for each server, whatever the room. Three moderators of another room can push out that of one who has died, which is then as if we never had it
+(`moderators_of_another_room_do_not_push_out_a_witnesses_signature`).

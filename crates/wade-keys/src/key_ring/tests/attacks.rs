@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use axum::{Json, Router, body::Bytes};
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt, room_id};
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 use tokio::{sync::Notify, time};
 use wade_graph::Identity;
 
@@ -205,12 +205,7 @@ async fn a_moderator_cannot_have_us_sign_what_a_thief_has_made_with_a_stolen_key
     for (offer, is_passed_on) in offers {
         let mut world = World::new();
         world.answering("alice", json!(current(now))).await;
-        let answer = json!(document(&moderator));
-        let endorsed = json!({ "server_keys": [countersign(&offer, &moderator)] });
-        let router = Router::new()
-            .route("/_matrix/key/v2/query", axum::routing::post(async || Json(endorsed)))
-            .fallback(async || Json(answer));
-        world.host("moderator", router).await;
+        world.host("moderator", endorsing(&moderator, &offer)).await;
         let ring = world.ring().await;
         for signer in [&new, &moderator] {
             assert!(ring.proves_new(signer, &via(&[])).await);
@@ -223,4 +218,41 @@ async fn a_moderator_cannot_have_us_sign_what_a_thief_has_made_with_a_stolen_key
         let given = given.iter().filter_map(|it| Document::check(it.json(), now));
         assert_eq!(given.count(), 1 + usize::from(is_passed_on));
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: later moderators push out a witness's signature")]
+async fn moderators_of_another_room_do_not_push_out_a_witnesses_signature() {
+    let (mut world, alice) = (World::new(), identity("alice", "1", 1));
+    let (hers, moderators) = (document(&alice), ["witness", "liar0", "liar1", "liar2"]);
+    world.answering("alice", json!(hers)).await;
+    for server in moderators {
+        let moderator = identity(server, "1", 3);
+        world.host(server, endorsing(&moderator, &hers)).await;
+    }
+    let ring = world.ring().await;
+    assert!(ring.proves_new(&alice, &via(&[])).await);
+    let passes_on_the_word_of = async |server: &str| {
+        let query = KeyQuery { server: name("alice"), keys: vec![(None, Timestamp::now())] };
+        let given = ring.notarize(vec![query], caller()).await.unwrap();
+        given.iter().any(|it| json!(it.json())["signatures"].get(server).is_some())
+    };
+
+    for server in moderators {
+        assert!(ring.proves_new(&identity(server, "1", 3), &via(&[])).await);
+        ring.collect_endorsements(name(server), [name("alice")]).await;
+        assert!(passes_on_the_word_of(server).await);
+    }
+
+    let is_kept = passes_on_the_word_of("witness").await;
+    assert!(is_kept, "known issue: later moderators push out a witness's signature");
+}
+
+/// A server that answers every query for keys with `offer`, which it has signed.
+fn endorsing(moderator: &Identity, offer: &RawValue) -> Router {
+    let answer = json!(document(moderator));
+    let endorsed = json!({ "server_keys": [countersign(offer, moderator)] });
+    Router::new()
+        .route("/_matrix/key/v2/query", axum::routing::post(async || Json(endorsed)))
+        .fallback(async || Json(answer))
 }

@@ -450,3 +450,21 @@ fn servers_that_have_gone_are_asked_in_turn_after_a_while_and_their_denials_coun
     assert_eq!(asked[..3], ["banned", "left", "banned"].map(server));
     assert!(story.sources.favourites().is_empty());
 }
+
+#[test]
+#[should_panic(expected = "known issue: a server that is out learns the IDs of missing events")]
+fn a_server_that_has_gone_is_not_told_the_id_of_a_later_event() {
+    let mut story = Story::in_a_big_room();
+    story.sources.former = vec![server("banned")];
+    story.want("parent", NeededAs::Parent, "child");
+
+    let began = story.now;
+    while story.now < began + STRANDING {
+        let mut effects = story.wait();
+        while let Some(Effect::Ask(request)) = effects.pop() {
+            let is_told = request.server == server("banned");
+            assert!(!is_told, "known issue: a server that is out learns the IDs of missing events");
+            effects.extend(story.step(Input::Ended(request, Outcome::Unreachable)));
+        }
+    }
+}

@@ -150,3 +150,22 @@ async fn a_policy_server_that_the_acl_shuts_out_is_shown_nothing_more() {
 
     assert_eq!(policy.times_asked(&ada.say(&room, "It has gone bad").await), 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a policy server is asked about an outsider's event")]
+async fn an_outsider_cannot_have_us_ask_the_policy_server() {
+    let world = World::new();
+    let (hub, policy, outsider) =
+        tokio::join!(world.wade(), PolicyServer::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let named = policy.take_charge_of(&room, &ada).await;
+    let pen = Pen::forging(&outsider.identity, outsider.user().as_str(), &ada, &room).await;
+
+    // We wait only 3 s for an answer, so on a busy machine a question may never be sent.
+    for number in 0..20 {
+        let junk = pen.message(&number.to_string(), &named);
+        _ = push(&outsider, &hub, &[pdu(&junk)]).await;
+        let is_asked = policy.times_asked(junk.id().as_str()) > 0;
+        assert!(!is_asked, "known issue: a policy server is asked about an outsider's event");
+    }
+}

@@ -64,3 +64,23 @@ async fn a_user_without_a_password_resets_their_cross_signing_keys() {
     confirm(&setup, &session, "identity for encryption", "1").await;
     upload("b", json!({ "session": session })).await.ok();
 }
+
+/// The provider was not shown `prompt=login`, and says that the user last logged in long ago.
+#[tokio::test]
+#[should_panic(expected = "known issue: an old session at the provider confirms an action")]
+async fn a_confirmation_takes_a_fresh_login() {
+    let setup = Setup::start(json!({})).await;
+    let ada = setup.log_in("1", "ada").await;
+    let deactivate = async |session: &Value| {
+        ada.post("/account/deactivate", json!({ "auth": { "session": session } })).await
+    };
+    let session = challenged(deactivate(&json!("invented")).await);
+    let path = format!("/auth/m.login.sso/fallback/web?session={}", session.as_str().unwrap());
+    let mut browser = Browser::default();
+    let request = browser.follow(&setup.url(&path)).await.links().remove(0);
+
+    browser.get(&setup.provider.answer(&request, json!({ "auth_time": 1 }))).await;
+
+    let is_confirmed = deactivate(&session).await.status == 200;
+    assert!(!is_confirmed, "known issue: an old session at the provider confirms an action");
+}
