@@ -71,9 +71,17 @@ fn nothing_is_read_from_a_server_that_lacks_the_last_commit() {
     let postgres = open(&url);
     assert_eq!(postgres.secret("new").unwrap(), None);
     postgres.set_secret("new", "secret").unwrap();
-    let undo = "UPDATE wade_writer SET last_commit = last_commit - 1; DELETE FROM wade_secrets";
+    // The lease is renewed at the successor. A renewal that met the loss would end it before the read.
+    let undo = "BEGIN;
+        ALTER TABLE wade_writer RENAME TO successor;
+        CREATE VIEW wade_writer AS SELECT term,
+            last_commit - (current_query() NOT LIKE 'UPDATE wade_lease%')::INT AS last_commit
+            FROM successor;
+        DELETE FROM wade_secrets;
+        COMMIT";
     Cluster::shared().sql(&url, undo).unwrap();
-    assert!(matches!(postgres.secret("new"), Err(Error::Unavailable(_))));
+    let read = postgres.secret("new");
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }
 
 #[tokio::test]
