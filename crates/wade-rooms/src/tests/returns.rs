@@ -645,3 +645,41 @@ fn a_user_who_returns_behind_their_leave_speaks_at_once() {
         "known issue: a user who returns to a closed room waits for full state"
     );
 }
+
+/// Bob is banned before Ada joins, and then joins through a resident that lacks the ban. A member merges
+/// his join, before we have counted it or after, and he is unbanned. Says whether he is joined here.
+fn is_joined_by_his_unban(is_merged_first: bool) -> bool {
+    let mut model = room();
+    let heard = model.heads();
+    model.add(member(FOUNDER, BOB, "ban"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+    server.join(&model, &join);
+    server.resync(&model);
+    let merge = model.add(message(FOUNDER, "Both"));
+    if is_merged_first {
+        server.push(&model, &merge);
+    }
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+    server.push(&model, &merge);
+    server.resync(&model);
+
+    let unban = model.add(member(FOUNDER, BOB, "leave"));
+    server.push(&model, &unban);
+
+    assert!(model.current().values().any(|id| *id == unban));
+    server.view().is_joined(BOB.try_into().unwrap()).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refused join that was merged stays a head")]
+fn a_refused_join_that_a_member_has_merged_does_not_count_after_an_unban() {
+    assert!(!is_joined_by_his_unban(false));
+
+    assert!(
+        !is_joined_by_his_unban(true),
+        "known issue: a refused join that was merged stays a head"
+    );
+}
