@@ -7,7 +7,7 @@ import asyncio
 
 from _plain import PlainRoom, is_full
 from case import expect, run
-from events import JOIN_RULES, MEMBER, MESSAGE, POWER, VENDOR, event_id
+from events import JOIN_RULES, MEMBER, MESSAGE, POWER, event_id
 from world import need, politely, succeeded, until
 
 
@@ -29,13 +29,13 @@ async def story(world):
     need(await until(lambda: is_full(alice, room.id), 60), "the state did not become full")
 
     lie = [event_id(event) for event in room.state.values() if event is not rule]
-    # With no difference to go by, we ask for the whole list at once. A refusal would leave the lie to the cross-check, 30 s later.
-    teller.routes[f"{VENDOR}.states/"] = lambda _, body: {"states": [{"before": body["events"], "difference": None}]}
     teller.routes["/state_ids/"] = lambda *_: {"pdu_ids": lie, "auth_chain_ids": []}
     await teller.introduce(home)
     parents = [event_id(room.history[-1]), event_id(rule)]
     bait = mallory.event(room.id, MESSAGE, {"body": "Hello"}, parents, room.auth(mallory.user), depth=3000)
     succeeded(await mallory.push(home, [bait]), "Mallory's push")
+    # The lie is told in the cross-check, which by ruling 10 puts no plain question for this long.
+    await asyncio.sleep(30)
     need(await until(lambda: teller.was_asked(event_id(rule)[1:]), 30), "her second server was not asked")
 
     await asyncio.sleep(5)
