@@ -197,6 +197,42 @@ fn a_ban_or_a_stricter_setting_closes_a_pending_message_however_far_back_it_wait
     }
 }
 
+/// We hold `closing` and a message on either side of it, and lack the parent of each message.
+fn messages_around(closing: Draft) -> (Server, [OwnedEventId; 2]) {
+    let mut model = room();
+    model.add(member(BOB, BOB, "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let [_, before] = ["Slow", "Behave"].map(|it| model.add(message(FOUNDER, it)));
+    let closing = model.add(closing);
+    let [_, after] = ["Slow too", "A secret"].map(|it| model.add(message(FOUNDER, it)));
+    [&before, &closing, &after].iter().for_each(|id| server.push(&model, id));
+    (server, [before, after])
+}
+
+#[test]
+fn so_it_does_while_an_event_between_the_two_is_sought() {
+    for closing in [member(FOUNDER, BOB, "ban"), visibility("joined")] {
+        let (mut server, [before, after]) = messages_around(closing);
+
+        assert!(server.serves("far", &before) && !server.serves("far", &after));
+        server.despair_of_states();
+        assert!(server.serves("rogue", &after));
+    }
+}
+
+/// The ban may just as well have crossed the message, and lose.
+#[test]
+#[should_panic(expected = "known issue: a ban closes nothing beyond an event that stays missing")]
+fn so_it_does_if_that_event_stays_missing() {
+    let (mut server, [_, after]) = messages_around(member(FOUNDER, BOB, "ban"));
+
+    server.despair_of_states();
+
+    let is_served = server.serves("far", &after);
+    assert!(!is_served, "known issue: a ban closes nothing beyond an event that stays missing");
+}
+
 #[test]
 fn a_message_behind_a_stricter_setting_that_is_still_sought_is_not_given_to_a_later_server() {
     let (mut server, mut model, fork) = under_full_state();

@@ -73,6 +73,20 @@ fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
 }
 
 #[test]
+fn so_it_does_for_a_later_server_that_asks_while_we_know_no_state_there() {
+    let mut model = room();
+    let ([_, secret], open) = an_opening_beside_secrets(&mut model);
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    server.store_outliers(&model, [open.clone(), secret.clone()]);
+
+    assert!(server.serves("far", &open) && server.serves("rogue", &secret));
+    assert!(!server.serves("far", &secret));
+}
+
+#[test]
 fn a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it() {
     for is_out in [true, false] {
         let mut model = room();
@@ -588,6 +602,29 @@ fn nor_for_a_server_whose_join_has_lost() {
     server.push(&model, &ban);
 
     assert!(!server.ever_serves("far", &secret));
+}
+
+/// The merge leaves Bo without an entry. His ban then comes back, and cites a join from before the message.
+#[test]
+fn nor_for_a_server_whose_ban_a_merge_had_erased() {
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    let fork = model.heads();
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+    let joined = std::slice::from_ref(&join);
+    let ban = model.add_after(member(FOUNDER, "@bo:far", "ban"), joined, &[]);
+    let said = model.add_after(message(FOUNDER, "Meanwhile"), joined, &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said.clone()], &[]);
+    // While this is a head too, the join counts.
+    let opening = model.add_after(rule("public"), &fork, &[]);
+    [&join, &opening].into_iter().for_each(|id| server.push(&model, id));
+
+    model.order[start..].iter().filter(|&id| *id != ban).for_each(|id| server.push(&model, id));
+    server.push(&model, &ban);
+
+    assert!(server.serves("far", &said) && !server.ever_serves("far", &secret));
 }
 
 /// A stale list names it, so we see it go only when our state turns full.

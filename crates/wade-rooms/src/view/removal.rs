@@ -109,7 +109,7 @@ impl View {
             (row, Some(state)) => {
                 state.known_on(self, server)?.joined > 0
                     || row.is_some_and(|row| row < removal.readable_until)
-                        && !self.has_gone_for_good(server, state)?
+                        && !self.has_gone_for_good(server, event, state)?
             }
             (Some(row), None) => {
                 row < removal.readable_until
@@ -168,13 +168,27 @@ impl View {
             return Ok(false);
         }
         let members = state.known_on(self, server)?;
-        Ok(members.entries > 0 && members.joined == 0 && self.has_gone_for_good(server, state)?)
+        Ok(members.entries > 0
+            && members.joined == 0
+            && self.has_gone_for_good(server, event, state)?)
     }
 
-    /// Whether no user of `server` has a join that counts since `state`, which has none of them
-    /// joined. We see a server go only once we have taken in all that came with its removal.
-    fn has_gone_for_good(&self, server: &ServerName, state: RoomState) -> Result<bool> {
+    /// Whether no user of `server` has a join that counts since the `state` before `event`, which has none
+    /// of them joined. We see a server go only once we have taken in all that came with its removal.
+    fn has_gone_for_good(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        state: RoomState,
+    ) -> Result<bool> {
         for change in state.known().diff(self, self.status.state.known(), Prefix::server(server))? {
+            // Resolution can leave a former member without an entry, and later bring back an old exit.
+            if let (None, Some(now), None) = (change.old, change.new, event.state_key())
+                && now.membership != Some(Membership::Join)
+                && seems_newer(event, &*self.event(now.event)?)
+            {
+                continue;
+            }
             if self.may_have_joined_between(change.old, change.new)? {
                 return Ok(false);
             }

@@ -143,12 +143,18 @@ impl View {
         }
         let slot = Slot::of(StateEventType::RoomHistoryVisibility);
         let setting = self.status.confirmed_state.event(self, slot)?;
+        // A setting from a short branch can be shallower than a message that was sent before it.
+        let is_history = self.status.join_boundary.is_after(event);
         let is_shared = setting.is_none_or(|setting| {
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
+                && !(is_history && event.origin_server_ts() < setting.origin_server_ts())
         });
         let Lineage { mut stateless, states, goes_on } = self.lineage(event)?;
-        for key in [None, Some(server)].into_iter().filter(|_| goes_on) {
+        let is_unjudged =
+            self.status.unjudged.contains(&event.hash()) && event.author() != Some(&self.status.us);
+        // A closer may also lie behind an ancestor that is still sought.
+        for key in [None, Some(server)].into_iter().filter(|_| goes_on || is_unjudged) {
             let listed = Vec::from_iter(self.status.closers.of(key).take(MAX_ANCESTORS + 1));
             // Those that are looked at could not put out a server with more members.
             if listed.len() > MAX_ANCESTORS
@@ -177,7 +183,7 @@ impl View {
         }
         let is_open = |it: &Arc<Event>| HistoryVisibility::set_by(it) >= HistoryVisibility::Shared;
         let is_shared = is_shared && settings.iter().all(is_open);
-        if self.status.unjudged.contains(&event.hash()) && event.author() != Some(&self.status.us) {
+        if is_unjudged {
             return Ok(is_shared && self.is_as_good_as_public_to(server, event)?);
         }
         Ok(is_shared || self.has_joined_before(server, event)?)

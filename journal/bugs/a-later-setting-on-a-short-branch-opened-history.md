@@ -1,0 +1,12 @@
+# A later setting on a short branch opened history
+
+**How it showed.** In the simulator (716219) a newcomer held a message from before its join, without its state. The message had been sent under `invited`. Half a minute later a server that lagged behind had made history shared, on old parents.
+The newcomer gave the message to a server that had joined after it was sent.
+
+**The cause.** For a message without a state, the present setting stood in if it was shallower.
+
+**The fix.** For a message from before our join, the setting must not be dated later either.
+
+**The test.** `so_it_does_for_a_later_server_that_asks_while_we_know_no_state_there`.
+
+**The cost.** If its sender's clock was behind the date of the setting, a later server gets such a message from another server, or from us once we know its state.

@@ -1,0 +1,15 @@
+# A waiting ban closed nothing beyond a missing event
+
+**How it showed.** In the simulator (717242) a server that was catching up held a ban and a later message, and lacked the event between them. It also lacked a stricter history visibility, so the room seemed public.
+It gave the message to the banned server at once.
+
+**The cause.** What seems public is not [withheld for two minutes](../giving-on-a-guess.md) unless an ancestor closes it. The [list of waiting bans and settings](a-ban-far-back-closed-nothing.md) was read only if the walk
+through the ancestors grew too long, and not if it ended at one that is missing.
+
+**The fix.** During those two minutes the list is always read.
+
+**The test.** `so_it_does_while_an_event_between_the_two_is_sought`.
+
+**The cost.** In a public room, a message without a state can be withheld for a removal or a stricter setting that only crossed it, until its state is known and for two minutes at most.
+
+**What is left.** If the event between the two stays missing, the message is given after all (`so_it_does_if_that_event_stays_missing`). The ban may have crossed it and lose, and the message must then spread.
