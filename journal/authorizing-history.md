@@ -49,6 +49,7 @@ a small room that covers all history with no request for a state. For an event t
   "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. A short history is therefore [fetched ahead](bugs/a-stricter-setting-that-lost-was-not-noticed.md), and in a long one [the peer may be asked](bugs/a-long-history-hid-a-setting-that-lost.md).
 - Otherwise a peer is asked for the state where the branch breaks off. If it joined too late to know, we read up to ten
   pages further back, [seek where its states begin](bugs/one-unknown-state-hid-all-history.md), and then try another peer. The event is not shown until its state is known.
+  The answers are [kept for ten minutes](bugs/a-scroll-asked-for-the-same-states-at-every-try.md), since the next page needs most of them again.
 
 A peer may also lack the content of history that our users may read, because its own may not. So the authors are asked for
 whatever a page leaves redacted, and then the other peers.

@@ -12,6 +12,7 @@ mod membership_at_peer;
 mod omitted;
 mod state_sieve;
 mod stuck_gaps;
+mod told_states;
 mod unasked_backfill;
 
 use std::{sync::Arc, time::Duration};
@@ -33,7 +34,7 @@ use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
 use wade_store::Store;
 
 pub use self::{backfill::Backfill, leave::Leaving};
-use self::{backfill::RecentFailures, stuck_gaps::StuckGaps};
+use self::{backfill::RecentFailures, stuck_gaps::StuckGaps, told_states::ToldStates};
 
 pub(crate) use self::join::is_contested;
 
@@ -50,6 +51,7 @@ pub struct Remote {
     entries: RoomLocks,
     backfills: RoomLocks,
     stuck: StuckGaps,
+    told: ToldStates,
     /// The servers that gave no answer.
     silent: RecentFailures<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
@@ -77,6 +79,7 @@ impl Remote {
             entries: RoomLocks::default(),
             backfills,
             stuck: StuckGaps::new(),
+            told: ToldStates::new(),
             silent,
             unfillable,
             rejoin_after,

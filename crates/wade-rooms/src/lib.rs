@@ -84,7 +84,8 @@ pub use self::{
     send_gate::SendBlock,
     spare_tips::TipCursor,
     status::{
-        CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked,
+        CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch, Status, Tips,
+        Unchecked,
     },
     tuning::SMALL_STATE,
     unproven::Unproven,

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use ruma::{OwnedEventId, OwnedServerName};
@@ -96,6 +99,7 @@ pub struct Status {
     /// False while the state may yet change without any new event: during re-authorization, and while
     /// a deep fork is being resolved.
     pub is_steady: bool,
+    pub state_epoch: StateEpoch,
 
     pub us: OwnedServerName,
     /// The one that was left at `position`.
@@ -131,6 +135,19 @@ impl Status {
     /// Whether there is a full state to compare with other servers', and a stake in it.
     pub fn is_comparable(&self) -> bool {
         self.local_members > 0 && !self.state.is_partial()
+    }
+}
+
+/// For how long an [assembled](crate::Room::assemble) state may be kept, which no record names. An epoch
+/// ends when the room is loaded again, removes unused states, or changes its mind on a forgery.
+/// No two rooms have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct StateEpoch(u64);
+
+impl StateEpoch {
+    pub(crate) fn begin() -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT.fetch_add(1, Ordering::Relaxed))
     }
 }
 

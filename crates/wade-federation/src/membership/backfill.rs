@@ -11,18 +11,17 @@ use wade_graph::EventHash;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
-    peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, Precedent},
+    peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient},
 };
 use wade_rooms::{Gap, History, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
-use super::{Remote, stuck_gaps::Place};
+use super::{Remote, stuck_gaps::Place, told_states::learn_state};
 
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
 /// How long a server has for a page, though the next is asked long before.
 const SLOW_PAGE: Duration = Duration::from_mins(1);
-const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 
 const SERVERS_TO_TRY: usize = 5;
 const DRAWN_BY_LOT: usize = 20;
@@ -319,7 +318,7 @@ impl Remote {
             }
             if stop == Stop::Ancestors {
                 for event in mem::take(&mut branches) {
-                    match source.strict_state_before(&event, participation, STATE_TIMEOUT).await {
+                    match self.told.strict_state_before(source, &event, participation).await {
                         Ok(state) => history.states.extend(state.map(|it| (event, Some(it)))),
                         // A server that does not know the state has given us nothing on the strength of it.
                         Err(failure) if is_denial(&failure) && giver == FirstGiver::ThisServer => {}
@@ -330,15 +329,18 @@ impl Remote {
                 continue;
             }
             asked = Some((event.clone(), stop));
-            let state = source.learn_state(&event, &Precedent::default(), STATE_TIMEOUT).await;
-            let state =
-                match state.and_then(|it| it.map_err(|why| Failure::bad_answer(server, why))) {
-                    Ok(state) => Some(state),
-                    // Synapse tells no state at an event that it has rejected, and no server does at
-                    // one from before its own join.
-                    Err(failure) if failure.refusal().is_some() => None,
-                    Err(failure) => return Err(failure),
-                };
+            let state = match stop {
+                // The room will record it, and go by it from then on.
+                Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
+                Stop::Visibility | Stop::Ancestors => self.told.state_before(source, &event).await,
+            };
+            let state = match state {
+                Ok(state) => state,
+                // Synapse tells no state at an event that it has rejected, and no server does at
+                // one from before its own join.
+                Err(failure) if failure.refusal().is_some() => None,
+                Err(failure) => return Err(failure),
+            };
             match (stop, state) {
                 (Stop::UnconfirmedAuth, Some(state)) => {
                     let told = SuppliedState { before: event, state, source: server.clone() };

@@ -14,7 +14,7 @@ use wade_graph::{
 
 use super::merge_queue::{MergeQueue, Payer, Waiter};
 use crate::{
-    Error, Result,
+    Error, Result, StateEpoch,
     cache::ReadCache,
     engine::{Engine, buffer::WriteBuffer},
 };
@@ -86,6 +86,8 @@ pub(crate) struct Merges {
     /// What the recent costly resolutions have read, and when the last of them ended.
     memo: Option<(Arc<Memo>, Instant)>,
     backlog: Backlog,
+    /// Whoever else keeps states must forget them whenever these are forgotten.
+    pub(crate) epoch: StateEpoch,
 }
 
 /// What is known of the backlog that the room is taking in.
@@ -105,6 +107,7 @@ impl Merges {
             queue: MergeQueue::default(),
             memo: None,
             backlog: Backlog::None,
+            epoch: StateEpoch::begin(),
         }
     }
 
@@ -136,6 +139,7 @@ impl Merges {
         self.known.clear();
         self.by_slot.forget();
         self.memo = None;
+        self.epoch = StateEpoch::begin();
     }
 
     /// When [`Engine::merges_to_start`] next has something to do.

@@ -324,6 +324,45 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
     assert_eq!(read.iter().position(|body| body == "Old"), Some(1 + said.len()));
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a late message keeps the newest from the first page")]
+async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let old = ada.say(&room, "Old").await;
+    let mut last = old.clone();
+    for first in (1000..2000).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("Since then", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+    // So no machine is fast enough to reach the old message's place during one request.
+    gate.falsify("/backfill/", |answer| answer["pdus"].as_array_mut().unwrap().truncate(1));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let newest = ada.say(&room, "Newest").await;
+    bob.sees(&room, &newest).await;
+    let news = pen.at_depth(3000).merge("m.room.message", None, json!({}), &[&newest, &old]);
+    push(&puppet, &hub, &[pdu(&news)]).await.ok();
+    ada.sees(&room, news.id().as_str()).await;
+    bob.sees(&room, &ada.set_topic(&room, "In the graph").await).await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=10")).await.ok();
+
+    assert!(page["end"].is_string());
+    assert!(
+        page["chunk"].to_string().contains("Newest"),
+        "known issue: a late message keeps the newest from the first page"
+    );
+}
+
 /// Each of the many members is a place to go on from, and no state is to be had at any of them.
 #[tokio::test]
 async fn a_scroll_ends_soon_when_every_peer_refuses_us() {

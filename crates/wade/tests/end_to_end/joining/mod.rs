@@ -17,6 +17,7 @@ mod resync;
 mod returning;
 mod routes;
 mod snapshots;
+mod told_states;
 mod transactions;
 mod unfinished;
 mod unverified;
