@@ -154,7 +154,10 @@ impl Remote {
         }
         let (began, was_sent) = (self.begin_join(&join).await?, AtomicBool::new(false));
         let since = MilliSecondsSinceUnixEpoch::now();
-        let outcome = self.shake_hands(&join, || was_sent.store(true, Relaxed)).await;
+        let outcome = match self.last_departure(&join.room, &join.user).await {
+            Ok(known) => self.shake_hands(&join, known, || was_sent.store(true, Relaxed)).await,
+            Err(failure) => Err(failure),
+        };
         let failure = outcome.as_ref().err().filter(|_| was_sent.into_inner());
         let signed_since = (occasion == Occasion::Asked).then_some(since);
         if failure.is_some_and(may_have_been_taken) {
@@ -175,13 +178,18 @@ impl Remote {
         }
     }
 
-    /// The caller has noted that the join is under way.
-    async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
+    /// The caller has noted that the join is under way, and that it follows the user's `departure`.
+    /// Any later one ends it.
+    async fn shake_hands(
+        &self,
+        join: &BegunJoin,
+        departure: Departure,
+        on_sending: impl Fn(),
+    ) -> Result<()> {
         self.rooms.check_not_blocked(&join.room).await?;
         if self.is_deactivated(&join.user).await? {
             return Err(refusal("the account has been deactivated"));
         }
-        let departure = self.last_departure(&join.room, &join.user).await?;
         let wish =
             MembershipRequest::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;

@@ -15,7 +15,7 @@ use wade_rooms::MembershipRecord;
 use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::is_overtaken;
+use super::{Departure, is_overtaken};
 use crate::membership::{Remote, content_of, handshake::may_pass};
 
 /// With these pauses the attempts span about an hour.
@@ -61,13 +61,15 @@ impl Remote {
             let under_way = self.joins.begin(join.clone());
             under_way.after(|_| true).await;
             let record = self.record(&join.room, &join.user).await?;
+            // From the same reading, or a leave between two would pass for one from before the join.
+            let departure = record.as_ref().map(Departure::of).unwrap_or_default();
             if let Some(newer) = record.filter(|it| overtakes(it, began)) {
                 // The resident itself can send an invite, and take it back.
                 self.end_join(&join, began, asked_at.filter(|_| newer.outside.is_some())).await?;
                 tracing::debug!(room = %join.room, user = %join.user, "an unfinished join was overtaken");
                 return Ok(());
             }
-            let outcome = self.shake_hands(&join, || ()).await;
+            let outcome = self.shake_hands(&join, departure, || ()).await;
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {
                     drop(under_way);

@@ -207,6 +207,34 @@ async fn a_rejection_that_the_room_hears_late_ends_a_join_whose_answer_was_late_
     }
 }
 
+/// Each attempt first looks whether the room is blocked. Here that takes two seconds.
+#[tokio::test]
+async fn so_does_one_that_comes_just_as_that_join_is_tried_again() {
+    let world = World::on_postgres();
+    let ((hub, gate), (home, home_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    ada.act(&room, "invite", &bob).await.ok();
+    let (cluster, url) = home.postgres().unwrap();
+    let slow = r#"BEGIN; DROP TABLE blocked_rooms;
+        CREATE VIEW blocked_rooms AS SELECT pg_sleep(2)::TEXT AS room_id, '' COLLATE "C" AS blocker;
+        COMMIT"#;
+    cluster.sql(url, slow).unwrap();
+    home_gate.hold("/federation/");
+    gate.lose_answers("/send_join/");
+    assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+    has_membership(&ada, &room, &bob, "join").await;
+
+    gate.shut_out(home.name());
+    bob.leave(&room).await;
+    gate.release();
+
+    let is_over = async || cluster.sql(url, "TABLE begun_joins").unwrap().is_empty().then_some(());
+    eventually("the join is over", is_over).await;
+    assert_eq!(section(&bob, &room).await, None);
+    has_membership(&ada, &room, &bob, "leave").await;
+}
+
 #[tokio::test]
 async fn a_join_that_overtakes_a_rejection_is_ended_in_the_room() {
     let world = World::new();
