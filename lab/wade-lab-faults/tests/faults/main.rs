@@ -12,11 +12,13 @@ mod subject;
 use std::{
     env,
     ffi::OsString,
-    net::{Ipv4Addr, SocketAddrV4, TcpListener},
+    net::{Ipv4Addr, SocketAddrV4},
     process::Command,
     sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
+
+use tokio::net::TcpSocket;
 
 fn role_args(test: &str) -> Vec<OsString> {
     ["--ignored", "--exact", "--nocapture", test].map(OsString::from).into()
@@ -33,7 +35,11 @@ fn own_address() -> SocketAddrV4 {
     static NEXT: AtomicU32 = AtomicU32::new(1);
     let own = (std::process::id() % 0x7fff + 0x8000) << 8 | NEXT.fetch_add(1, Ordering::Relaxed);
     let ip = Ipv4Addr::from_bits(127 << 24 | own);
-    SocketAddrV4::new(ip, TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap().port())
+    // It must not listen: a process that another test is starting keeps a copy of it for a moment.
+    let probe = TcpSocket::new_v4().unwrap();
+    probe.set_reuseaddr(true).unwrap();
+    probe.bind((ip, 0).into()).unwrap();
+    SocketAddrV4::new(ip, probe.local_addr().unwrap().port())
 }
 
 async fn eventually(mut holds: impl FnMut() -> bool) {

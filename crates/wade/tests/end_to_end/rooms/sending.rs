@@ -1,7 +1,8 @@
 use http::Method;
 use serde_json::json;
+use wade_store::{Database, Sqlite};
 
-use crate::harness::{World, texts};
+use crate::harness::{Server, World, eventually, texts};
 
 #[tokio::test]
 async fn a_transaction_makes_one_event_even_across_a_crash() {
@@ -28,10 +29,24 @@ async fn a_transaction_makes_one_event_even_across_a_crash() {
     assert_eq!(phone.sees(&room, &sent).await["unsigned"].get("transaction_id"), None);
 }
 
+/// A registration is followed by a commit that no request waits for.
+async fn announces_its_devices(server: &Server) {
+    let sql = "SELECT user_id FROM device_lists WHERE announced < version";
+    let is_done = || match server.postgres() {
+        Some((cluster, url)) => cluster.sql(url, sql).unwrap().is_empty(),
+        None => {
+            let database = Sqlite::open(&server.data_dir().join(Sqlite::FILE)).unwrap();
+            database.query(sql, &[]).unwrap().is_empty()
+        }
+    };
+    eventually("the devices are announced", async || is_done().then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_bad_event_gets_the_specifications_error_and_changes_nothing() {
     let hub = World::new().wade().await;
     let (ada, eve) = (hub.user("ada").await, hub.user("eve").await);
+    announces_its_devices(&hub).await;
     let room = ada.create_public_room().await;
     let token = ada.sync(None).await["next_batch"].clone();
 
