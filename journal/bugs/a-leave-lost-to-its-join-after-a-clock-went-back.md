@@ -1,14 +1,20 @@
 # A leave lost to its join after a clock went back
 
-This bug is open.
-
 **How it showed.** In [the audit](../../lab/audit/RUNS.md#at-3bb8483). A server's clock went back four hours between a user's join and her leave. At the next fork the join won.
 
-**The cause.** Resolution orders two memberships that cite the same power levels by their dates, and we date an event by our clock. That was always so where the levels have not changed.
-Since our users' memberships cite the join's levels while a state of an earlier stay is unchecked, it is also so where they have.
+**The cause.** Resolution orders two memberships that cite the same power levels by their dates, and we dated an event by our clock. That was always so where the levels have not changed.
+Since our users' memberships cite the join's levels while a state of an earlier stay is unchecked, it was also so where they have.
 
-**Why that change stays.** Without it, a lying resident can have a user's messages rejected for good, which takes no wrong clock.
+**The fix.** An event of state is [dated later than our last one in its slot](../../crates/wade-rooms/src/dating.rs), even if a kick or an invite lies between. That holds for a join, knock or leave from a resident's template too,
+or the leave would outlast the user's return. So the joins that we give up are those up to that date, and not up to the present.
 
-**What is left to try.** A membership could be dated no earlier than the one it replaces. That was not built: the rules on lost tokens and on old events also read these dates, and it has not been tested against them.
+Only dates in our own name count, so no other server's clock moves ours. One that is over a day ahead does not count either, since an event must lie within our key's validity.
 
-**The test.** `a_leave_outlasts_a_fork_though_our_clock_went_back`, which is expected to fail. It shows the case in which the levels have not changed.
+**The tests.** Those in `tests/dating.rs`, and `a_join_is_dated_after_its_users_last_one_though_our_clock_went_back`.
+
+**The cost.** Until the clock has caught up, such an event is dated as if it had never gone back. If it had been fast, that can be up to a day ahead, and the event can outlast another server's later one. A handshake reads the store once more.
+
+## What is left
+
+- A clock that goes back by more than a day (`a_leave_outlasts_a_fork_though_our_clock_went_back_by_days`, which is expected to fail).
+- A user's first event after an empty disk is dated by the clock, since we no longer have their last.

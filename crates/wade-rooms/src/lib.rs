@@ -25,6 +25,7 @@ mod by_server;
 mod cache;
 mod closers;
 mod copy;
+mod dating;
 mod destinations;
 mod engine;
 mod error;

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use parking_lot::RwLock;
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName,
-    OwnedUserId, RoomId, ServerName, events::AnyStrippedStateEvent, serde::Raw,
+    OwnedUserId, RoomId, ServerName, UserId, events::AnyStrippedStateEvent, serde::Raw,
 };
 use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
@@ -16,6 +16,7 @@ use wade_store::{
 use crate::{
     Disclosed, Error, PolicyClient, Result, Room, RoomLocks, blocking,
     cache::{Caches, ReadCache},
+    dating,
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
     room::SharedPolicyClient,
@@ -193,6 +194,22 @@ impl Rooms {
             rooms.commit_and_start(rooms.add(&id, version)?, &mut roster)
         })
         .await
+    }
+
+    /// The date for a join, knock or leave that `user` sends through another server: now, or just
+    /// after their last one if our clock has gone back.
+    pub async fn date_from_outside(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+    ) -> Result<MilliSecondsSinceUnixEpoch> {
+        let (view, now) = (self.get(room).map(|it| it.view()), MilliSecondsSinceUnixEpoch::now());
+        let (room, user) = (room.to_owned(), user.to_owned());
+        let date = move |store: &Store| {
+            let held = view.as_ref().map(|it| (it, it.status().state.known()));
+            dating::from_outside(store, held, &room, &user, now)
+        };
+        self.0.store.read(date).await
     }
 
     /// Records a member event about one of our users that does not come through the room's

@@ -92,7 +92,11 @@ impl MembershipRequest {
     }
 
     /// The peer chooses where in the graph the event goes and who authorized it, and nothing else.
-    fn fill_in(&self, template: &RawValue) -> Result<(Draft, Citations), String> {
+    fn fill_in(
+        &self,
+        template: &RawValue,
+        origin_server_ts: MilliSecondsSinceUnixEpoch,
+    ) -> Result<(Draft, Citations), String> {
         let Template { kind, room_id, sender, state_key, content, prev_events, auth_events, depth } =
             serde_json::from_str(template.get()).map_err(|error| error.to_string())?;
         if (&*kind, content.membership) != ("m.room.member", self.membership)
@@ -110,7 +114,6 @@ impl MembershipRequest {
             }
             draft.content.insert(AUTHORIZER.to_owned(), user.as_str().into());
         }
-        let origin_server_ts = MilliSecondsSinceUnixEpoch::now();
         Ok((draft, Citations { prev_events, auth_events, depth, origin_server_ts }))
     }
 }
@@ -162,6 +165,7 @@ impl Remote {
             let offer = make(server.clone());
             async move { (server, offer.await) }
         };
+        let earliest = self.rooms.date_from_outside(&wish.room, &wish.user).await?;
         let mut unasked = servers.iter().cloned().peekable();
         let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut most_telling, mut last_asked) = (Failure::NoServers, None);
@@ -182,7 +186,7 @@ impl Remote {
                 Some(answer) = sent.next() => answer,
                 Some((server, offer)) = offers.next(), if may_send => {
                     let offer = offer.map_err(Failure::at(&server));
-                    match offer.and_then(|offer| self.sign(wish, server, offer)) {
+                    match offer.and_then(|offer| self.sign(wish, server, offer, earliest)) {
                         Ok(signed) => {
                             sent.push(send(signed));
                             let answer = time::timeout(SECOND_HEAD_START, sent.next()).await;
@@ -253,9 +257,10 @@ impl Remote {
         wish: &MembershipRequest,
         server: OwnedServerName,
         offer: Offer,
+        earliest: MilliSecondsSinceUnixEpoch,
     ) -> Result<Signed> {
         let version = RoomVersion::try_from(&offer.room_version.unwrap_or(RoomVersionId::V1))?;
-        let filled = wish.fill_in(&offer.event);
+        let filled = wish.fill_in(&offer.event, earliest.max(MilliSecondsSinceUnixEpoch::now()));
         let (draft, citations) = filled.map_err(|why| Failure::bad_answer(&server, why))?;
         let event = draft.sign(version, Some(&wish.room), &citations, &self.identity);
         let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
@@ -349,7 +354,8 @@ mod tests {
         change(&mut template);
         let (room, user) = (room_id!("!room:hub"), user_id!("@ada:home"));
         let wish = MembershipRequest::new(room, user, Membership::Join, CanonicalJsonObject::new());
-        wish.fill_in(&to_raw_value(&template).unwrap()).map(|(draft, _)| draft)
+        wish.fill_in(&to_raw_value(&template).unwrap(), MilliSecondsSinceUnixEpoch::now())
+            .map(|(draft, _)| draft)
     }
 
     #[test]

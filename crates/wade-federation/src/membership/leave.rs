@@ -6,7 +6,7 @@
 use std::{slice, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, UserId,
+    CanonicalJsonObject, OwnedEventId, OwnedServerName, RoomId, UserId,
     api::federation::membership::{create_leave_event, prepare_leave_event},
 };
 use wade_delivery::outside::outside_event;
@@ -82,7 +82,7 @@ impl Remote {
 
         let outcome = self.tell_of_leave(wish, &via, known, None).await;
         if outcome.is_err() {
-            self.end_here(known, &self.unheard_leave(wish)?).await?;
+            self.end_here(known, &self.unheard_leave(wish).await?).await?;
         }
         // A join that follows the recorded leave is the user's later wish.
         let exit = before.and_then(|it| it.outside_exit);
@@ -200,7 +200,7 @@ impl Remote {
                 self.regard(invite.sender().server_name(), room, user).await
         {
             let wish = MembershipRequest::new(room, user, Membership::Leave, Default::default());
-            self.end_here(&[invite.id().to_owned()], &self.unheard_leave(&wish)?).await?;
+            self.end_here(&[invite.id().to_owned()], &self.unheard_leave(&wish).await?).await?;
         }
         Ok(())
     }
@@ -227,8 +227,8 @@ impl Remote {
     }
 
     /// Only the user's own clients see this event, so it needs no place in the room's graph.
-    fn unheard_leave(&self, wish: &MembershipRequest) -> Result<Pdu> {
-        let origin_server_ts = MilliSecondsSinceUnixEpoch::now();
+    async fn unheard_leave(&self, wish: &MembershipRequest) -> Result<Pdu> {
+        let origin_server_ts = self.rooms.date_from_outside(&wish.room, &wish.user).await?;
         let nowhere =
             Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };
         let event = wish.draft().sign(RoomVersion::V11, Some(&wish.room), &nowhere, &self.identity);

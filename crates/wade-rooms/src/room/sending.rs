@@ -8,7 +8,7 @@ use wade_store::{Store, rooms::ClientTransaction};
 
 use super::Room;
 use crate::{
-    CatchingUp, Result, blocking,
+    CatchingUp, Result, blocking, dating,
     engine::Engine,
     send_gate::{self, SendBlock},
 };
@@ -99,8 +99,14 @@ impl Room {
     /// Records that `user` has turned the room down or forgotten it, without an event in its graph.
     /// If the room then turns out to count them in, they leave it.
     pub async fn record_departure(&self, user: OwnedUserId) -> Result<()> {
-        self.update(move |engine| engine.record_departure(&user, MilliSecondsSinceUnixEpoch::now()))
-            .await
+        // No join that we have signed is dated later.
+        let (who, now) = (user.clone(), MilliSecondsSinceUnixEpoch::now());
+        let date = self.read(move |view| {
+            let held = Some((view, view.status().state.known()));
+            dating::from_outside(view.store(), held, view.id(), &who, now)
+        });
+        let date = date.await?;
+        self.update(move |engine| engine.record_departure(&user, date)).await
     }
 
     /// Sends a dummy event that cites the heads, in the name of one of our members who may send.

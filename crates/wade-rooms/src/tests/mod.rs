@@ -12,6 +12,7 @@ mod cases;
 mod cited_backdating;
 mod copy;
 mod crowds;
+mod dating;
 mod disclosure;
 mod disowned_auth;
 mod display;

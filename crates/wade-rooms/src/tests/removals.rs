@@ -316,10 +316,12 @@ fn a_user_whose_ban_is_undone_is_back_in_the_same_timeline_and_nothing_is_signed
     assert_eq!(server.shown(Display::Live).last(), Some(&meanwhile));
 }
 
-/// Her clock was put back, so resolution puts her leave before the join that it follows.
+/// Her clock was put back by days, so resolution puts her leave before the join that it follows.
 #[test]
 fn a_user_whose_leave_is_undone_leaves_again() {
     let (mut server, mut model) = scene();
+    model.clock += 48 * 3_600_000;
+    server.send(&mut model, member(ADA, ADA, "join")).unwrap();
     let fork = model.heads();
     let clock = std::mem::replace(&mut model.clock, 0);
     server.send(&mut model, member(ADA, ADA, "leave")).unwrap();

@@ -592,27 +592,6 @@ fn a_message_follows_a_leave_before_which_our_clock_went_back() {
     assert!(descends(&model, &second, &leave));
 }
 
-/// Whether Ada is out once her leave has been merged with a message that crossed it.
-fn stays_out_if_our_clock_goes_back_by(ticks: u32) -> bool {
-    let (mut server, mut model, heard) = under_full_state();
-    model.clock -= ticks;
-    let leave = leaves(&mut server, &mut model, ADA);
-    model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[]);
-
-    model.current().values().any(|id| *id == leave)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a leave that is dated before its join loses to it")]
-fn a_leave_outlasts_a_fork_though_our_clock_went_back() {
-    assert!(stays_out_if_our_clock_goes_back_by(0));
-
-    assert!(
-        stays_out_if_our_clock_goes_back_by(15),
-        "known issue: a leave that is dated before its join loses to it"
-    );
-}
-
 /// Ada leaves a room that has this join `rule`. The founder has not heard of that, kicks her and invites
 /// her again, so her return stands. Says whether she can speak at once.
 fn speaks_at_once_behind_her_leave(rule: &str) -> bool {

@@ -130,7 +130,8 @@ impl Remote {
         if let Some(since) = abandoned
             && !self.is_in(join).await?
         {
-            batch.abandon_joins(&join.room, &join.user, [since, MilliSecondsSinceUnixEpoch::now()]);
+            let until = self.rooms.date_from_outside(&join.room, &join.user).await?;
+            batch.abandon_joins(&join.room, &join.user, [since, until]);
             // If a state merely lacks the user, it may be wrong, and their earlier join then stands.
             let record = self.record(&join.room, &join.user).await?;
             let has_only_lapsed = record.is_some_and(|it| it.event_id.is_none());

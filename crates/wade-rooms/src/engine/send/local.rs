@@ -17,6 +17,7 @@ use super::merge::is_dummy;
 use crate::{
     Error, Result,
     cache::ReadCache,
+    dating,
     engine::{
         Engine,
         receive::{
@@ -217,11 +218,16 @@ impl Engine {
         let is_template = draft.sender.server_name() != self.identity.server_name;
         let mut cited =
             self.without_unconfirmed_auth(&older, draft.slot().filter(|_| is_template))?;
-        let mut event = self.sign(draft, &parents, &cited, now)?;
+        let (state, us) = (self.current.state(), &self.identity.server_name);
+        let date = match draft.slot().filter(|_| !is_template) {
+            Some(slot) => dating::of_state_event(&self.buffer, state, slot, us, now)?,
+            None => now,
+        };
+        let mut event = self.sign(draft, &parents, &cited, date)?;
         // If only an unconfirmed auth event allows it, the user has no right without that one.
         for fallback in [older, actual] {
             if !cited.same_as(&fallback) && cited.check_cited(self.version, &event).is_err() {
-                (event, cited) = (self.sign(draft, &parents, &fallback, now)?, fallback);
+                (event, cited) = (self.sign(draft, &parents, &fallback, date)?, fallback);
             }
         }
 

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{converge, has_membership, public_room};
-use crate::harness::{Speaks, User, World};
+use crate::harness::{Puppet, Speaks, User, World};
 
 async fn is_joined(user: &User) -> bool {
     user.get("/joined_rooms").await.ok()["joined_rooms"] != json!([])
@@ -100,4 +100,29 @@ async fn a_user_who_was_banned_during_partial_state_can_join_after_the_unban() {
     home_gate.release();
     ada.sees(&room, &bob.say(&room, "Thanks").await).await;
     converge(&bob, &ada, &room).await;
+}
+
+#[tokio::test]
+async fn a_join_is_dated_after_its_users_last_one_though_our_clock_went_back() {
+    let world = World::new();
+    let (hub, (home, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let ((ada, room), dee, user) =
+        tokio::join!(public_room(&hub), home.user("dee"), home.user("puppet"));
+    // Or it could hear of the join before the kick, and take it for one that it has lost.
+    gate.hold("/federation/");
+    let with_a_fast_clock = Puppet::in_place_of(&world, &home);
+    let mut template = with_a_fast_clock.make_join(&room, hub.name()).await.ok();
+    let ahead = template["event"]["origin_server_ts"].as_u64().unwrap() + 4 * 3_600_000;
+    template["event"]["origin_server_ts"] = ahead.into();
+    with_a_fast_clock.ask(hub.name(), with_a_fast_clock.send_join(&room, &template)).await.ok();
+    ada.act(&room, "kick", &user).await.ok();
+    gate.release();
+    dee.join(&room, hub.name()).await;
+    converge(&dee, &ada, &room).await;
+    dee.leave(&room).await;
+
+    user.join(&room, hub.name()).await;
+
+    let join = &ada.state(&room).await[&("m.room.member".to_owned(), user.id.clone())];
+    assert_eq!(ada.event(&room, join).await.ok()["origin_server_ts"], ahead + 1);
 }

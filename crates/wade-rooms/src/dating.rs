@@ -1,0 +1,66 @@
+//! The dates of the events of state that we sign.
+//!
+//! Resolution orders two events that cite the same power levels by their dates. So even if our clock has
+//! gone back, each is dated later than our last one in its slot. Another server's dates move none of ours.
+
+use ruma::{MilliSecondsSinceUnixEpoch as Date, OwnedUserId, RoomId, ServerName, UserId, uint};
+use serde::Deserialize;
+use wade_graph::{AuthEvents, Graph, Slot, State};
+use wade_store::Store;
+
+use crate::{Error, Result};
+
+/// No event is dated further ahead of our clock. That is well within the week for which our key is valid.
+const MAX_LEAD_IN_MS: u32 = 24 * 3_600_000;
+/// How many events of one slot are looked through for one of ours.
+const REACH: usize = 32;
+
+/// For an event in `slot` that follows `state`.
+pub(crate) fn of_state_event<G: Graph>(
+    graph: &G,
+    state: State,
+    slot: Slot,
+    us: &ServerName,
+    now: Date,
+) -> Result<Date, G::Error> {
+    let mut replaced = state.event(graph, slot)?;
+    for _ in 0..REACH {
+        let Some(event) = replaced else { break };
+        if event.sender().server_name() == us {
+            return Ok(after([event.origin_server_ts()], now));
+        }
+        // A kick or an invite cites the membership that it replaces.
+        replaced = AuthEvents::load(graph, &event.auth)?.in_slot(slot).cloned();
+    }
+    Ok(now)
+}
+
+/// For a member event that `user` sends from outside a room, of which we may have `held` a graph and a state.
+pub(crate) fn from_outside(
+    store: &Store,
+    held: Option<(&impl Graph<Error = Error>, State)>,
+    room: &RoomId,
+    user: &UserId,
+    now: Date,
+) -> Result<Date> {
+    #[derive(Deserialize)]
+    struct Sent {
+        sender: OwnedUserId,
+        origin_server_ts: Date,
+    }
+    let (slot, us) = (Slot::member(user), user.server_name());
+    let in_room = held.map(|(graph, state)| of_state_event(graph, state, slot, us, now));
+    let in_room = in_room.transpose()?.unwrap_or(now);
+    let Some(outside) = store.membership(user, room)?.and_then(|it| it.outside) else {
+        return Ok(in_room);
+    };
+    let sent = serde_json::from_str::<Sent>(outside.pdu.get()).ok();
+    let own = sent.filter(|it| it.sender == user).map(|it| it.origin_server_ts);
+    Ok(after(own.into_iter().chain(outside.declined_at), now).max(in_room))
+}
+
+fn after(earlier: impl IntoIterator<Item = Date>, now: Date) -> Date {
+    let limit = now.0.saturating_add(MAX_LEAD_IN_MS.into());
+    let within_reach = earlier.into_iter().filter(|date| date.0 < limit);
+    within_reach.map(|date| Date(date.0 + uint!(1))).fold(now, Date::max)
+}

@@ -1,0 +1,103 @@
+//! Our events of state outlast those that they replace, though our clock has gone back.
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, UserId};
+use wade_graph::Membership;
+use wade_store::{Batch, rooms::Outside};
+
+use super::{
+    latecomers::{ADA, ada_joins, room},
+    model::{FOUNDER, Model, member, message},
+    returns::leaves,
+    server::Server,
+};
+use crate::dating;
+
+const HOUR: u32 = 3_600_000;
+const BOB: &str = "@bob:newcomer";
+
+/// Ada has joined, and then our clock has gone back by so many `hours`.
+fn set_back(hours: u32) -> (Server, Model) {
+    let mut model = room();
+    model.clock += hours * HOUR;
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.clock -= hours * HOUR;
+    (server, model)
+}
+
+fn date(model: &Model, event: &OwnedEventId) -> u64 {
+    model[event].event.origin_server_ts().0.into()
+}
+
+/// Whether `event` counts once it has been merged with a message that follows no more than `heard`.
+fn outlasts_a_fork(model: &mut Model, event: &OwnedEventId, heard: &[OwnedEventId]) -> bool {
+    model.add_after(message(FOUNDER, "Meanwhile"), heard, &[]);
+    model.current().values().any(|id| id == event)
+}
+
+fn stays_out_if_our_clock_goes_back_by(hours: u32) -> bool {
+    let (mut server, mut model) = set_back(hours);
+    let heard = model.heads();
+    let leave = leaves(&mut server, &mut model, ADA);
+    outlasts_a_fork(&mut model, &leave, &heard)
+}
+
+#[test]
+fn a_leave_outlasts_a_fork_though_our_clock_went_back() {
+    assert!([0, 4, 23].into_iter().all(stays_out_if_our_clock_goes_back_by));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leave that is dated before its join loses to it")]
+fn a_leave_outlasts_a_fork_though_our_clock_went_back_by_days() {
+    assert!(
+        stays_out_if_our_clock_goes_back_by(48),
+        "known issue: a leave that is dated before its join loses to it"
+    );
+}
+
+#[test]
+fn a_return_after_a_kick_outlasts_the_join_before_it() {
+    let (mut server, mut model) = set_back(4);
+    server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    let heard = model.heads();
+    let kick = model.add(member(FOUNDER, ADA, "leave"));
+    server.push(&model, &kick);
+
+    let back = server.send(&mut model, member(ADA, ADA, "join")).unwrap();
+
+    assert!(outlasts_a_fork(&mut model, &back, &heard));
+}
+
+#[test]
+fn another_servers_date_moves_none_of_ours() {
+    let (mut server, mut model) = set_back(0);
+    model.clock += HOUR;
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    server.push(&model, &invite);
+    model.clock -= HOUR;
+
+    let join = server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+
+    assert_eq!(date(&model, &join), u64::from(model.clock));
+}
+
+#[test]
+fn what_is_sent_from_outside_follows_the_users_leave_and_their_knock() {
+    let (mut server, mut model) = set_back(4);
+    let leave = leaves(&mut server, &mut model, ADA);
+    let (view, ada) = (server.view(), <&UserId>::try_from(ADA).unwrap());
+    let now = MilliSecondsSinceUnixEpoch(model.clock.into());
+    let held = Some((&view, view.status().state.known()));
+    let next = || dating::from_outside(view.store(), held, view.id(), ada, now).unwrap();
+    assert_eq!(u64::from(next().0), date(&model, &leave) + 1);
+
+    model.clock += 5 * HOUR;
+    let knock = model.sign_after(member(ADA, ADA, "knock"), &[leave], &[]);
+    let (pdu, mut batch) = (knock.json().to_owned(), Batch::default());
+    let outside = Outside { pdu, stripped_state: vec![], declined_at: None, via: vec![] };
+    batch.set_outside_membership(ada, view.id(), Membership::Knock, knock.id(), outside);
+    view.store().commit_blocking(batch).unwrap();
+
+    assert!(next() > knock.origin_server_ts());
+}
