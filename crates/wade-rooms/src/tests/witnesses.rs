@@ -13,7 +13,7 @@ use super::{
     oracle::{WholeState, key_of},
     partial::ragged_join,
     random,
-    returns::{leaves, says},
+    returns::{leaves, returns, says},
     server::Server,
 };
 use crate::Display;
@@ -418,4 +418,34 @@ fn a_leave_counts_though_our_rejoin_cites_levels_that_have_lost_a_race() {
                 && it.membership() == model[&leave].event.membership()),
         "known issue: a leave loses after a rejoin that cites lost levels"
     );
+}
+
+/// The lie omits the founder, so the resident of the rejoin is not known to have been in the room.
+#[test]
+fn a_correction_reaches_an_earlier_participation_that_is_still_sealed() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let parent = model.add(message(MALLORY, "Somebody is coming"));
+    let mut lie = model[&parent].before.clone();
+    lie.retain(|(_, key), _| key != FOUNDER);
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &lie);
+    let welcome = model.add(message(FOUNDER, "Welcome"));
+    server.push(&model, &welcome);
+    leaves(&mut server, &mut model, ADA);
+    let invite = [model.add(member(FOUNDER, ADA, "invite"))];
+    returns(&mut server, &mut model, &invite);
+    server.resync(&model);
+    let is_rejected = |server: &Server| {
+        let view = server.view();
+        view.meta(view.find(&welcome).unwrap().unwrap().index).unwrap().is_rejected()
+    };
+    assert!(is_rejected(&server));
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    assert!(!is_rejected(&server));
+    assert!(server.engine.status().seals.unconfirmed().next().is_some());
 }
