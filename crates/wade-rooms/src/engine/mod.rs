@@ -154,6 +154,8 @@ pub(crate) struct Engine {
     gaps: Gaps,
     anchors: backfill::anchors::Anchors,
     backdated: backfill::backdated::Backdated,
+    /// The old messages that [await full state](Self::reconsider_unknown_senders).
+    of_unknown_senders: flags::Flags,
 
     // Sending.
     announced: Announced,
@@ -215,6 +217,7 @@ impl Engine {
             gaps: Gaps::load(&cache, log.participation())?,
             anchors: backfill::anchors::Anchors::load(&cache)?,
             backdated: backfill::backdated::Backdated::load(&cache)?,
+            of_unknown_senders: flags::Flags::named("of unknown senders"),
             announced: Announced::load(&cache, state, &identity.server_name)?,
             outbox,
             transactions: Transactions::default(),
@@ -250,7 +253,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, anchors, backdated,
+            exits, anchors, backdated, of_unknown_senders,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
@@ -258,7 +261,7 @@ impl Engine {
             disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
-            exits, anchors, backdated,
+            exits, anchors, backdated, of_unknown_senders,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         ];

@@ -66,6 +66,7 @@ mod stories;
 mod synapse;
 mod tips;
 mod unconfirmed_auth;
+mod unknown_senders;
 mod unused_states;
 mod visibility;
 mod vouching;

@@ -48,6 +48,8 @@ pub(crate) struct BackfillAuth<'a> {
     has_all_members: bool,
     /// Those that a peer rejects, or will not answer for.
     disowned: &'a [OwnedEventId],
+    /// The messages whose senders' joins were taken to have lost.
+    pub(super) of_unknown_senders: BTreeSet<EventIndex>,
     /// The verdicts so far.
     pub(super) is_allowed: HashMap<EventIndex, bool>,
 }
@@ -88,7 +90,16 @@ impl Engine {
         let [at_join, best] = [own, best].map(|it| it.map_or(State::EMPTY, RoomState::known));
         let (lineage, (states, is_allowed)) = (Lineage::of(best, REACH), Default::default());
         let floor = LogIndex::floor_of(participation);
-        Ok(BackfillAuth { at_join, states, lineage, floor, has_all_members, disowned, is_allowed })
+        Ok(BackfillAuth {
+            at_join,
+            states,
+            lineage,
+            floor,
+            has_all_members,
+            disowned,
+            of_unknown_senders: BTreeSet::new(),
+            is_allowed,
+        })
     }
 
     pub(crate) fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
@@ -225,12 +236,14 @@ impl Engine {
         cited: &Event,
     ) -> Result<bool> {
         let slot = Slot::member(event.sender());
-        Ok(event.state_key().is_none()
+        let has_lost = event.state_key().is_none()
             && cited.slot() == Some(slot)
             && auth.has_all_members
             && !auth.lineage.goes_beyond_reach(slot)
             && !auth.lineage.has_join(&self.buffer, slot)?
-            && !self.is_in_a_full_state(cited)?)
+            && !self.is_in_a_full_state(cited)?;
+        auth.of_unknown_senders.extend(has_lost.then_some(event.index));
+        Ok(has_lost)
     }
 
     /// Looks again at some of the `rows` before our join, now that the states which they were
@@ -239,7 +252,7 @@ impl Engine {
         let (cache, all) = (self.cache(), Display::Hidden);
         let limit = cache.tuning.backfill_reauth_rows;
         let some = cache.store.log(cache.number, rows.clone(), Direction::Backward, all, limit)?;
-        self.reauthorize_rows_of_history(&some)?;
+        self.reauthorize_rows_of_history(&some, &BTreeSet::new())?;
         Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))
     }
 
@@ -249,13 +262,20 @@ impl Engine {
         let cache = self.cache();
         let all =
             cache.store.log(cache.number, rows, Direction::Forward, Display::Hidden, MOST_DERIVED);
-        let is_estimate =
-            |row: &LogRow| row.state.is_partial() && !self.unproven.contains(row.event);
-        let estimates = Vec::from_iter(all?.into_iter().filter(is_estimate));
-        self.reauthorize_rows_of_history(&estimates)
+        let estimates = Vec::from_iter(all?.into_iter().filter(|row| self.is_estimate(row)));
+        self.reauthorize_rows_of_history(&estimates, &BTreeSet::new())
     }
 
-    fn reauthorize_rows_of_history(&mut self, rows: &[LogRow]) -> Result<()> {
+    pub(super) fn is_estimate(&self, row: &LogRow) -> bool {
+        row.state.is_partial() && !self.unproven.contains(row.event)
+    }
+
+    /// The estimates that hid the `cleared` ones no longer stand.
+    pub(super) fn reauthorize_rows_of_history(
+        &mut self,
+        rows: &[LogRow],
+        cleared: &BTreeSet<EventIndex>,
+    ) -> Result<()> {
         let is_backfilled = |row: LogIndex| row < LogIndex::start_of(row.participation());
         let (mut doubtful, mut events) = (Vec::new(), Vec::new());
         for row in rows {
@@ -306,7 +326,7 @@ impl Engine {
                     && !self.unproven.unlisted.contains(&row.event)
                     && (is_backfilled(log_index)
                         || self.came_as_news(&event, log_index.participation())?);
-            if !is_allowed || is_better {
+            if !is_allowed || is_better || cleared.contains(&row.event) {
                 self.reconcile(&event, auth.finding(&event, is_allowed))?;
             }
         }

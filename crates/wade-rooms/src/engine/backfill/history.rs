@@ -333,6 +333,10 @@ impl Engine {
                         break;
                     }
                 };
+                if self.join.is_partial() && backfill_auth.of_unknown_senders.contains(&event.index)
+                {
+                    self.of_unknown_senders.add(&self.buffer.cache, event.index)?;
+                }
                 let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;

@@ -12,4 +12,5 @@ pub(super) mod lineage;
 pub(super) mod redaction;
 pub(super) mod standing;
 pub(super) mod states;
+mod unknown_senders;
 mod unserved;

@@ -376,6 +376,7 @@ impl Engine {
         self.reconsider_all_who_were_out()?;
         self.check_all_unconfirmed_auth()?;
         self.settle_all_anchors(join.index)?;
+        self.reconsider_unknown_senders()?;
         (1..=self.log.participation()).try_for_each(|it| self.hand_backlog_to_backfill(it))?;
         let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");

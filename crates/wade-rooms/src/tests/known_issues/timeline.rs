@@ -3,12 +3,11 @@
 use serde_json::json;
 
 use crate::{
-    Display, History,
+    Display,
     tests::{
         latecomers::{ADA, MALLORY, ada_joins, follow, room},
-        model::{FOUNDER, Model, member, message},
+        model::{FOUNDER, member, message},
         returns::{leaves, returns, under_full_state},
-        server::Server,
     },
 };
 
@@ -115,54 +114,5 @@ fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_t
     assert!(
         follows_her_lost_message_beside(10),
         "known issue: a lost message below our new join is not followed"
-    );
-}
-
-/// Fills the gaps before three participations, in pages of one generation.
-fn scroll_through_three_stays(server: &mut Server, model: &Model) {
-    for stay in [3, 2, 1] {
-        while let Some(gap) = server.view().gap(stay).unwrap() {
-            server.store_outliers(model, gap.frontier.clone());
-            let page = History { events: gap.frontier, ..History::default() };
-            assert_eq!(server.engine.backfill(stay, &page).unwrap().needs_state, None);
-            server.run();
-        }
-    }
-}
-
-/// Bob joins and speaks beyond a partition, during which Ada leaves, returns and leaves again. She comes
-/// back once it has healed, and scrolls. Says whether his message is shown in the end.
-fn is_shown_after_two_returns(scrolls_under_partial_state: bool) -> bool {
-    let (mut server, mut model, fork) = under_full_state();
-    let join = [model.add_after(member(BOB, BOB, "join"), &fork, &[])];
-    let hello = model.add_after(message(BOB, "Hello"), &join, &[]);
-    let heard = [leaves(&mut server, &mut model, ADA)];
-    let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
-    returns(&mut server, &mut model, &heard);
-    server.resync(&model);
-    leaves(&mut server, &mut model, ADA);
-    let healed = [model.add(message(FOUNDER, "Together again"))];
-    returns(&mut server, &mut model, &healed);
-
-    if scrolls_under_partial_state {
-        scroll_through_three_stays(&mut server, &model);
-    }
-    server.resync(&model);
-    scroll_through_three_stays(&mut server, &model);
-
-    server.shown(Display::Quiet).contains(&hello)
-}
-
-/// It goes into the gap before her first return, and the state at that join has never had Bob.
-#[test]
-#[should_panic(
-    expected = "known issue: an early scroll hides a message from beside an earlier stay"
-)]
-fn an_early_scroll_does_not_hide_a_user_who_joined_beside_an_earlier_stay() {
-    assert!(is_shown_after_two_returns(false));
-
-    assert!(
-        is_shown_after_two_returns(true),
-        "known issue: an early scroll hides a message from beside an earlier stay"
     );
 }
