@@ -46,6 +46,7 @@ mod oracle;
 mod other_rooms;
 mod outlived_heads;
 mod outsiders;
+mod own_leaves;
 mod partial;
 mod random;
 mod redacted_levels;

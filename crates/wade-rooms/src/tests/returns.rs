@@ -3,7 +3,10 @@
 use ruma::{OwnedEventId, server_name};
 use serde_json::json;
 use wade_graph::{Membership, Trust};
-use wade_store::{Batch, rooms::Outside};
+use wade_store::{
+    Batch,
+    rooms::{MembershipRecord, Outside},
+};
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
@@ -235,20 +238,62 @@ fn a_rejection_that_the_graph_brings_late_does_not_replace_a_later_one() {
     let first = model.add(member(BOB, BOB, "leave"));
     model.add(member(FOUNDER, BOB, "invite"));
     let second = model.add(member(BOB, BOB, "leave"));
-    let (store, leave) = (server.engine.cache().store.clone(), &model[&second].event);
-    let outside = Outside {
-        pdu: leave.json().to_owned(),
-        stripped_state: Vec::new(),
-        declined_at: Some(leave.origin_server_ts()),
-        via: Vec::new(),
-    };
-    let (mut batch, bob, room) = (Batch::default(), leave.sender(), leave.room_id());
-    batch.set_outside_membership(bob, room, Membership::Leave, &second, outside);
-    store.commit_blocking(batch).unwrap();
+    leaves_from_outside(&server, &model, &second);
 
     server.push(&model, &first);
 
-    assert_eq!(store.membership(bob, room).unwrap().unwrap().event_id, Some(second));
+    assert_eq!(bobs_record(&server).event_id, Some(second));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late invite replaces its withdrawal")]
+fn an_invite_that_the_graph_brings_late_does_not_replace_the_kick_that_withdrew_it() {
+    let (mut server, mut model, _) = under_full_state();
+    leaves(&mut server, &mut model, ADA);
+    let [invite, kick, again] =
+        ["invite", "leave", "invite"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+    let shown_at = bobs_record(&server).position;
+
+    for event in [&invite, &kick] {
+        server.push(&model, event);
+        let record = bobs_record(&server);
+        let stands = (record.event_id.as_ref(), record.position) == (Some(&kick), shown_at);
+        assert!(stands, "known issue: a late invite replaces its withdrawal");
+    }
+    server.push(&model, &again);
+
+    assert_eq!(bobs_record(&server).event_id, Some(again));
+}
+
+/// From outside we could only take the inviter's word that they may kick.
+#[test]
+fn it_does_if_we_are_in_the_room() {
+    let (mut server, mut model, _) = under_full_state();
+    let [invite, kick] = ["invite", "leave"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+
+    server.push(&model, &invite);
+
+    assert_eq!(bobs_record(&server).event_id, Some(invite));
+}
+
+fn leaves_from_outside(server: &Server, model: &Model, id: &OwnedEventId) {
+    let leave = &model[id].event;
+    let (user, mut batch) = (leave.target().unwrap(), Batch::default());
+    let outside = Outside {
+        pdu: leave.json().to_owned(),
+        stripped_state: Vec::new(),
+        declined_at: (leave.sender() == user).then(|| leave.origin_server_ts()),
+        via: Vec::new(),
+    };
+    batch.set_outside_membership(user, leave.room_id(), Membership::Leave, id, outside);
+    server.engine.cache().store.commit_blocking(batch).unwrap();
+}
+
+fn bobs_record(server: &Server) -> MembershipRecord {
+    let cache = server.engine.cache();
+    cache.store.membership(BOB.try_into().unwrap(), &cache.id).unwrap().unwrap()
 }
 
 /// With the join dated so early, nothing seems to be from before it.

@@ -7,8 +7,11 @@
 use std::collections::BTreeSet;
 
 use roaring::RoaringBitmap;
-use wade_graph::{Event, Graph};
-use wade_store::{Batch, rooms::LogIndex};
+use wade_graph::{Event, Graph, Slot};
+use wade_store::{
+    Batch,
+    rooms::{LogIndex, LogRow},
+};
 
 use crate::{
     Result,
@@ -72,13 +75,16 @@ impl Engine {
     }
 
     fn reconsider_row(&mut self, row: LogIndex, bridge: LogIndex) -> Result<()> {
-        let then = self.buffer.log_row(bridge)?.and_then(|it| it.state.full());
+        let then = self.buffer.log_row(bridge)?;
         let (Some(then), Some(ancestor)) = (then, self.buffer.log_row(row)?) else { return Ok(()) };
         if bridge < self.horizon.kept_from || !self.filled_gaps.visited.insert(ancestor.event.0) {
             return Ok(());
         }
         if let Some(message) = self.hidden_message(row)?
-            && !self.soft_fails_against(&message, then.state())?
+            && match then.state.full() {
+                Some(state) => !self.soft_fails_against(&message, state.state())?,
+                None => self.passes_under_partial_state(&message, row, then)?,
+            }
         {
             self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
         }
@@ -91,5 +97,30 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// The state before `bridge` omits members and may rest on a forgery. So the state at our join must
+    /// allow `message` too, and only its sender's own leave may have hidden it in `row`.
+    fn passes_under_partial_state(
+        &mut self,
+        message: &Event,
+        row: LogIndex,
+        bridge: LogRow,
+    ) -> Result<bool> {
+        let join = LogIndex::start_of(bridge.log_index.participation());
+        let join = self.buffer.log_row(join)?.filter(|_| join >= self.horizon.kept_from);
+        let Some((join, (_, hidden_by))) = join.zip(self.hidden_while_out(row)?) else {
+            return Ok(false);
+        };
+        let Some(at_join) = self.buffer.meta(join.event)?.under_full_state else {
+            return Ok(false);
+        };
+        let (sender, before) = (Slot::member(message.sender()), bridge.state.known());
+        let is_omitted = before.get(&self.buffer, sender)?.is_none();
+        Ok(!self.soft_fails_against(message, at_join.after)?
+            && self.would_pass_if_joined(message, before)?
+            && (is_omitted || !self.soft_fails_against(message, before)?)
+            && self.would_pass_if_joined(message, hidden_by)?
+            && self.has_only_left(sender, hidden_by)?)
     }
 }

@@ -4,11 +4,14 @@
 //! each of which cites the one before: the line that the message cites, the one that was in force when it
 //! came, and the one in force now. So it makes no difference by what steps we got from there to here.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use ruma::events::StateEventType;
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Entry, Event, EventIndex, Membership, Slot, State};
+use wade_graph::{AuthEvents, Entry, Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::LogIndex;
 
 use super::soft_failure::is_removal;
@@ -75,6 +78,11 @@ impl Engine {
         let current = self.current.state();
         let now = self.line_from(current.event(&self.buffer, sender)?)?;
         let has_one_lost = replaced.is_some_and(|it| !now.has(it.event));
+        let last_exit = now.0.iter().find(|it| is_exit(it));
+        let followers = match last_exit.filter(|it| !is_removal(it) && now.is_joined()) {
+            Some(leave) => self.rows_that_follow(leave)?,
+            None => BTreeSet::new(),
+        };
         for index in rows {
             let Some((message, state)) = self.hidden_while_out(index)? else { continue };
             let cited = AuthEvents::load(&self.buffer, &message.auth)?;
@@ -82,8 +90,12 @@ impl Engine {
             let then = self.line_from(state.event(&self.buffer, sender)?)?;
             // What we have not seen to lose may be something that our new resident lacks.
             let may_be_behind = index < self.log.start() && !has_one_lost;
+            // It was accepted after the very leave that hid it, so its sender had come back.
+            let follows_leave = followers.contains(&index)
+                && then.0.first().map(|it| it.index) == last_exit.map(|it| it.index)
+                && self.has_only_left(sender, state)?;
             if !(may_be_behind && then.has_exit_unknown_to(&now))
-                && evaded_nothing(&cited, &then, &now)
+                && evaded_nothing(&cited, &then, &now, follows_leave)
                 && (self.is_open_to(sender)? || !self.had_been_removed(sender, state)?)
                 && (self.would_pass_if_joined(&message, state)?
                     || !may_be_behind && self.have_levels_lost(state)?)
@@ -123,6 +135,28 @@ impl Engine {
         Ok(true)
     }
 
+    /// Whether `state` has the own leave of `user`, and no removal lies behind that.
+    pub(super) fn has_only_left(&mut self, user: Slot, state: State) -> Result<bool> {
+        let membership = state.get(&self.buffer, user)?.and_then(|it| it.membership);
+        Ok(membership == Some(Membership::Leave) && !self.had_been_removed(user, state)?)
+    }
+
+    /// The rows soon after `leave` whose events descend from it.
+    fn rows_that_follow(&mut self, leave: &Event) -> Result<BTreeSet<LogIndex>> {
+        let (mut rows, mut ids) = (BTreeSet::new(), HashSet::from([leave.id().to_owned()]));
+        let first = self.buffer.meta(leave.index)?.log_index;
+        let Some(first) = first.filter(|&it| it >= self.horizon.kept_from) else { return Ok(rows) };
+        for index in (first.0..).take(MAX_ROWS).map(LogIndex) {
+            let Some(row) = self.buffer.log_row(index)? else { break };
+            let event = self.buffer.event(row.event)?;
+            if event.prev_events().iter().any(|parent| ids.contains(parent)) {
+                ids.insert(event.id().to_owned());
+                rows.insert(index);
+            }
+        }
+        Ok(rows)
+    }
+
     /// Whether the power levels of `then` have lost in resolution, rather than been changed since.
     fn have_levels_lost(&self, then: State) -> Result<bool> {
         let levels = Slot::of(StateEventType::RoomPowerLevels);
@@ -132,7 +166,10 @@ impl Engine {
     }
 
     /// The hidden message in `row`, and the current state when it came, if that had its sender out.
-    fn hidden_while_out(&mut self, row: LogIndex) -> Result<Option<(Arc<Event>, State)>> {
+    pub(super) fn hidden_while_out(
+        &mut self,
+        row: LogIndex,
+    ) -> Result<Option<(Arc<Event>, State)>> {
         let then = self.buffer.log_row(row)?.and_then(|row| row.state.full());
         let Some((message, then)) = self.hidden_message(row)?.zip(then) else { return Ok(None) };
         let member = then.state().get(&self.buffer, Slot::member(message.sender()))?;
@@ -171,7 +208,7 @@ impl Engine {
 }
 
 /// For a message that has `cited` one line, and was hidden by the one in force `then`.
-fn evaded_nothing(cited: &Line, then: &Line, now: &Line) -> bool {
+fn evaded_nothing(cited: &Line, then: &Line, now: &Line, follows_leave: bool) -> bool {
     let news = now.since(cited);
     // With the event at which the lines meet. If that is a kick, the join after it does not count.
     let stay = &now.0[..now.0.len().min(news.len() + 1)];
@@ -179,10 +216,12 @@ fn evaded_nothing(cited: &Line, then: &Line, now: &Line) -> bool {
         return false;
     }
     let is = |membership, member: &Arc<Event>| member.membership() == Some(membership);
-    if then.has_exit_unknown_to(cited) || then.has_exit_unknown_to(now) {
+    if follows_leave {
+        true
+    } else if then.has_exit_unknown_to(cited) || then.has_exit_unknown_to(now) {
         // That exit must have lost to a join. Whoever has left can make their own lose to another exit.
         let was_removed = then.since(now).iter().any(|it| is_removal(it));
-        stay.first().is_some_and(|it| is(Membership::Join, it))
+        now.is_joined()
             && !news.iter().any(|it| is_exit(it) && (!was_removed || then.has(it.index)))
     } else {
         // Its sender's join had lost, to a join rule for instance, and they have been let in since.
@@ -194,6 +233,10 @@ fn evaded_nothing(cited: &Line, then: &Line, now: &Line) -> bool {
 struct Line(Vec<Arc<Event>>);
 
 impl Line {
+    fn is_joined(&self) -> bool {
+        self.0.first().is_some_and(|it| it.membership() == Some(Membership::Join))
+    }
+
     fn has(&self, event: EventIndex) -> bool {
         self.0.iter().any(|it| it.index == event)
     }

@@ -1,0 +1,169 @@
+//! Messages that are hidden only because their sender has left of their own accord.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::Draft;
+
+use super::{
+    latecomers::{ada_joins, follow, room},
+    model::{FOUNDER, Model, draft, member, message},
+    returns::under_full_state,
+    server::Server,
+};
+use crate::Display;
+
+const BOB: &str = "@bob:far";
+
+fn shows(server: &Server, message: &OwnedEventId) -> bool {
+    server.shown(Display::Quiet).contains(message)
+}
+
+fn leave() -> Draft {
+    member(BOB, BOB, "leave")
+}
+
+fn mute(model: &Model) -> Draft {
+    model.levels(FOUNDER, json!({BOB: -1}))
+}
+
+/// What happens around our join, beside Bob's message.
+#[derive(Default)]
+struct Gap {
+    before_our_join: Vec<Draft>,
+    heard: Vec<Draft>,
+    missed: Vec<Draft>,
+}
+
+impl Gap {
+    /// The gap has the message, is bridged under partial state, and is filled under full state.
+    fn shows_the_message(self) -> bool {
+        let mut model = room();
+        let stay = [model.add(member(BOB, BOB, "join"))];
+        self.before_our_join.into_iter().for_each(|it| drop(model.add(it)));
+        let mut server = ada_joins(&mut model);
+        let start = model.order.len();
+        self.heard.into_iter().for_each(|it| drop(model.add(it)));
+        follow(&mut server, &model, start);
+        let hello = model.add_after(message(BOB, "Hello"), &stay, &[]);
+        model.add(message(FOUNDER, "Both"));
+        self.missed.into_iter().for_each(|it| drop(model.add(it)));
+        let bridge = model.add(message(FOUNDER, "Far"));
+
+        server.push(&model, &bridge);
+        server.supply_state(&model, &bridge);
+        while let Some((id, _)) = server.engine.status().boundary_events.get_min() {
+            server.supply_state(&model, id);
+        }
+        server.engine.stop_awaiting_witnesses();
+        server.run();
+        assert!(!server.engine.status().state.is_partial());
+        server.resync(&model);
+
+        assert!(server.view().find(&hello).unwrap().is_some());
+        shows(&server, &hello)
+    }
+}
+
+#[test]
+fn a_message_is_shown_though_its_senders_leave_came_first_under_partial_state() {
+    assert!(Gap { missed: vec![leave()], ..Gap::default() }.shows_the_message());
+}
+
+#[test]
+fn it_is_not_if_he_was_out_or_muted_before_the_gap() {
+    let (kick, ban) = (member(FOUNDER, BOB, "leave"), member(FOUNDER, BOB, "ban"));
+    for obstacle in [leave(), kick.clone(), ban, mute(&room())] {
+        let visit = [member(BOB, BOB, "join"), leave()];
+        let pardon = [room().levels(FOUNDER, json!({})), kick.clone()];
+        let missed = Vec::from_iter(pardon.into_iter().chain(visit));
+        let early = Gap { before_our_join: vec![obstacle.clone()], missed, ..Gap::default() };
+        let late = Gap { heard: vec![obstacle], missed: early.missed.clone(), ..Gap::default() };
+
+        assert!(!early.shows_the_message() && !late.shows_the_message());
+    }
+}
+
+/// Partial state may have rejected that for a forgery.
+#[test]
+fn nor_if_it_is_a_removal_or_a_mute_that_has_hidden_it() {
+    for missed in [vec![member(FOUNDER, BOB, "ban")], vec![mute(&room()), leave()]] {
+        assert!(!Gap { missed, ..Gap::default() }.shows_the_message());
+    }
+}
+
+fn rule(to: &str) -> Draft {
+    draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}))
+}
+
+/// Bob joins and leaves, and joins again through a resident that has heard of neither. His message
+/// follows both branches. By then his second join has lost, since a moderator's act rests on it.
+struct Return {
+    server: Server,
+    model: Model,
+    hello: OwnedEventId,
+}
+
+impl Return {
+    fn after(exits: impl IntoIterator<Item = Draft>, follows_the_exit: bool) -> Self {
+        let (mut server, mut model, _) = under_full_state();
+        let start = model.order.len();
+        let fork = [model.add(model.levels(FOUNDER, json!({BOB: 50})))];
+        let first = [model.add(member(BOB, BOB, "join"))];
+        exits.into_iter().for_each(|it| drop(model.add(it)));
+        let exit = model.heads().remove(0);
+        let second = [model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+        let parents = [second[0].clone(), if follows_the_exit { exit } else { first[0].clone() }];
+        let hello = model.sign_after(message(BOB, "Hello"), &parents, &[]);
+        model.add_after(member(BOB, "@eve:outside", "ban"), &second, &[]);
+        model.add(message(FOUNDER, "Both"));
+        let hello = model.adopt(hello);
+        follow(&mut server, &model, start);
+        assert!(model[&hello].accepted);
+        assert!(!shows(&server, &hello));
+        Self { server, model, hello }
+    }
+
+    fn shows_it_after(mut self, drafts: impl IntoIterator<Item = Draft>) -> bool {
+        let start = self.model.order.len();
+        drafts.into_iter().for_each(|it| drop(self.model.add(it)));
+        follow(&mut self.server, &self.model, start);
+        shows(&self.server, &self.hello)
+    }
+}
+
+#[test]
+fn a_message_that_follows_the_leave_which_hid_it_is_shown_once_its_sender_is_back() {
+    assert!(Return::after([leave()], true).shows_it_after([member(BOB, BOB, "join")]));
+}
+
+#[test]
+fn one_beside_that_leave_is_not() {
+    assert!(!Return::after([leave()], false).shows_it_after([member(BOB, BOB, "join")]));
+}
+
+#[test]
+fn nor_is_one_whose_sender_is_not_back_or_has_been_removed_or_muted() {
+    let (join, kick) = (member(BOB, BOB, "join"), member(FOUNDER, BOB, "leave"));
+    let knock = vec![rule("knock"), member(BOB, BOB, "knock")];
+    let unbanned = vec![member(FOUNDER, BOB, "ban"), kick, join.clone()];
+    for drafts in [knock, unbanned, vec![mute(&room()), join]] {
+        assert!(!Return::after([leave()], true).shows_it_after(drafts));
+    }
+}
+
+/// His join was in force here, and nobody has removed him.
+#[test]
+#[should_panic(expected = "known issue: a lost join hides the messages that come after that")]
+fn a_message_is_shown_though_its_senders_join_has_lost_for_good() {
+    let (mut server, mut model, fork) = under_full_state();
+    let start = model.order.len();
+    let join = [model.add(member(BOB, BOB, "join"))];
+    model.add_after(rule("invite"), &fork, &[]);
+    let hello = [model.add_after(message(BOB, "Hello"), &join, &[])];
+    model.add_after(leave(), &hello, &[]);
+
+    follow(&mut server, &model, start);
+
+    let is_shown = shows(&server, &hello[0]);
+    assert!(is_shown, "known issue: a lost join hides the messages that come after that");
+}
