@@ -670,40 +670,60 @@ fn a_user_who_returns_behind_their_leave_speaks_at_once() {
     );
 }
 
-/// Bob is banned before Ada joins, and then joins through a resident that lacks the ban. A member merges
-/// his join, before we have counted it or after, and he is unbanned. Says whether he is joined here.
-fn is_joined_by_his_unban(is_merged_first: bool) -> bool {
+/// Bob joins through a resident that has heard nothing since before Ada's join, and so lacks his ban if he
+/// has one. We count his join after `merges` messages have followed it and the rest of the room.
+fn joins_from_far_behind(is_banned: bool, is_full: bool, merges: usize) -> (Server, Model) {
     let mut model = room();
     let heard = model.heads();
-    model.add(member(FOUNDER, BOB, "ban"));
+    if is_banned {
+        model.add(member(FOUNDER, BOB, "ban"));
+    }
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
-    server.resync(&model);
+    if is_full {
+        server.resync(&model);
+    }
     let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
     server.join(&model, &join);
-    server.resync(&model);
-    let merge = model.add(message(FOUNDER, "Both"));
-    if is_merged_first {
+    if is_full {
+        server.resync(&model);
+    }
+    for _ in 0..merges {
+        let merge = model.add(message(FOUNDER, "Both"));
         server.push(&model, &merge);
     }
     server.engine.count_join(&join, server_name!("hub")).unwrap();
-    server.push(&model, &merge);
-    server.resync(&model);
+    server.run();
+    (server, model)
+}
 
-    let unban = model.add(member(FOUNDER, BOB, "leave"));
-    server.push(&model, &unban);
-
-    assert!(model.current().values().any(|id| *id == unban));
+fn has_bob(server: &Server) -> bool {
     server.view().is_joined(BOB.try_into().unwrap()).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a refused join that was merged stays a head")]
 fn a_refused_join_that_a_member_has_merged_does_not_count_after_an_unban() {
-    assert!(!is_joined_by_his_unban(false));
+    for (is_full, merges) in [true, false].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 3)]) {
+        let (mut server, mut model) = joins_from_far_behind(true, is_full, merges);
+        let later = model.add(message(FOUNDER, "Later"));
+        server.push(&model, &later);
+        server.resync(&model);
 
-    assert!(
-        !is_joined_by_his_unban(true),
-        "known issue: a refused join that was merged stays a head"
-    );
+        let unban = model.add(member(FOUNDER, BOB, "leave"));
+        server.push(&model, &unban);
+
+        assert!(model.current().values().any(|id| *id == unban));
+        assert!(!has_bob(&server), "full: {is_full}, merges: {merges}");
+    }
+}
+
+#[test]
+fn a_shallow_join_counts_whether_or_not_a_member_has_merged_it() {
+    for (is_full, merges) in [true, false].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 3)]) {
+        let (mut server, model) = joins_from_far_behind(false, is_full, merges);
+        assert!(has_bob(&server), "full: {is_full}, merges: {merges}");
+
+        server.resync(&model);
+        assert!(has_bob(&server), "full: {is_full}, merges: {merges}");
+    }
 }

@@ -4,10 +4,10 @@
 //! user must not wait for them. But all our users' events will follow it, and are lost if its parents
 //! are invented. So that takes the word of a server that we came in by, or could have.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{EventId, ServerName, events::StateEventType};
-use wade_graph::{Event, Graph, Membership, Slot};
+use wade_graph::{Event, EventIndex, Graph, Membership, Slot};
 use wade_store::rooms::{Provenance, Verdict};
 
 use crate::{
@@ -38,6 +38,8 @@ impl Engine {
             _ if has_its_place => None,
             // It was overtaken by the join with which we came in, and may be an ancestor of that.
             _ if self.is_boundary_event(&join) => return Err(Error::PartialState),
+            // A later event has cited it, so resolution has already decided on it.
+            Some(_) if meta.below_join && self.is_behind_a_head(index)? => None,
             // A resident that lags behind makes a shallow join, which is no ancestor of our first one.
             Some((result, provenance))
                 if meta.below_join
@@ -77,6 +79,25 @@ impl Engine {
         self.refresh_current()?;
         self.announce()?;
         Ok(!self.current.is_interim())
+    }
+
+    /// Whether a head descends from `event`, by way of states that are not just assumed.
+    fn is_behind_a_head(&mut self, event: EventIndex) -> Result<bool> {
+        let row = self.buffer.meta(event)?.log_index;
+        let (mut unvisited, mut seen) = (Vec::from_iter(self.heads.indexes()), BTreeSet::new());
+        while let Some(index) = unvisited.pop() {
+            if index == event {
+                return Ok(true);
+            } else if seen.insert(index)
+                && self.buffer.meta(index)?.log_index > row
+                && !self.has_assumed_state(index)
+            {
+                for parent in self.buffer.event(index)?.prev_events() {
+                    unvisited.extend(self.buffer.find(parent)?);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a pending ancestor of `join` puts another server's user out of a room that is not open to
