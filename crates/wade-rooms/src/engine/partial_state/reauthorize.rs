@@ -369,7 +369,7 @@ impl Engine {
         event: &Event,
         log_index: LogIndex,
     ) -> Result<Result<AuthResult, Before>> {
-        let before = match self.full_state_before(event, log_index)? {
+        let before = match self.full_state_before(event)? {
             Before::Known(state) => state,
             other => return Ok(Err(other)),
         };
@@ -393,20 +393,15 @@ impl Engine {
         Ok(Ok(auth_result))
     }
 
-    fn full_state_before(&mut self, event: &Event, row: LogIndex) -> Result<Before> {
+    fn full_state_before(&mut self, event: &Event) -> Result<Before> {
         let meta = self.buffer.meta(event.index)?;
         if let Some(supplied_state) = meta.supplied_state {
             return Ok(Before::Known(supplied_state));
         }
-        let states = match self.parents(AuthMode::Full, event)? {
-            Some(parents) => Some(parents.states),
-            None if meta.under_full_state.is_some() => self.states_under_one_seal(event, row)?,
-            None => None,
-        };
-        let Some(states) = states else {
+        let Some(parents) = self.parents(AuthMode::Full, event)? else {
             return Ok(meta.under_full_state.map_or(Before::Unknown, |s| Before::Known(s.before)));
         };
-        Ok(self.resolve_for_reauth(states)?.map_or(Before::Merging, Before::Known))
+        Ok(self.resolve_for_reauth(parents.states)?.map_or(Before::Merging, Before::Known))
     }
 
     fn conclude(&mut self, mut reauth: Reauthorization) -> Result<()> {

@@ -11,10 +11,7 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     Result,
-    engine::{
-        Engine,
-        receive::{authorize::AuthMode, resolve::Merge},
-    },
+    engine::Engine,
     full_state::full,
     seal::{Seal, Seals},
 };
@@ -63,26 +60,6 @@ impl Engine {
             }
         }
         Ok(false)
-    }
-
-    /// The states after the parents of `event`, unless one was sealed before `row` was written. A seal
-    /// keeps a state from later participations, and must not keep a correction from its own.
-    pub(super) fn states_under_one_seal(
-        &mut self,
-        event: &Pdu,
-        row: LogIndex,
-    ) -> Result<Option<Merge>> {
-        let mut states = Vec::new();
-        for parent in event.prev_events() {
-            let Some((index, meta)) = self.buffer.find_meta(parent)? else { return Ok(None) };
-            let is_sealed =
-                self.seals.unconfirmed().any(|it| index < it.until && it.log_end <= row);
-            match AuthMode::Full.auth_result(&meta) {
-                Some((result, _)) if !is_sealed => states.push(result.after),
-                _ => return Ok(None),
-            }
-        }
-        Ok(Some(self.merge_in(AuthMode::Full, states)))
     }
 
     /// See [`crate::Room::lift_seals_of`].
