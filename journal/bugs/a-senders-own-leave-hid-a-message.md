@@ -10,12 +10,13 @@ the second join before the first, and the leave won. The message that came next 
 
 **The fix.** Both parts apply only if the state that hid the message has its sender's own leave, with no removal behind it, and its power levels allow the message.
 
-- If the bridge was added under partial state, the full state at our join must allow the message, and so must the partial state before the bridge, as far as it goes.
+- If the bridge was added under partial state, the full state at our join must allow the message, and so must the partial state before the bridge. Only a sender who was joined or invited at our join is taken to be omitted from that.
+  Anybody else could make up a stay from before the room was closed.
 - A message that descends from the leave has not evaded it. It is shown once its sender is joined again, if nobody has removed them.
 
 **The tests.** Those in [tests/own_leaves.rs](../../crates/wade-rooms/src/tests/own_leaves.rs).
 
-**The cost.** When a user with hidden messages comes back, up to 2,048 rows after their leave are read. A user who has left can write a message on a merge in which their leave loses, and it is shown if they are let in again.
+**The cost.** When a user with hidden messages comes back, up to 2,048 rows after their leave are read. That is done for each such user, also at the end of a resync. A user who has left can write a message on a merge in which their leave loses, and it is shown if they are let in again.
 
 ## What is left
 

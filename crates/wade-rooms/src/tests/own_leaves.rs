@@ -32,18 +32,23 @@ struct Gap {
     before_our_join: Vec<Draft>,
     heard: Vec<Draft>,
     missed: Vec<Draft>,
+    /// The message is in a stay that Bob has put directly after our join.
+    makes_up_a_stay: bool,
 }
 
 impl Gap {
     /// The gap has the message, is bridged under partial state, and is filled under full state.
     fn shows_the_message(self) -> bool {
         let mut model = room();
-        let stay = [model.add(member(BOB, BOB, "join"))];
+        let mut stay = [model.add(member(BOB, BOB, "join"))];
         self.before_our_join.into_iter().for_each(|it| drop(model.add(it)));
         let mut server = ada_joins(&mut model);
-        let start = model.order.len();
+        let (start, our_join) = (model.order.len(), model.heads());
         self.heard.into_iter().for_each(|it| drop(model.add(it)));
         follow(&mut server, &model, start);
+        if self.makes_up_a_stay {
+            stay = [model.add_after(member(BOB, BOB, "join"), &our_join, &[])];
+        }
         let hello = model.add_after(message(BOB, "Hello"), &stay, &[]);
         model.add(message(FOUNDER, "Both"));
         self.missed.into_iter().for_each(|it| drop(model.add(it)));
@@ -81,6 +86,19 @@ fn it_is_not_if_he_was_out_or_muted_before_the_gap() {
 
         assert!(!early.shows_the_message() && !late.shows_the_message());
     }
+}
+
+#[test]
+fn nor_if_he_makes_up_a_stay_from_before_the_room_was_closed() {
+    let gap = |heard, missed| Gap {
+        before_our_join: vec![leave()],
+        heard,
+        missed,
+        makes_up_a_stay: true,
+    };
+
+    assert!(gap(vec![], vec![leave()]).shows_the_message());
+    assert!(!gap(vec![rule("invite")], vec![]).shows_the_message());
 }
 
 /// Partial state may have rejected that for a forgery.

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use roaring::RoaringBitmap;
-use wade_graph::{Event, Graph, Slot};
+use wade_graph::{Event, Graph, Membership, Slot};
 use wade_store::{
     Batch,
     rooms::{LogIndex, LogRow},
@@ -116,7 +116,10 @@ impl Engine {
             return Ok(false);
         };
         let (sender, before) = (Slot::member(message.sender()), bridge.state.known());
-        let is_omitted = before.get(&self.buffer, sender)?.is_none();
+        // Anybody else needed the room to be open still.
+        let membership = at_join.after.get(&self.buffer, sender)?.and_then(|it| it.membership);
+        let is_omitted = matches!(membership, Some(Membership::Join | Membership::Invite))
+            && before.get(&self.buffer, sender)?.is_none();
         Ok(!self.soft_fails_against(message, at_join.after)?
             && self.would_pass_if_joined(message, before)?
             && (is_omitted || !self.soft_fails_against(message, before)?)
