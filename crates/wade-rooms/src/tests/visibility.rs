@@ -604,17 +604,18 @@ fn nor_for_a_server_whose_join_has_lost() {
     assert!(!server.ever_serves("far", &secret));
 }
 
-/// The merge leaves Bo without an entry. His ban then comes back, and cites a join from before the message.
-#[test]
-fn nor_for_a_server_whose_ban_a_merge_had_erased() {
+/// The merge leaves Bo as he was `at_first`. His ban then comes back, and cites a join from before the message.
+fn is_served_to_an_erased_member(at_first: &[&str], is_unbanned: bool) -> bool {
     let (mut server, mut model, _) = under_full_state();
-    let start = model.order.len();
-    let fork = model.heads();
+    let (start, bo) = (model.order.len(), "@bo:far");
+    at_first.iter().for_each(|it| drop(model.add(member(bo, bo, it))));
+    follow(&mut server, &model, start);
+    let (start, fork) = (model.order.len(), model.heads());
     let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
     let closing = model.add(rule("invite"));
-    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+    let join = model.add_after(member(bo, bo, "join"), &fork, &[]);
     let joined = std::slice::from_ref(&join);
-    let ban = model.add_after(member(FOUNDER, "@bo:far", "ban"), joined, &[]);
+    let ban = model.add_after(member(FOUNDER, bo, "ban"), joined, &[]);
     let said = model.add_after(message(FOUNDER, "Meanwhile"), joined, &[]);
     let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said.clone()], &[]);
     // While this is a head too, the join counts.
@@ -623,8 +624,28 @@ fn nor_for_a_server_whose_ban_a_merge_had_erased() {
 
     model.order[start..].iter().filter(|&id| *id != ban).for_each(|id| server.push(&model, id));
     server.push(&model, &ban);
+    if is_unbanned {
+        let unban = model.add(member(FOUNDER, bo, "leave"));
+        server.push(&model, &unban);
+    }
 
-    assert!(server.serves("far", &said) && !server.ever_serves("far", &secret));
+    assert!(server.serves("far", &said));
+    server.ever_serves("far", &secret)
+}
+
+#[test]
+fn nor_for_a_server_whose_ban_a_merge_had_erased() {
+    assert!(!is_served_to_an_erased_member(&[], false));
+}
+
+#[test]
+fn nor_if_its_user_had_been_there_before() {
+    assert!(!is_served_to_an_erased_member(&["join", "leave"], false));
+}
+
+#[test]
+fn nor_once_that_ban_is_lifted() {
+    assert!(!is_served_to_an_erased_member(&[], true));
 }
 
 /// A stale list names it, so we see it go only when our state turns full.

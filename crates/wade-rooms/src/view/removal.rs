@@ -182,12 +182,14 @@ impl View {
         state: RoomState,
     ) -> Result<bool> {
         for change in state.known().diff(self, self.status.state.known(), Prefix::server(server))? {
-            // Resolution can leave a former member without an entry, and later bring back an old exit.
-            if let (None, Some(now), None) = (change.old, change.new, event.state_key())
-                && now.membership != Some(Membership::Join)
-                && seems_newer(event, &*self.event(now.event)?)
-            {
-                continue;
+            // Resolution can undo a stay, and later bring back the exit that ended it.
+            if let (Some(now), None) = (change.new, event.state_key()) {
+                let line = self.member_line(self.event(now.event)?, MAX_STEPS_OUTSIDE)?;
+                let outside =
+                    line.iter().take_while(|it| it.membership() != Some(Membership::Join));
+                if outside.last().is_some_and(|exit| seems_newer(event, exit)) {
+                    continue;
+                }
             }
             if self.may_have_joined_between(change.old, change.new)? {
                 return Ok(false);
