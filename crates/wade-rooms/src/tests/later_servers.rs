@@ -434,3 +434,45 @@ fn a_further_join_does_not_wait_for_such_a_kick() {
 
     assert!(counts, "known issue: a further join waits behind a pending kick");
 }
+
+/// The message is deeper than the opening, and we lack all that lies between it and the stricter setting.
+#[test]
+#[should_panic(expected = "known issue: an opening on a short branch opens a message beside it")]
+fn a_message_without_a_state_is_not_opened_by_a_later_setting_on_a_short_branch() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    chatter(&mut model);
+    let secret = model.add(message(FOUNDER, "A secret"));
+    let opening = [model.add_after(visibility("shared"), &fork, &[])];
+    let join = model.add_after(member(BOB, BOB, "join"), &opening, &[]);
+
+    [&opening[0], &join, &secret].iter().for_each(|id| server.push(&model, id));
+
+    assert!(!server.serves("far", &secret));
+    let is_served = server.ever_serves("far", &secret);
+    assert!(!is_served, "known issue: an opening on a short branch opens a message beside it");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backdated opening on a short branch opens history")]
+fn nor_is_one_from_before_our_join_by_such_a_setting_whose_clock_was_behind() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let (fork, earlier) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let secret = model.add(message(FOUNDER, "A secret"));
+    let now = std::mem::replace(&mut model.clock, earlier);
+    model.add_after(visibility("shared"), &fork, &[]);
+    model.clock = now;
+    model.add(member(BOB, BOB, "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    server.store_outliers(&model, [secret.clone()]);
+
+    let is_served = server.serves("far", &secret);
+    assert!(!is_served, "known issue: a backdated opening on a short branch opens history");
+}
