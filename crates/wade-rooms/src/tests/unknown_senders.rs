@@ -6,10 +6,10 @@ use serde_json::json;
 use wade_graph::Draft;
 
 use super::{
-    latecomers::ADA,
+    latecomers::{ADA, MALLORY},
     model::{FOUNDER, Model, draft, member, message},
     returns::{leaves, returns, under_full_state},
-    server::Server,
+    server::{Server, Urgency},
 };
 use crate::{Display, History};
 
@@ -21,6 +21,7 @@ enum Scroll {
     Early,
     BeforeARestart,
     BeforeAFurtherReturn,
+    BeforeACorrection,
 }
 
 /// Bob has joined and said `hello` beyond a partition.
@@ -69,7 +70,15 @@ impl Story {
         let mut parents = [&self.model.heads(), loose].concat();
         parents.retain(|id| Some(id) != self.pushed.as_ref());
         let healed = [self.model.add_after(message(FOUNDER, "Together again"), &parents, &[])];
-        returns(&mut self.server, &mut self.model, &healed);
+        let [back] = returns(&mut self.server, &mut self.model, &healed);
+        if scroll == Scroll::BeforeACorrection {
+            // The resync then takes several turns.
+            for _ in 0..20 {
+                let latest = [self.model.order.last().unwrap().clone()];
+                let news = self.model.add_after(message(FOUNDER, "News"), &latest, &[]);
+                self.server.push(&self.model, &news);
+            }
+        }
         self.pushed.iter().for_each(|id| self.server.push(&self.model, id));
         if scroll != Scroll::Late {
             self.scroll();
@@ -79,11 +88,30 @@ impl Story {
         } else if scroll == Scroll::BeforeAFurtherReturn {
             let heard = [leaves(&mut self.server, &mut self.model, ADA)];
             returns(&mut self.server, &mut self.model, &heard);
+        } else if scroll == Scroll::BeforeACorrection {
+            self.has_state_corrected(&back);
         }
         self.server.resync(&self.model);
         self.scroll();
         self.server.restart();
         self.server.shown(Display::Quiet)
+    }
+
+    /// The state before `join` comes without Mallory, and a witness corrects that during the resync.
+    fn has_state_corrected(&mut self, join: &OwnedEventId) {
+        let Self { server, model, .. } = self;
+        let mut state = model[join].before.clone();
+        state.retain(|(_, key), _| key != MALLORY);
+        server.urgency = Urgency::OneTurn;
+        server.supply_state_as(model, join, &state);
+        let at = server.view().find(join).unwrap().unwrap().index;
+        while server.view().meta(at).unwrap().under_full_state.is_none() {
+            server.take_a_turn();
+        }
+        assert!(server.engine.status().state.is_partial());
+        let old = server.view().meta(at).unwrap().supplied_state.unwrap();
+        let new = server.make_state(model, &model[join].before);
+        assert!(server.engine.replace_supplied_state(at, old, new).unwrap());
     }
 
     /// Fills every gap, in pages of one generation.
@@ -102,9 +130,13 @@ impl Story {
 }
 
 fn whenever_ada_scrolls(test: impl Fn(Story, Scroll)) {
-    for scroll in
-        [Scroll::Late, Scroll::Early, Scroll::BeforeARestart, Scroll::BeforeAFurtherReturn]
-    {
+    for scroll in [
+        Scroll::Late,
+        Scroll::Early,
+        Scroll::BeforeARestart,
+        Scroll::BeforeAFurtherReturn,
+        Scroll::BeforeACorrection,
+    ] {
         test(Story::new(), scroll);
     }
 }
@@ -191,4 +223,21 @@ fn nor_what_a_peer_rejects() {
 
         assert!(!story.ends(scroll, &[]).contains(&hello), "{scroll:?}");
     });
+}
+
+/// Neither join's state has the mute, so both estimates go by the levels that Bob cites.
+#[test]
+#[should_panic(expected = "known issue: an estimate shows a message that its own state rejects")]
+fn no_scroll_shows_what_they_said_under_a_mute_that_has_lost() {
+    let mut story = Story::new();
+    let mute = story.model.levels(MALLORY, json!({MALLORY: 50, BOB: -1}));
+    let mute = story.model.add_after(mute, &story.hello, &[]);
+    let spam = [story.evades(mute)];
+    story.model.add_after(story.model.levels(FOUNDER, json!({})), &story.fork, &[]);
+    story.ada_comes_and_goes();
+
+    assert!(
+        !story.ends(Scroll::Late, &spam).contains(&spam[0]),
+        "known issue: an estimate shows a message that its own state rejects"
+    );
 }

@@ -252,7 +252,7 @@ impl Engine {
         let (cache, all) = (self.cache(), Display::Hidden);
         let limit = cache.tuning.backfill_reauth_rows;
         let some = cache.store.log(cache.number, rows.clone(), Direction::Backward, all, limit)?;
-        self.reauthorize_rows_of_history(&some, &BTreeSet::new())?;
+        self.reauthorize_rows_of_history(&some, None)?;
         Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))
     }
 
@@ -263,18 +263,18 @@ impl Engine {
         let all =
             cache.store.log(cache.number, rows, Direction::Forward, Display::Hidden, MOST_DERIVED);
         let estimates = Vec::from_iter(all?.into_iter().filter(|row| self.is_estimate(row)));
-        self.reauthorize_rows_of_history(&estimates, &BTreeSet::new())
+        self.reauthorize_rows_of_history(&estimates, None)
     }
 
     pub(super) fn is_estimate(&self, row: &LogRow) -> bool {
         row.state.is_partial() && !self.unproven.contains(row.event)
     }
 
-    /// The estimates that hid the `cleared` ones no longer stand.
+    /// If it is known which are `cleared` of the estimates that hid them, only an exact state shows the rest.
     pub(super) fn reauthorize_rows_of_history(
         &mut self,
         rows: &[LogRow],
-        cleared: &BTreeSet<EventIndex>,
+        cleared: Option<&BTreeSet<EventIndex>>,
     ) -> Result<()> {
         let is_backfilled = |row: LogIndex| row < LogIndex::start_of(row.participation());
         let (mut doubtful, mut events) = (Vec::new(), Vec::new());
@@ -326,7 +326,10 @@ impl Engine {
                     && !self.unproven.unlisted.contains(&row.event)
                     && (is_backfilled(log_index)
                         || self.came_as_news(&event, log_index.participation())?);
-            if !is_allowed || is_better || cleared.contains(&row.event) {
+            let is_better = cleared.map_or(is_better, |cleared| {
+                cleared.contains(&row.event) || is_better && before.is_some()
+            });
+            if !is_allowed || is_better {
                 self.reconcile(&event, auth.finding(&event, is_allowed))?;
             }
         }

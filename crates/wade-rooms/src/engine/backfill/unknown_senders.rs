@@ -38,7 +38,7 @@ impl Engine {
                 }
             }
             // The state at that join knows of no ban or mute on the sender's branch. The latest does.
-            self.reauthorize_rows_of_history(&rows, &cleared)?;
+            self.reauthorize_rows_of_history(&rows, Some(&cleared))?;
         }
         Ok(())
     }
