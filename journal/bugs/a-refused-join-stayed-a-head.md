@@ -7,7 +7,15 @@ Her later unban then joined her there and nowhere else. She read three messages,
 It did so even if a member's event had cited the join meanwhile. Nothing would cite it again, so it was resolved with every later state, and won once the ban was gone.
 
 **The fix.** A join from which a head already descends is left as it is. Resolution has decided on it, as on a join of any other depth.
+If the room would let its user in, the way from that head must lead through no state that a peer has told. At first it could, and a member kept a user out by following their join and an invented parent, and lying about the state there.
+If the room would not, the descendant may also have reached us before the join did.
 
 **The test.** `a_refused_join_that_a_member_has_merged_does_not_count_after_an_unban`. `a_shallow_join_counts_whether_or_not_a_member_has_merged_it` shows that an honest join still counts, also under partial state.
+Across a gap there are `a_member_cannot_keep_a_shallow_join_out_by_a_false_state_after_it`, `a_refused_join_that_was_merged_across_a_gap_does_not_count_after_an_unban` and `nor_does_one_that_reaches_us_after_the_merge`.
 
-**The cost.** A walk over the events that have come since such a join.
+**The cost.** A walk over the events that have come since such a join, and over up to 1,000 before it if the room would refuse it.
+
+## What is left
+
+`count_missing_exits` makes a head of a kick or ban that the state after our return lacks. If that was merged while we were away, and lost, the merge lies before our join, where we do not see it.
+So the kick is resolved with every later state until we cite it, and wins if its sender is promoted again (`a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion`, which is expected to fail).

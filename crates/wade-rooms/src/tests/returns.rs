@@ -727,3 +727,87 @@ fn a_shallow_join_counts_whether_or_not_a_member_has_merged_it() {
         assert!(has_bob(&server), "full: {is_full}, merges: {merges}");
     }
 }
+
+/// As in [`joins_from_far_behind`], but Mallory follows the join and an event that we lack, and tells the
+/// state there. If Bob has no ban, she leaves his join out of it.
+fn is_merged_across_a_gap(is_banned: bool) -> (Server, Model) {
+    let mut model = room();
+    let heard = model.heads();
+    if is_banned {
+        model.add(member(FOUNDER, BOB, "ban"));
+    }
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let lost = model.add(message(MALLORY, "Lost"));
+    let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+    server.join(&model, &join);
+    server.resync(&model);
+    let merge = model.add(message(MALLORY, "Both"));
+    server.push(&model, &merge);
+    assert!(server.is_told_state(&model, &merge, &model[&lost].before, "rogue"));
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+    server.run();
+    (server, model)
+}
+
+#[test]
+fn a_member_cannot_keep_a_shallow_join_out_by_a_false_state_after_it() {
+    assert!(has_bob(&is_merged_across_a_gap(false).0));
+}
+
+#[test]
+fn a_refused_join_that_was_merged_across_a_gap_does_not_count_after_an_unban() {
+    let (mut server, mut model) = is_merged_across_a_gap(true);
+
+    let unban = model.add(member(FOUNDER, BOB, "leave"));
+    server.push(&model, &unban);
+
+    assert!(!has_bob(&server));
+}
+
+#[test]
+fn nor_does_one_that_reaches_us_after_the_merge() {
+    let mut model = room();
+    let heard = model.heads();
+    model.add(member(FOUNDER, BOB, "ban"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add_after(member(BOB, BOB, "join"), &heard, &[]);
+    model.add(message(FOUNDER, "Both"));
+    let later = model.add(message(FOUNDER, "Later"));
+    server.push(&model, &later);
+    server.supply_state(&model, &later);
+    server.join(&model, &join);
+    server.resync(&model);
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+
+    let unban = model.add(member(FOUNDER, BOB, "leave"));
+    server.push(&model, &unban);
+
+    assert!(!has_bob(&server));
+}
+
+/// Mallory's kick of Bob loses to her demotion while we are away. Ada returns, and Mallory is promoted.
+#[test]
+#[should_panic(expected = "known issue: a kick that lost while we were away stays a head")]
+fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
+    let (mut server, mut model, _) = under_full_state();
+    let join = [server.send(&mut model, member(BOB, BOB, "join")).unwrap()];
+    let kick = model.add(member(MALLORY, BOB, "leave"));
+    server.push(&model, &kick);
+    leaves(&mut server, &mut model, ADA);
+    model.add_after(model.levels(FOUNDER, json!({})), &join, &[]);
+    chatter(&mut model);
+    let heard = model.heads();
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    assert!(has_bob(&server));
+
+    let promotion = model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    server.push(&model, &promotion);
+
+    assert!(model.current().values().any(|id| *id == join[0]));
+    assert!(has_bob(&server), "known issue: a kick that lost while we were away stays a head");
+}

@@ -7,8 +7,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{EventId, ServerName, events::StateEventType};
-use wade_graph::{Event, EventIndex, Graph, Membership, Slot};
-use wade_store::rooms::{Provenance, Verdict};
+use wade_graph::{Event, Graph, Membership, Slot};
+use wade_store::rooms::{LogIndex, Provenance, Verdict};
 
 use crate::{
     Error, Result,
@@ -17,6 +17,8 @@ use crate::{
 
 /// Among how many of a join's ancestors a leave or a ban is sought.
 const MAX_ANCESTORS: usize = 64;
+/// How many rows before a join are searched for a descendant that has overtaken it.
+const OVERTAKING_ROWS: u64 = 1000;
 
 impl Engine {
     /// See [`crate::Room::parents_for_a_further_join`].
@@ -39,7 +41,7 @@ impl Engine {
             // It was overtaken by the join with which we came in, and may be an ancestor of that.
             _ if self.is_boundary_event(&join) => return Err(Error::PartialState),
             // A later event has cited it, so resolution has already decided on it.
-            Some(_) if meta.below_join && self.is_behind_a_head(index)? => None,
+            Some(_) if meta.below_join && self.is_behind_a_head(&join)? => None,
             // A resident that lags behind makes a shallow join, which is no ancestor of our first one.
             Some((result, provenance))
                 if meta.below_join
@@ -81,16 +83,23 @@ impl Engine {
         Ok(!self.current.is_interim())
     }
 
-    /// Whether a head descends from `event`, by way of states that are not just assumed.
-    fn is_behind_a_head(&mut self, event: EventIndex) -> Result<bool> {
-        let row = self.buffer.meta(event)?.log_index;
+    /// Whether a head descends from `join`, by way of states that are not just assumed. If the room would let
+    /// its user in, only states that we have worked out from the join count, since a told one may leave it out.
+    fn is_behind_a_head(&mut self, join: &Event) -> Result<bool> {
+        let is_allowed =
+            self.check_at(self.mode(), join, &join.auth, self.current.state())?.is_ok();
+        let back = if is_allowed { 0 } else { OVERTAKING_ROWS };
+        let row = self.buffer.meta(join.index)?.log_index;
+        let since = row.map(|row| LogIndex(row.0.saturating_sub(back)).max(self.log.start()));
         let (mut unvisited, mut seen) = (Vec::from_iter(self.heads.indexes()), BTreeSet::new());
         while let Some(index) = unvisited.pop() {
-            if index == event {
+            let meta = self.buffer.meta(index)?;
+            if index == join.index {
                 return Ok(true);
             } else if seen.insert(index)
-                && self.buffer.meta(index)?.log_index > row
+                && meta.log_index > since
                 && !self.has_assumed_state(index)
+                && (meta.supplied_state.is_none() || !is_allowed)
             {
                 for parent in self.buffer.event(index)?.prev_events() {
                     unvisited.extend(self.buffer.find(parent)?);
