@@ -1,12 +1,13 @@
-//! A page of a long history is not shown on an estimate where a stricter setting may have lost.
+//! History is not shown or given on an estimate where a stricter setting may have lost.
 
 use ruma::OwnedEventId;
 use serde_json::json;
+use wade_graph::Draft;
 
 use super::{
-    history_states::a_join_after_a_demoted_moderators_secret,
-    latecomers::{MALLORY, ada_joins, chatter, room},
-    model::{FOUNDER, draft, member, message},
+    history_states::{a_join_after_a_demoted_moderators_secret, visibility},
+    latecomers::{MALLORY, ada_joins, chatter, room, scroll_back},
+    model::{FOUNDER, Model, draft, member, message},
     server::Server,
     visibility::seen_by_ada,
 };
@@ -76,4 +77,58 @@ fn so_they_are_if_the_partial_state_omits_that_user() {
 
     let is_checked = is_checked(&server, &during);
     assert!(is_checked, "known issue: a partial state hides where a setting may have lost");
+}
+
+/// Mallory closes history, and opens it again while she is demoted. Both her settings lose in the merge,
+/// which leaves the room with that of the founder if it crossed them, and otherwise with none.
+/// Bo and Ada then join. Gives Ada's server, and what was said while history was closed.
+fn a_join_after_two_settings_have_lost(founders: Option<&str>) -> (Server, Model, OwnedEventId) {
+    let mallorys = |to| Draft { sender: MALLORY.try_into().unwrap(), ..visibility(to) };
+    let mut model = room();
+    let start = model.heads();
+    founders.map(|to| model.add(visibility(to)));
+    let closing = model.add_after(mallorys("joined"), &start, &[]);
+    let hello = model.add_after(message(FOUNDER, "Hello"), &[closing], &[]);
+    let earlier = model.add_after(message(FOUNDER, "Anybody?"), &[hello], &[]);
+    let fork = [model.add_after(message(FOUNDER, "A secret"), &[earlier], &[])];
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    model.add_after(mallorys("shared"), &fork, &[]);
+    chatter(&mut model);
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let [secret] = fork;
+    server.store_outliers(&model, [secret.clone()]);
+    (server, model, secret)
+}
+
+#[test]
+fn a_room_that_has_lost_its_setting_gives_a_later_server_no_old_message_without_its_state() {
+    let (mut server, mut model, secret) = a_join_after_two_settings_have_lost(None);
+    let [_, news] = ["Slow", "For all"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &news);
+
+    assert!(!server.serves("far", &secret));
+    assert!(server.serves("rogue", &secret) && server.serves("far", &news));
+}
+
+#[test]
+fn it_gives_what_was_shared_once_it_knows_the_states() {
+    let (mut server, model, secret) = a_join_after_two_settings_have_lost(None);
+    let is_message = |id: &&OwnedEventId| model[*id].event.state_key().is_none();
+    let open = model.order.iter().rfind(is_message).unwrap();
+
+    assert!(scroll_back(&mut server, &model).is_empty());
+
+    assert!(server.serves("far", open) && !server.serves("far", &secret));
+}
+
+/// All that we hold is as it would be if history had always been shared.
+#[test]
+#[should_panic(expected = "known issue: an older setting stands in for one that lost")]
+fn nor_does_one_that_is_left_with_an_older_setting() {
+    let (server, _, secret) = a_join_after_two_settings_have_lost(Some("shared"));
+
+    let is_served = server.serves("far", &secret);
+    assert!(!is_served, "known issue: an older setting stands in for one that lost");
 }

@@ -143,9 +143,10 @@ impl View {
         }
         let slot = Slot::of(StateEventType::RoomHistoryVisibility);
         let setting = self.status.confirmed_state.event(self, slot)?;
-        // A setting from a short branch can be shallower than a message that was sent before it.
         let is_history = self.status.join_boundary.is_after(event);
-        let is_shared = setting.is_none_or(|setting| {
+        // Resolution can leave a room without a setting, which then says nothing of its history.
+        let is_shared = setting.map_or(!is_history, |setting| {
+            // One from a short branch can be shallower than a message that was sent before it.
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
                 && !(is_history && event.origin_server_ts() < setting.origin_server_ts())
