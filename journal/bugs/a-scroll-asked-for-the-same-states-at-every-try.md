@@ -11,10 +11,14 @@ Failures and refusals are not kept, and a state that the room is to record is al
 
 No record names these states, so expiry may remove their nodes. They are therefore dropped whenever the room drops its own resolved states (`StateEpoch`). One from partial state is not used under full state.
 
+As first written, it also kept a state that went without an event for want of its key, or because we rejected it. By the code, that state could then decide who may read further pages, for good, after the key had come or the verdict had changed.
+So the epoch also ends whenever the room goes on without a keyless event, changes a verdict, or has a supplied state corrected (`tests/state_epoch.rs`).
+
 **The tests.** `a_state_that_says_who_may_read_is_not_asked_for_again_at_each_page` and `the_branches_that_a_failed_try_has_checked_are_not_checked_again`.
 On that seed the three newcomers' backfill had asked for 4,539 and 2,109 states in two runs. In one run with the fix it asked for 766.
 
-**The cost.** About a megabyte. For ten minutes a page may be judged by a state that lacks an event whose key we have since found, as it would have been if the user had scrolled earlier.
+**The cost.** About a megabyte. For ten minutes a page may be judged by an answer that the peer would no longer give, even if the peer has since left the room.
+While a key is lacking or events keep being rejected, little is kept, and states are asked for as often as before. The run above came before that rule.
 
 ## What is left
 

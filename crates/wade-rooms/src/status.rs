@@ -139,8 +139,8 @@ impl Status {
 }
 
 /// For how long an [assembled](crate::Room::assemble) state may be kept, which no record names. An epoch
-/// ends when the room is loaded again, removes unused states, or changes its mind on a forgery.
-/// No two rooms have the same.
+/// ends when the room is loaded again, removes unused states, changes a verdict, has a supplied state
+/// corrected, or goes on without an event whose key it lacks. No two rooms have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StateEpoch(u64);
 

@@ -17,7 +17,7 @@ use wade_resync::{
 use wade_rooms::{StateEpoch, Status};
 
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
-/// Meanwhile we may have found the key for one of a state's events, or changed our verdict on it.
+/// Meanwhile the peer may have corrected its own state.
 const REMEMBERED_FOR: Duration = Duration::from_mins(10);
 /// Twice as many as one page can need. The states themselves are on disk.
 const MOST_REMEMBERED: usize = 4096;
@@ -71,6 +71,7 @@ impl ToldStates {
         if_strict: Option<u32>,
         ask: impl Future<Output = Result<Option<FullState>>>,
     ) -> Result<Option<FullState>> {
+        // Read before asking, so that an answer whose assembly ends the epoch is never recalled.
         let Status { state_epoch: epoch, state, .. } = source.room.status();
         let (server, before) = (source.server.clone(), event.to_owned());
         let question =

@@ -62,6 +62,7 @@ mod spare_tips;
 mod stale_states;
 mod stalled_timeline;
 mod stand_ins;
+mod state_epoch;
 mod state_unavailable;
 mod stories;
 mod synapse;

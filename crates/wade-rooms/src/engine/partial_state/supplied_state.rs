@@ -286,6 +286,7 @@ impl Engine {
         self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
         if meta.under_full_state.is_some() {
             *self.supplied.was_corrected = true;
+            self.merges.end_epoch();
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
             // An event that was added to the graph again after a rejoin still has its first row.

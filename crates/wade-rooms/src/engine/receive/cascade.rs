@@ -20,6 +20,7 @@ impl Engine {
     /// Checks all that cites `changed` against its auth events again, and has the log re-authorized
     /// from wherever any of it was relied on.
     pub(crate) fn cascade(&mut self, changed: EventIndex) -> Result<()> {
+        self.merges.end_epoch();
         let mut unvisited = vec![(changed, changed)];
         while let Some((cited, after)) = unvisited.pop() {
             if let Some(first) = self.buffer.meta(cited)?.first_cited {

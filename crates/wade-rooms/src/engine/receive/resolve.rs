@@ -139,6 +139,11 @@ impl Merges {
         self.known.clear();
         self.by_slot.forget();
         self.memo = None;
+        self.end_epoch();
+    }
+
+    /// For when a peer's list of a state may no longer come to what it did.
+    pub(crate) fn end_epoch(&mut self) {
         self.epoch = StateEpoch::begin();
     }
 

@@ -50,6 +50,8 @@ pub(crate) type StandIns = BTreeMap<EventHash, (Vec<EventIndex>, LogIndex)>;
 impl Engine {
     /// See [`crate::Room::go_on_without`].
     pub(crate) fn go_on_without(&mut self, events: Vec<(Listed, Credence)>) {
+        // A state that goes without them must not be kept, since a key may come at any moment.
+        self.merges.end_epoch();
         if self.keyless.len() + events.len() > MAX_KEYLESS {
             self.keyless.clear();
         }
