@@ -811,3 +811,28 @@ fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
     assert!(model.current().values().any(|id| *id == join[0]));
     assert!(has_bob(&server), "known issue: a kick that lost while we were away stays a head");
 }
+
+/// A message follows Ada's join and an event that no peer has. It is given the state that the resident
+/// told us, which is from before her join, and takes the place of that as the only head.
+#[test]
+#[should_panic(expected = "known issue: a gap puts our user out of the partial state")]
+fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
+    let has_ada = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
+    let mut model = room();
+    let heard = model.heads();
+    let mut server = ada_joins(&mut model);
+    let lost = model.add_after(message(MALLORY, "Lost"), &heard, &[]);
+    let merge = model.add(message(FOUNDER, "Both"));
+    server.push(&model, &merge);
+    for _ in 0..8 {
+        server.engine.review_waiting().unwrap();
+    }
+    assert!(server.engine.status().boundary_events.contains_key(&merge));
+
+    server.supply_state(&model, &merge);
+    let has_stayed = has_ada(&server);
+
+    server.supply_state(&model, &heard[0]);
+    assert!(!server.has(&lost) && !server.engine.status().state.is_partial() && has_ada(&server));
+    assert!(has_stayed, "known issue: a gap puts our user out of the partial state");
+}
