@@ -13,3 +13,9 @@ The resident of a made-up rejoin is a witness too, and is asked about the earlie
 `a_made_up_state_withdraws_no_message_that_is_sealed` guards against that. A cure must tell such a witness from one that the lie had left out, and neither is a server of the sealed state.
 
 **The test.** `a_correction_reaches_an_earlier_participation_that_is_still_sealed`, which is expected to fail.
+
+## It also needs no liar
+
+A stay that ended under partial state only guessed its states, so the next one asks for the first of them and derives the rest. Under a seal nothing is derived, and to lift the seal does not start that again.
+A message whose state is a guess is shown only to those who are known to have been joined, and so stays hidden from a user who was invited. That is probably what happened in seed 719936.
+The test is `a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted`, which is expected to fail.

@@ -1,13 +1,14 @@
 //! No peer is trusted alone (ruling 9): one honest server among those asked is enough.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use ruma::{EventId, OwnedEventId, owned_server_name};
+use ruma::{EventId, OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
 use wade_store::{Limits, Sqlite, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
+    history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, room},
     model::{FOUNDER, Model, draft, member, message, topic},
     oracle::{WholeState, key_of},
@@ -15,6 +16,7 @@ use super::{
     random,
     returns::{leaves, returns, says},
     server::Server,
+    visibility::seen_by_ada,
 };
 use crate::{Display, Members};
 
@@ -449,6 +451,55 @@ fn a_correction_reaches_an_earlier_participation_that_is_still_sealed() {
 
     assert!(server.engine.status().seals.unconfirmed().next().is_some());
     assert!(!is_rejected(&server), "known issue: a seal keeps a correction from its own stay");
+}
+
+/// Bo speaks beside Ada's join, where she is only invited. Her stay ends under partial state, and she comes
+/// back through `resident`. Whether she sees what he said, once the founder's server has confirmed her return.
+fn is_seen_after_a_return_through(resident: &str) -> bool {
+    const BO: &str = "@bo:far";
+    let mut model = room();
+    model.add(visibility("invited"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
+    let [_, fork] = [BO, ADA].map(|user| model.add(member(FOUNDER, user, "invite")));
+    let mut server = ada_joins(&mut model);
+    let beside = [model.add_after(member(BO, BO, "join"), &[fork], &[])];
+    let said = model.add_after(message(BO, "Hello"), &beside, &[]);
+    server.push(&model, &said);
+    server.fetch_all(&model);
+    leaves(&mut server, &mut model, ADA);
+    model.add(member(FOUNDER, "@cy:later", "invite"));
+    model.add(member("@cy:later", "@cy:later", "join"));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let back = model.add(member(ADA, ADA, "join"));
+    let mut state = model[&back].before.clone();
+    state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || key == ADA);
+    server.store_outliers(&model, model[&back].event.authorizers(model.oracle.version));
+    let state = server.make_state(&model, &state);
+    let members = Members::Omitted {
+        servers_in_room: vec![owned_server_name!("hub")],
+        unverified: [].into(),
+        has_only_settings: false,
+    };
+    let (join, resident) = (model[&back].event.clone(), resident.try_into().unwrap());
+    server.engine.join(join, resident, Vec::new(), state, members).unwrap();
+    server.resync(&model);
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    let join = server.view().find(&back).unwrap().unwrap().index;
+    server.engine.lift_seals_if_latest(server_name!("hub"), join).unwrap();
+    server.resync(&model);
+
+    assert!(server.engine.status().seals.unconfirmed().next().is_none());
+    seen_by_ada(&server).contains(&said)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stay that was sealed keeps its guessed states")]
+fn a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted() {
+    assert!(is_seen_after_a_return_through("hub"));
+
+    let is_seen = is_seen_after_a_return_through("later");
+    assert!(is_seen, "known issue: a stay that was sealed keeps its guessed states");
 }
 
 /// Mallory was a moderator when Ada joined, and has been banned since. Ada leaves, and comes back on a
