@@ -8,11 +8,11 @@ Since our users' memberships cite the join's levels while a state of an earlier 
 **The fix.** An event of state is [dated later than our last one in its slot](../../crates/wade-rooms/src/dating.rs), even if a kick or an invite lies between. That holds for a join, knock or leave from a resident's template too,
 or the leave would outlast the user's return. So the joins that we give up are those up to that date, and not up to the present.
 
-Only dates in our own name count, so no other server's clock moves ours. One that is over a day ahead does not count either, since an event must lie within our key's validity.
+Only proven events in our own name count, so no other server moves our dates. One that is over a day ahead does not count either, since an event must lie within our key's validity.
 
 **The tests.** Those in `tests/dating.rs`, and `a_join_is_dated_after_its_users_last_one_though_our_clock_went_back`.
 
-**The cost.** Until the clock has caught up, such an event is dated as if it had never gone back. If it had been fast, that can be up to a day ahead, and the event can outlast another server's later one. A handshake reads the store once more.
+**The cost.** Until the clock has caught up, such an event is dated as if it had never gone back. If it had been fast, that can be up to a day ahead, and the event can outlast another server's later one. A bridge's `ts` gives way too. A handshake reads the store once more.
 
 ## What is left
 

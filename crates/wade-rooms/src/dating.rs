@@ -8,17 +8,18 @@ use serde::Deserialize;
 use wade_graph::{AuthEvents, Graph, Slot, State};
 use wade_store::Store;
 
-use crate::{Error, Result};
+use crate::{Error, Result, Status, Unproven};
 
 /// No event is dated further ahead of our clock. That is well within the week for which our key is valid.
 const MAX_LEAD_IN_MS: u32 = 24 * 3_600_000;
 /// How many events of one slot are looked through for one of ours.
 const REACH: usize = 32;
 
-/// For an event in `slot` that follows `state`.
+/// For an event in `slot` that follows `state`. Anybody could have dated an `unproven` event in our name.
 pub(crate) fn of_state_event<G: Graph>(
     graph: &G,
     state: State,
+    unproven: &Unproven,
     slot: Slot,
     us: &ServerName,
     now: Date,
@@ -26,7 +27,7 @@ pub(crate) fn of_state_event<G: Graph>(
     let mut replaced = state.event(graph, slot)?;
     for _ in 0..REACH {
         let Some(event) = replaced else { break };
-        if event.sender().server_name() == us {
+        if event.sender().server_name() == us && !unproven.contains(event.index) {
             return Ok(after([event.origin_server_ts()], now));
         }
         // A kick or an invite cites the membership that it replaces.
@@ -38,7 +39,7 @@ pub(crate) fn of_state_event<G: Graph>(
 /// For a member event that `user` sends from outside a room, of which we may have `held` a graph and a state.
 pub(crate) fn from_outside(
     store: &Store,
-    held: Option<(&impl Graph<Error = Error>, State)>,
+    held: Option<(&impl Graph<Error = Error>, &Status)>,
     room: &RoomId,
     user: &UserId,
     now: Date,
@@ -49,7 +50,9 @@ pub(crate) fn from_outside(
         origin_server_ts: Date,
     }
     let (slot, us) = (Slot::member(user), user.server_name());
-    let in_room = held.map(|(graph, state)| of_state_event(graph, state, slot, us, now));
+    let in_room = held.map(|(graph, status)| {
+        of_state_event(graph, status.state.known(), &status.unproven, slot, us, now)
+    });
     let in_room = in_room.transpose()?.unwrap_or(now);
     let Some(outside) = store.membership(user, room)?.and_then(|it| it.outside) else {
         return Ok(in_room);

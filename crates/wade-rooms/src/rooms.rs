@@ -206,7 +206,7 @@ impl Rooms {
         let (view, now) = (self.get(room).map(|it| it.view()), MilliSecondsSinceUnixEpoch::now());
         let (room, user) = (room.to_owned(), user.to_owned());
         let date = move |store: &Store| {
-            let held = view.as_ref().map(|it| (it, it.status().state.known()));
+            let held = view.as_ref().map(|it| (it, it.status()));
             dating::from_outside(store, held, &room, &user, now)
         };
         self.0.store.read(date).await

@@ -102,8 +102,7 @@ impl Room {
         // No join that we have signed is dated later.
         let (who, now) = (user.clone(), MilliSecondsSinceUnixEpoch::now());
         let date = self.read(move |view| {
-            let held = Some((view, view.status().state.known()));
-            dating::from_outside(view.store(), held, view.id(), &who, now)
+            dating::from_outside(view.store(), Some((view, view.status())), view.id(), &who, now)
         });
         let date = date.await?;
         self.update(move |engine| engine.record_departure(&user, date)).await

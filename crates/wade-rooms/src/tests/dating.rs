@@ -67,6 +67,7 @@ fn a_return_after_a_kick_outlasts_the_join_before_it() {
     let back = server.send(&mut model, member(ADA, ADA, "join")).unwrap();
 
     assert!(outlasts_a_fork(&mut model, &back, &heard));
+    assert!(date(&model, &back) > u64::from(4 * HOUR));
 }
 
 #[test]
@@ -83,12 +84,25 @@ fn another_servers_date_moves_none_of_ours() {
 }
 
 #[test]
+fn nor_does_that_of_an_unproven_event_in_our_name() {
+    let (mut server, mut model) = set_back(23);
+    let made_up = model.heads().remove(0);
+    let made_up = server.view().find(&made_up).unwrap().unwrap().index;
+    server.engine.note_unproven(made_up);
+    server.engine.list_unproven(&[made_up]);
+
+    let leave = leaves(&mut server, &mut model, ADA);
+
+    assert_eq!(date(&model, &leave), u64::from(model.clock));
+}
+
+#[test]
 fn what_is_sent_from_outside_follows_the_users_leave_and_their_knock() {
     let (mut server, mut model) = set_back(4);
     let leave = leaves(&mut server, &mut model, ADA);
     let (view, ada) = (server.view(), <&UserId>::try_from(ADA).unwrap());
     let now = MilliSecondsSinceUnixEpoch(model.clock.into());
-    let held = Some((&view, view.status().state.known()));
+    let held = Some((&view, view.status()));
     let next = || dating::from_outside(view.store(), held, view.id(), ada, now).unwrap();
     assert_eq!(u64::from(next().0), date(&model, &leave) + 1);
 

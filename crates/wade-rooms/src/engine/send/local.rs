@@ -220,7 +220,9 @@ impl Engine {
             self.without_unconfirmed_auth(&older, draft.slot().filter(|_| is_template))?;
         let (state, us) = (self.current.state(), &self.identity.server_name);
         let date = match draft.slot().filter(|_| !is_template) {
-            Some(slot) => dating::of_state_event(&self.buffer, state, slot, us, now)?,
+            Some(slot) => {
+                dating::of_state_event(&self.buffer, state, &self.unproven, slot, us, now)?
+            }
             None => now,
         };
         let mut event = self.sign(draft, &parents, &cited, date)?;
