@@ -246,7 +246,6 @@ fn a_rejection_that_the_graph_brings_late_does_not_replace_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late invite replaces its withdrawal")]
 fn an_invite_that_the_graph_brings_late_does_not_replace_the_kick_that_withdrew_it() {
     let (mut server, mut model, _) = under_full_state();
     leaves(&mut server, &mut model, ADA);
@@ -258,17 +257,31 @@ fn an_invite_that_the_graph_brings_late_does_not_replace_the_kick_that_withdrew_
     for event in [&invite, &kick] {
         server.push(&model, event);
         let record = bobs_record(&server);
-        let stands = (record.event_id.as_ref(), record.position) == (Some(&kick), shown_at);
-        assert!(stands, "known issue: a late invite replaces its withdrawal");
+        assert_eq!((record.event_id.as_ref(), record.position), (Some(&kick), shown_at));
     }
     server.push(&model, &again);
 
     assert_eq!(bobs_record(&server).event_id, Some(again));
 }
 
+#[test]
+#[should_panic(expected = "known issue: an earlier member event replaces a withdrawal")]
+fn nor_does_an_invite_before_that_one() {
+    let (mut server, mut model, _) = under_full_state();
+    leaves(&mut server, &mut model, ADA);
+    let [earlier, _, _, kick] =
+        ["invite", "leave", "invite", "leave"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+
+    server.push(&model, &earlier);
+
+    let stands = bobs_record(&server).event_id == Some(kick);
+    assert!(stands, "known issue: an earlier member event replaces a withdrawal");
+}
+
 /// From outside we could only take the inviter's word that they may kick.
 #[test]
-fn it_does_if_we_are_in_the_room() {
+fn a_late_invite_replaces_its_withdrawal_if_we_are_in_the_room() {
     let (mut server, mut model, _) = under_full_state();
     let [invite, kick] = ["invite", "leave"].map(|it| model.add(member(FOUNDER, BOB, it)));
     leaves_from_outside(&server, &model, &kick);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ruma::{ServerName, events::StateEventType};
+use ruma::{OwnedEventId, OwnedUserId, ServerName, events::StateEventType, serde::Raw};
 use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
 use wade_store::rooms::Mark;
 
@@ -85,6 +85,24 @@ impl Engine {
         Ok(outside.and_then(|it| it.declined_at) > Some(event.origin_server_ts()))
     }
 
+    /// Whether `event` is an invite whose sender has taken it back, and we are out of the room. That
+    /// kick may never enter our graph.
+    fn has_been_taken_back(&self, event: &Event) -> Result<bool> {
+        let is_invite = event.membership() == Some(Membership::Invite);
+        let Some(user) = event.target().filter(|_| is_invite && self.announced.local_members == 0)
+        else {
+            return Ok(false);
+        };
+        let record = self.cache().store.membership(user, event.room_id())?;
+        let exit = record.filter(|it| matches!(it.membership, Membership::Leave | Membership::Ban));
+        let Some(outside) = exit.and_then(|it| it.outside) else { return Ok(false) };
+        let exit = Raw::<()>::from_json(outside.pdu);
+        let sender = exit.get_field::<OwnedUserId>("sender").ok().flatten();
+        let cited = exit.get_field::<Vec<OwnedEventId>>("auth_events").ok().flatten();
+        Ok(sender.is_some_and(|it| it == event.sender())
+            && cited.is_some_and(|it| it.iter().any(|id| id == event.id())))
+    }
+
     fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {
         let was_joined = change.old.is_some_and(|old| old.membership == Some(Membership::Join));
         let is_merely_omitted = change.new.is_none() && state.is_partial() && !was_joined;
@@ -101,7 +119,10 @@ impl Engine {
             }
             self.departures.check(user);
         }
-        if change.new.is_some() && !was_joined && self.has_declined_since(&event)? {
+        if change.new.is_some()
+            && !was_joined
+            && (self.has_declined_since(&event)? || self.has_been_taken_back(&event)?)
+        {
             return Ok(());
         }
         let departure = (was_joined && membership != Membership::Join)

@@ -179,6 +179,9 @@ async fn a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come() 
     converge(&bob, &ada, &room).await;
     bob.leave(&room).await;
     has_membership(&ada, &room, &bob, "leave").await;
+    // The ban does not cite this invite, so the room is listed again when the graph brings it.
+    let earlier = json!({ "user_id": bob.id, "reason": "Come back" });
+    ada.post(&format!("/rooms/{room}/invite"), earlier).await.ok();
     ada.act(&room, "invite", &bob).await.ok();
     let mut following = bob.following(bob.token_now().await);
     let timeline = |sync: &Value| sync["rooms"]["leave"][&room]["timeline"]["events"].clone();
