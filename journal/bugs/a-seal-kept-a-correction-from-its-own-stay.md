@@ -19,3 +19,8 @@ The resident of a made-up rejoin is a witness too, and is asked about the earlie
 A stay that ended under partial state only guessed its states, so the next one asks for the first of them and derives the rest. Under a seal nothing is derived, and to lift the seal does not start that again.
 A message whose state is a guess is shown only to those who are known to have been joined, and so stays hidden from a user who was invited. That is probably what happened in seed 719936.
 The test is `a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted`, which is expected to fail.
+
+## A false correction outlasts the seal
+
+The seal keeps such a ban from spreading, but it is stored. If a true join lifts the seal and a witness then corrects the same stay in anything, the ban counts from there on, also in the present state.
+To refuse every correction of a sealed state would lose the true ones for good, and has not been tried. The test is `nor_once_a_true_witness_has_corrected_the_same_state`, which is expected to fail.

@@ -503,22 +503,25 @@ fn a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal
 }
 
 /// Mallory was a moderator when Ada joined, and has been banned since. Ada leaves, and comes back on a
-/// fork of Mallory's, in which Bo was banned before she first joined.
-#[test]
-fn a_made_up_state_withdraws_no_message_that_is_sealed() {
+/// fork of Mallory's, in which Bo was banned before she first joined. Asked about the state at that first
+/// join, which lacks the topic, Mallory adds the ban. Gives a message of Bo's, and Ada's leave.
+fn corrected_by_a_made_up_stay() -> (Server, Model, [OwnedEventId; 2]) {
     const BO: &str = "@bo:far";
     let mut model = room();
     model.add(member(BO, BO, "join"));
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
     let invite = [model.add(member(FOUNDER, ADA, "invite"))];
     let backdated = model.sign_after(member(MALLORY, BO, "ban"), &invite, &[]);
-    model.add(message(FOUNDER, "Somebody is coming"));
+    let mut told = model.current();
+    model.add(topic(FOUNDER, "Soldering"));
+    let parent = model.add(message(FOUNDER, "Somebody is coming"));
     let mut server = ada_joins(&mut model);
-    server.resync(&model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &told);
     let hello = model.add(message(BO, "Hello"));
     let ban = model.add(member(FOUNDER, MALLORY, "ban"));
     [&hello, &ban].into_iter().for_each(|id| server.push(&model, id));
-    leaves(&mut server, &mut model, ADA);
+    let leave = leaves(&mut server, &mut model, ADA);
     let backdated = [model.adopt(backdated)];
     let join = model.add_after(member(ADA, ADA, "join"), &backdated, &[]);
     let state = server.make_state(&model, &model[&join].before);
@@ -526,12 +529,33 @@ fn a_made_up_state_withdraws_no_message_that_is_sealed() {
     server.engine.join(join, rogue, vec![], state, Members::Included).unwrap();
     server.resync(&model);
     assert!(server.engine.status().seals.unconfirmed().next().is_some());
+    told.extend(model.oracle.state_of(backdated));
+    let word = |id: &EventId| if id == parent { told.clone() } else { model[id].before.clone() };
+    server.compare(&model, Trust::Stranger, word);
+    (server, model, [hello, leave])
+}
 
-    server.compare(&model, Trust::Stranger, |id| {
-        let mut state = model[id].before.clone();
-        state.extend(model.oracle.state_of(backdated.clone()));
-        state
-    });
+#[test]
+fn a_made_up_state_withdraws_no_message_that_is_sealed() {
+    let (server, _, [hello, _]) = corrected_by_a_made_up_stay();
 
     assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a made-up stay's correction outlasts the seal")]
+fn nor_once_a_true_witness_has_corrected_the_same_state() {
+    let (mut server, mut model, [hello, leave]) = corrected_by_a_made_up_stay();
+    let made_up_join = [model.order.last().unwrap().clone()];
+    let kick = model.add_after(member(MALLORY, ADA, "leave"), &made_up_join, &[]);
+    server.push(&model, &kick);
+    let invite = [model.add_after(member(FOUNDER, ADA, "invite"), &[leave], &[])];
+    returns(&mut server, &mut model, &invite);
+    server.resync(&model);
+    assert!(server.shown(Display::Quiet).contains(&hello));
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    let is_shown = server.shown(Display::Quiet).contains(&hello);
+    assert!(is_shown, "known issue: a made-up stay's correction outlasts the seal");
 }
