@@ -10,3 +10,6 @@ A server that had taken in the message together with the fork then gave it to th
 **The tests.** `nor_for_a_server_whose_ban_a_merge_had_erased`, `nor_if_its_user_had_been_there_before` and `nor_once_that_ban_is_lifted`.
 
 **The cost.** A removed server gets only a redacted copy of a message from a branch that never had its user's last stay, if that is deeper and later than the user's exit. Changes of state are given as before.
+So it does if its user joined after the message, and their exit claims both a lower depth and an earlier date. A server that is in the room is not affected.
+
+**What is left.** A user chooses the date of their own leave. If that is later than the message, the undone stay still opens it, even after a ban: `nor_if_its_user_has_postdated_their_leave` is expected to fail.

@@ -648,6 +648,44 @@ fn nor_once_that_ban_is_lifted() {
     assert!(!is_served_to_an_erased_member(&[], true));
 }
 
+/// As in [`is_served_to_an_erased_member`], but Bo has left before his ban, and his clock was `ahead` by so many milliseconds.
+fn is_served_to_an_erased_member_who_left(ahead: u32) -> bool {
+    let (mut server, mut model, fork) = under_full_state();
+    let (start, bo) = (model.order.len(), "@bo:far");
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = [model.add_after(member(bo, bo, "join"), &fork, &[])];
+    model.clock += ahead;
+    let leave = model.add_after(member(bo, bo, "leave"), &join, &[]);
+    model.clock -= ahead;
+    let ban = model.add_after(member(FOUNDER, bo, "ban"), std::slice::from_ref(&leave), &[]);
+    let said = model.add_after(message(FOUNDER, "Meanwhile"), &join, &[]);
+    let said = model.add_after(message(FOUNDER, "And more"), &[said], &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said], &[]);
+    let opening = model.add_after(rule("public"), &fork, &[]);
+    let exits = [leave, ban];
+
+    let others = model.order[start..].iter().filter(|id| !exits.contains(id));
+    join.iter()
+        .chain([&opening])
+        .chain(others)
+        .chain(&exits)
+        .for_each(|id| server.push(&model, id));
+
+    server.ever_serves("far", &secret)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a postdated leave lets an undone stay open a message")]
+fn nor_if_its_user_has_postdated_their_leave() {
+    assert!(!is_served_to_an_erased_member_who_left(0));
+
+    assert!(
+        !is_served_to_an_erased_member_who_left(5000),
+        "known issue: a postdated leave lets an undone stay open a message"
+    );
+}
+
 /// A stale list names it, so we see it go only when our state turns full.
 #[test]
 fn nor_is_history_without_a_state_for_a_server_that_had_left() {
