@@ -6,7 +6,7 @@
 use std::{
     env, fs,
     hash::{BuildHasher, RandomState},
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr},
     os::unix::{
         fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
         process::CommandExt,
@@ -16,7 +16,8 @@ use std::{
     sync::LazyLock,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use socket2::{Domain, Socket, Type};
 
 /// Tests that can run on either store use PostgreSQL when this variable is `postgres`.
 pub const STORE_VARIABLE: &str = "TEST_STORE";
@@ -26,9 +27,6 @@ pub const HOW_TO_INSTALL: &str = "the tests need PostgreSQL 14 or later, install
 
 /// PostgreSQL refuses to run as root, so root runs it as `nobody`.
 const NOBODY: u32 = 65534;
-
-/// Another process may take a free port before PostgreSQL does.
-const PORTS_TO_TRY: usize = 5;
 
 /// Without `fsync` the data still survives a crash of PostgreSQL, though not one of the machine.
 const SETTINGS: &str = "
@@ -70,6 +68,8 @@ pub struct Cluster {
     folder: PathBuf,
     user: Option<u32>,
     port: u16,
+    /// Bound but not listening, so that nobody else is given the port while PostgreSQL is down.
+    _reserved: Socket,
     password: String,
     cleaner: Option<Child>,
 }
@@ -89,7 +89,11 @@ impl Cluster {
         let user = (fs::metadata(&folder)?.uid() == 0).then_some(NOBODY);
         chown(&folder, user, user)?;
         let password = random_name("password");
-        let mut cluster = Self { programs, folder, user, port: 0, password, cleaner: None };
+        let _reserved = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        _reserved.set_reuse_address(true)?;
+        _reserved.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())?;
+        let port = _reserved.local_addr()?.as_socket().context("it has no address")?.port();
+        let mut cluster = Self { programs, folder, user, port, _reserved, password, cleaner: None };
 
         let mut cleaner = cluster.command("/bin/sh");
         cleaner.args(["-c", CLEAN_UP]).arg(cluster.programs.join("pg_ctl")).arg(&cluster.folder);
@@ -102,13 +106,9 @@ impl Cluster {
                        --encoding UTF8 --no-locale --no-sync";
         run(cluster.command("initdb").args(options.split_whitespace()))?;
         cluster.configure(SETTINGS)?;
-        for _ in 0..PORTS_TO_TRY {
-            cluster.port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
-            if cluster.start().is_ok() {
-                return Ok(cluster);
-            }
-        }
-        bail!("it did not start: {}", fs::read_to_string(cluster.folder.join("log"))?)
+        let log = || fs::read_to_string(cluster.folder.join("log")).unwrap_or_default();
+        cluster.start().with_context(|| format!("it did not start: {}", log()))?;
+        Ok(cluster)
     }
 
     pub fn address(&self) -> SocketAddr {

@@ -67,7 +67,8 @@ async fn the_certificate_of_the_database_is_checked() {
     let (cluster, world) = (Cluster::new().unwrap(), World::on_sqlite());
     let mut server = Server::new(&world);
     server.set("storage.url", cluster.new_schema().unwrap() + "&sslmode=require");
-    assert!(complaint(&mut server.command("serve")).contains("does not support TLS"));
+    let refusal = complaint(&mut server.command("serve"));
+    assert!(refusal.contains("does not support TLS"), "{refusal}");
 
     cluster.enable_tls(&world.certificate(), &world.private_key()).unwrap();
     cluster.crash().and_then(|()| cluster.start()).unwrap();
