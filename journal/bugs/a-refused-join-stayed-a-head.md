@@ -19,3 +19,7 @@ Across a gap there are `a_member_cannot_keep_a_shallow_join_out_by_a_false_state
 
 `count_missing_exits` makes a head of a kick or ban that the state after our return lacks. If that was merged while we were away, and lost, the merge lies before our join, where we do not see it.
 So the kick is resolved with every later state until we cite it, and wins if its sender is promoted again (`a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion`, which is expected to fail).
+
+The fix has a price. If only the join's own branch has the invite, unban or join rule that allows it, our state would not let its user in, so a told state counts.
+A member who follows the join and an invented parent, and leaves that branch out of the state there, then has us refuse a join that we used to take (`a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too`, which is expected to fail).
+To ignore every told state would mend that, but a refused join that was merged across a gap would again count after an unban. That is worse, since it shows messages and needs no liar.

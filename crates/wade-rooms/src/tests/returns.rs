@@ -849,3 +849,28 @@ fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
     assert!(!server.has(&lost) && !server.engine.status().state.is_partial() && has_ada(&server));
     assert!(has_stayed, "known issue: a gap puts our user out of the partial state");
 }
+
+/// Only the branch of Bob's shallow join has his unban. Mallory's state after that leaves out both.
+#[test]
+#[should_panic(expected = "known issue: a false state keeps a join out with what allows it")]
+fn a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too() {
+    let mut model = room();
+    let ban = [model.add(member(FOUNDER, BOB, "ban"))];
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let lost = model.add(message(MALLORY, "Lost"));
+    let unban = [model.add_after(member(FOUNDER, BOB, "leave"), &ban, &[])];
+    let join = model.add_after(member(BOB, BOB, "join"), &unban, &[]);
+    server.join(&model, &join);
+    server.resync(&model);
+    let merge = model.add(message(MALLORY, "Both"));
+    server.push(&model, &merge);
+    assert!(server.is_told_state(&model, &merge, &model[&lost].before, "rogue"));
+
+    server.engine.count_join(&join, server_name!("hub")).unwrap();
+    server.run();
+
+    assert!(model.current().values().any(|id| *id == join));
+    assert!(has_bob(&server), "known issue: a false state keeps a join out with what allows it");
+}
