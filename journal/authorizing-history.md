@@ -16,8 +16,8 @@ passes that. The next check needs the state before each event, and history comes
    So the state at our join gives each of those slots a line of predecessors, and what was in force at an
    event is the newest of them with a smaller depth. It costs no request and writes nothing. Built.
 
-4. *Work the states out forwards,* as for live events, from wherever one is known: the room's creation, an earlier
-   participation, or a peer's answer. Exact and free if the page reaches such a point, and otherwise it is 1. Built later.
+4. *Work the states out forwards,* as for live events, from the room's creation
+   or from a peer's answer. Exact and free if the page reaches such a point, and otherwise it is 1. Built later.
 
 The third was built first (`0ca6d5a`), and remains for the pages that the fourth cannot reach.
 
@@ -42,7 +42,11 @@ visibility. That treats history as a line. The simulator's `visibility` twist sh
 `joined` on a branch *beside* such a change. A secret that has been shown cannot be withdrawn, so this must be exact.
 
 Now each page and its stored ancestors, up to 2,000 events, are authorized forwards, and the row keeps the true state. In
-a small room that covers all history with no request for a state. For an event that it does not reach:
+a small room that covers all history before our first join with no request for a state.
+It should also go on from a state that we know already, such as one of an earlier participation or of an earlier page. But `derive_page` drops that unless a peer has also
+supplied one for the same event, which is a defect (`no_state_is_asked_for_where_history_follows_an_earlier_stay`, expected to fail).
+
+For an event that it does not reach:
 
 - If history has been shared since the room was created, or for 2,000 generations before the event, the estimate
   above decides. That is every event of a large public room, so scrolling there costs what it did.

@@ -11,3 +11,8 @@ servers that it has not asked, it asks once more. After any other start it asks 
 
 **The cost.** With a silent peer, sends wait 10 s after a restore, and the first request for a room waits the whole 1.5 s after any start. A peer whose heads do not come is
 given up if another's did: after two attempts and at least 30 s, or after ten minutes if it is a witness and says that it has events of ours. So a liar can hold up sends for that long.
+
+## What is left
+
+A peer whose answer fails is not asked again before we sign, if we are level with all who did answer. One failed look-up of its name is enough, so it need not be out of reach for longer than a moment.
+The story is `a_restored_server_does_not_ask_a_failed_peer_again`, which is expected to fail. No fix has been tried. To ask again would hold up every restored room that has a dead peer.

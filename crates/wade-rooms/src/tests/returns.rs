@@ -170,12 +170,41 @@ fn a_return_outlasts_a_leave_that_cites_newer_levels_or_bears_a_later_date() {
     }
 }
 
+fn closing(model: &mut Model) {
+    model.add(member(FOUNDER, ADA, "invite"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+}
+
+fn ada_is_joined(server: &Server) -> bool {
+    server.view().is_joined(ADA.try_into().unwrap()).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a user who shows as joined cannot leave")]
+fn a_user_whose_return_loses_to_that_leave_is_out_or_can_leave() {
+    let (mut server, mut model) = returns_behind_her_leave(closing);
+    server.resync(&model);
+
+    _ = server.send(&mut model, member(ADA, ADA, "leave"));
+
+    assert!(!ada_is_joined(&server), "known issue: a user who shows as joined cannot leave");
+}
+
+#[test]
+#[should_panic(expected = "known issue: full state undoes a leave")]
+fn if_she_leaves_under_partial_state_she_stays_out() {
+    let (mut server, mut model) = returns_behind_her_leave(closing);
+    leaves(&mut server, &mut model, ADA);
+    assert!(!ada_is_joined(&server));
+
+    server.resync(&model);
+
+    assert!(!ada_is_joined(&server), "known issue: full state undoes a leave");
+}
+
 #[test]
 fn if_the_room_was_closed_before_that_leave_a_message_waits_and_is_then_refused() {
-    let (mut server, mut model) = returns_behind_her_leave(|model| {
-        model.add(member(FOUNDER, ADA, "invite"));
-        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
-    });
+    let (mut server, mut model) = returns_behind_her_leave(closing);
 
     let first = server.send(&mut model, message(ADA, "Hello?"));
     server.resync(&model);

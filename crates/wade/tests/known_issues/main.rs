@@ -160,6 +160,8 @@ fixed! { restarts:
 }
 
 known_issues! { returns:
+    a_restored_server_does_not_ask_a_failed_peer_again
+        => "the message after the restore was signed without the last one",
     a_send_after_a_restore_waits_for_a_shallow_head
         => "the send after the restore waited for the shallow head",
     an_emptied_server_signs_in_a_room_that_it_was_in
