@@ -145,7 +145,10 @@ impl View {
         let setting = self.status.confirmed_state.event(self, slot)?;
         let is_history = self.status.join_boundary.is_after(event);
         // Resolution can leave a room without a setting, which then says nothing of its history.
-        let is_shared = setting.map_or(!is_history, |setting| {
+        if setting.is_none() && is_history && !self.has_joined_before(server, event)? {
+            return Ok(false);
+        }
+        let is_shared = setting.is_none_or(|setting| {
             // One from a short branch can be shallower than a message that was sent before it.
             HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
                 && setting.depth() < event.depth()
