@@ -648,8 +648,8 @@ fn nor_once_that_ban_is_lifted() {
     assert!(!is_served_to_an_erased_member(&[], true));
 }
 
-/// As in [`is_served_to_an_erased_member`], but Bo has left before his ban, and his clock was `ahead` by so many milliseconds.
-fn is_served_to_an_erased_member_who_left(ahead: u32) -> bool {
+/// As in [`is_served_to_an_erased_member`], but Bo has left, and his clock was `ahead` by so many milliseconds.
+fn is_served_to_an_erased_member_who_left(ahead: u32, is_banned: bool) -> bool {
     let (mut server, mut model, fork) = under_full_state();
     let (start, bo) = (model.order.len(), "@bo:far");
     let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
@@ -658,12 +658,14 @@ fn is_served_to_an_erased_member_who_left(ahead: u32) -> bool {
     model.clock += ahead;
     let leave = model.add_after(member(bo, bo, "leave"), &join, &[]);
     model.clock -= ahead;
-    let ban = model.add_after(member(FOUNDER, bo, "ban"), std::slice::from_ref(&leave), &[]);
+    let mut exits = vec![leave];
+    if is_banned {
+        exits.push(model.add_after(member(FOUNDER, bo, "ban"), &exits, &[]));
+    }
     let said = model.add_after(message(FOUNDER, "Meanwhile"), &join, &[]);
     let said = model.add_after(message(FOUNDER, "And more"), &[said], &[]);
     let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said], &[]);
     let opening = model.add_after(rule("public"), &fork, &[]);
-    let exits = [leave, ban];
 
     let others = model.order[start..].iter().filter(|id| !exits.contains(id));
     join.iter()
@@ -676,12 +678,18 @@ fn is_served_to_an_erased_member_who_left(ahead: u32) -> bool {
 }
 
 #[test]
+fn nor_if_its_user_was_banned_after_a_postdated_leave() {
+    assert!(!is_served_to_an_erased_member_who_left(0, true));
+    assert!(!is_served_to_an_erased_member_who_left(5000, true));
+}
+
+#[test]
 #[should_panic(expected = "known issue: a postdated leave lets an undone stay open a message")]
 fn nor_if_its_user_has_postdated_their_leave() {
-    assert!(!is_served_to_an_erased_member_who_left(0));
+    assert!(!is_served_to_an_erased_member_who_left(0, false));
 
     assert!(
-        !is_served_to_an_erased_member_who_left(5000),
+        !is_served_to_an_erased_member_who_left(5000, false),
         "known issue: a postdated leave lets an undone stay open a message"
     );
 }

@@ -185,9 +185,9 @@ impl View {
             // Resolution can undo a stay, and later bring back the exit that ended it.
             if let (Some(now), None) = (change.new, event.state_key()) {
                 let line = self.member_line(self.event(now.event)?, MAX_STEPS_OUTSIDE)?;
-                let outside =
+                let mut outside =
                     line.iter().take_while(|it| it.membership() != Some(Membership::Join));
-                if outside.last().is_some_and(|exit| seems_newer(event, exit)) {
+                if outside.any(|exit| seems_newer(event, exit)) {
                     continue;
                 }
             }
