@@ -58,7 +58,7 @@ fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
 }
 
 /// Ada joins, and the resident lists Bob's server. Of the members, its answer has only `named`.
-fn ada_joins_beside_bob(server: &mut Server, model: &mut Model, named: &[&str]) {
+pub(super) fn ada_joins_beside_bob(server: &mut Server, model: &mut Model, named: &[&str]) {
     let join = model.add(member(ADA, ADA, "join"));
     let mut state = model[&join].before.clone();
     state.retain(|(kind, key), _| kind.to_string() != "m.room.member" || named.contains(&&**key));
@@ -454,6 +454,39 @@ fn a_message_without_a_state_is_not_opened_by_a_later_setting_on_a_short_branch(
     assert!(!server.serves("far", &secret));
     let is_served = server.ever_serves("far", &secret);
     assert!(!is_served, "known issue: an opening on a short branch opens a message beside it");
+}
+
+/// We have lost our disk and joined again on the short branch. Whether Bob's server is given the
+/// message of `sender` as soon as it comes back from the long one.
+fn is_opened_at_once_after_an_empty_disk(sender: &str) -> bool {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let fork = [model.add(member(ADA, ADA, "join"))];
+    chatter(&mut model);
+    let secret = model.add(message(sender, "A secret"));
+    let rejoin = model.add_after(member(ADA, ADA, "join"), &fork, &[]);
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", &model);
+    server.join(&model, &rejoin);
+    server.resync(&model);
+    let opening = [model.add_after(visibility("shared"), &[rejoin], &[])];
+    let join = model.add_after(member(BOB, BOB, "join"), &opening, &[]);
+
+    [&opening[0], &join, &secret].iter().for_each(|id| server.push(&model, id));
+
+    server.serves("far", &secret)
+}
+
+#[test]
+fn after_an_empty_disk_such_a_message_still_waits_for_its_state() {
+    assert!(!is_opened_at_once_after_an_empty_disk(FOUNDER));
+}
+
+#[test]
+#[should_panic(expected = "known issue: our own message that comes back is opened at once")]
+fn so_does_one_of_our_own() {
+    let is_served = is_opened_at_once_after_an_empty_disk(ADA);
+    assert!(!is_served, "known issue: our own message that comes back is opened at once");
 }
 
 #[test]

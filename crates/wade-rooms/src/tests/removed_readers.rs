@@ -3,10 +3,12 @@
 use ruma::{OwnedEventId, ServerName, server_name};
 use serde_json::json;
 use wade_graph::{Draft, Prefix};
+use wade_store::{Sqlite, Store};
 
 use super::{
     cases::Case,
-    latecomers::{MALLORY, ada_joins, follow, room},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    later_servers::ada_joins_beside_bob,
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
@@ -212,4 +214,39 @@ fn a_true_exit_earns_one_from_before_it_though_it_is_in_a_gap_itself() {
 
         assert!(server.serves("rogue", &change), "{is_in_a_gap}");
     }
+}
+
+/// Bob is banned before our join, though the resident still lists his server, and again after it.
+/// Whether that server is given a message from between the two, which we have backfilled.
+fn is_read_between_two_bans(cites_the_first: bool) -> bool {
+    let (bob, mut model) = ("@bob:far", room());
+    let join = model.add(member(bob, bob, "join"));
+    let [before, first, secret] =
+        [message(FOUNDER, "Behave"), member(FOUNDER, bob, "ban"), message(FOUNDER, "A secret")]
+            .map(|it| model.add(it));
+    chatter(&mut model);
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", &model);
+    ada_joins_beside_bob(&mut server, &mut model, &[]);
+    scroll_back(&mut server, &model);
+    let cited = if cites_the_first { first } else { join };
+    let second = model.add_after(member(FOUNDER, bob, "ban"), &model.heads(), &[cited]);
+
+    server.push(&model, &second);
+    server.resync(&model);
+
+    assert!(server.serves("far", &before));
+    server.serves("far", &secret)
+}
+
+#[test]
+fn a_second_ban_opens_no_history_from_after_the_first() {
+    assert!(!is_read_between_two_bans(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second ban opens the history since the first")]
+fn nor_does_a_second_ban_that_does_not_cite_the_first() {
+    let is_served = is_read_between_two_bans(false);
+    assert!(!is_served, "known issue: a second ban opens the history since the first");
 }
