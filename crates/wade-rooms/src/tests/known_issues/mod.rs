@@ -2,7 +2,9 @@
 //! Once it passes, move it among the ordinary tests and delete the README's line.
 
 mod costs;
+mod false_levels;
 mod loss;
+mod old_parents;
 mod outlived_heads;
 mod privacy;
 mod state;
