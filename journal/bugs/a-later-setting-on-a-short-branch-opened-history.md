@@ -13,3 +13,4 @@ The newcomer gave the message to a server that had joined after it was sent.
 
 **What is left.** The setting still opens the message if its own clock was behind (`nor_is_one_from_before_our_join_by_such_a_setting_whose_clock_was_behind`). It also opens one from after our join, once that has waited
 two minutes for its state (`a_message_without_a_state_is_not_opened_by_a_later_setting_on_a_short_branch`). To go by dates there would stop messages from spreading past a lost event for as long as a setting is postdated.
+And it opens one from before our join that was sent later, on a branch that had not heard of the setting, as in the simulator's 752582. That has no test.
