@@ -8,7 +8,7 @@ use super::{
     model::{FOUNDER, Model, member, message},
     server::{Server, Urgency},
 };
-use crate::{Arrival, Display, cache::ReadCache, engine::Engine, tuning::Tuning};
+use crate::{Arrival, Display, Error, cache::ReadCache, engine::Engine, tuning::Tuning};
 
 /// So many joins on one parent, and two servers that are given them in opposite orders.
 fn a_crowd(size: usize) -> (Model, Vec<OwnedEventId>, [Server; 2]) {
@@ -61,6 +61,22 @@ fn what_has_waited_leaves_room_for_a_message_that_crosses_the_merge() {
     let more = model.add_after(message(FOUNDER, "After a restart"), &joins[500..501], &[]);
     server.push(&model, &more);
     assert!(server.shown(Display::Live).contains(&more));
+}
+
+#[test]
+fn a_server_whose_joins_wait_in_thousands_is_refused_and_others_are_not() {
+    let (mut model, joins, [mut server, _]) = a_crowd(3600);
+    let unsent = model.add_after(message(MALLORY, "Unsent"), &joins[..1], &[]);
+    let late = model.add_after(message(MALLORY, "One more"), &[unsent], &[]);
+    let merge = model.add_after(message(FOUNDER, "Welcome"), &joins[500..520], &[]);
+    let waiting = server.engine.status().pending;
+
+    let refusal = server.offer(model[&late].event.clone(), Arrival::Pushed);
+    server.push(&model, &merge);
+
+    assert!(matches!(refusal, Err(Error::Busy)), "{refusal:?}");
+    assert!(server.shown(Display::Live).contains(&merge));
+    assert!(server.engine.status().pending < waiting);
 }
 
 #[test]

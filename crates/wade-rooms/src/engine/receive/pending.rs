@@ -592,7 +592,10 @@ impl Pending {
 
     pub(crate) fn defer(&mut self, id: &EventId, bound: Bound) {
         self.deferred[bound as usize].insert(id.to_owned());
-        self.events.get_mut(id).into_iter().for_each(|waiting| waiting.has_waited = true);
+        if let Some(waiting) = self.events.get_mut(id) {
+            self.quotas.charge_for_crowding(&mut waiting.charge, &waiting.event);
+            waiting.has_waited = true;
+        }
     }
 
     pub(crate) fn has_deferred(&self, bound: Bound) -> bool {

@@ -15,6 +15,10 @@ use crate::{Arrival, Destinations, Error, Result, cache::ReadCache};
 /// own, and requests to other servers.
 pub(super) const MISSING_WEIGHT: usize = 2;
 
+/// What a pushed change of state adds to its weight once it waits for the heads to be fewer. Only a flood
+/// makes many such, and each then takes several times the memory that its size suggests.
+const CROWDING_WEIGHT: usize = 7;
+
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
 /// Its content is there twice: in its JSON, and by itself.
 pub(super) fn weight(event: &Pdu) -> usize {
@@ -206,6 +210,13 @@ impl Quotas {
             Account::Overdraft => self.overdraft.add(charge.payer.clone(), weight),
         }
         self.update_total();
+    }
+
+    /// For an `event` that waits for the heads to be fewer. It may be called again.
+    pub(super) fn charge_for_crowding(&mut self, charge: &mut Charge, event: &Pdu) {
+        if charge.account == Account::Member && event.state_key().is_some() {
+            self.add(charge, (weight(event) + CROWDING_WEIGHT).saturating_sub(charge.weight));
+        }
     }
 
     /// Gives back all of `charge`, and says how much that was.

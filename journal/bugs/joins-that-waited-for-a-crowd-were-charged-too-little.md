@@ -1,0 +1,14 @@
+# Joins that waited for a crowd were charged too little
+
+**How it showed.** `members_who_keep_pushing_joins_on_one_parent_hold_up_nobody` failed on an idle machine with PostgreSQL: memory grew by about 230 MiB, where 200 are allowed.
+It grew by 30 MiB a second for as long as the flood lasted, so a busy machine, which floods more slowly, had always passed.
+
+**The cause.** Once the heads are too many, further joins wait in memory. Each counted as one unit of its server's quota, which is reckoned at 1.5 KiB, but took several times that.
+Eight members could have had 58,000 of them wait before one was refused.
+
+**The fix.** A member's pushed change of state weighs seven more once it waits for the heads to be fewer. Nothing that was acknowledged is dropped, and only what comes next is refused.
+The overdraft, for events that lack nothing, is as it was. With it, about 14,500 can wait.
+
+**The tests.** The same, unchanged, which now grows by about 110 MiB on that machine, and `a_server_whose_joins_wait_in_thousands_is_refused_and_others_are_not`.
+
+**The cost.** Among that many heads a server has used up its quota once 2,500 of its changes of state wait, not 20,000. While others have filled half of the room's total, that is 16, not 128.
