@@ -80,6 +80,24 @@ fn a_server_whose_joins_wait_in_thousands_is_refused_and_others_are_not() {
 }
 
 #[test]
+fn joins_that_begin_to_wait_all_at_once_use_up_nobody_elses_quota() {
+    let (mut model, joins, [mut server, _]) = a_crowd(1);
+    let withheld = [model.add_after(message(MALLORY, "Withheld"), &joins, &[])];
+    let unsent = model.add_after(message(FOUNDER, "Unsent"), &joins, &[]);
+    let honest = model.add_after(message(FOUNDER, "Honest"), &[unsent], &[]);
+    for batch in 0..280 {
+        let users = (0..50).map(|n| format!("@puppet{batch}x{n}:rogue"));
+        let joins = users.map(|it| model.sign_after(member(&it, &it, "join"), &withheld, &[]));
+        server.engine.receive(joins.collect(), server_name!("rogue"), Arrival::Pushed).unwrap();
+        server.run();
+    }
+
+    server.push(&model, &withheld[0]);
+
+    server.offer(model[&honest].event.clone(), Arrival::Pushed).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: with too many heads the order of arrival decides")]
 fn two_servers_with_the_same_events_agree_however_many_heads_there_are() {
     let (model, _, servers) = a_crowd(1030);

@@ -213,8 +213,11 @@ impl Quotas {
     }
 
     /// For an `event` that waits for the heads to be fewer. It may be called again.
+    /// Nothing is added beyond the payer's quota, since that would use up the others' shares.
     pub(super) fn charge_for_crowding(&mut self, charge: &mut Charge, event: &Pdu) {
-        if charge.account == Account::Member && event.state_key().is_some() {
+        let (own, all) = (self.members.of(&charge.payer), self.members.in_all());
+        let has_room = members::PENDING.allows(own, all);
+        if charge.account == Account::Member && event.state_key().is_some() && has_room {
             self.add(charge, (weight(event) + CROWDING_WEIGHT).saturating_sub(charge.weight));
         }
     }
