@@ -43,6 +43,7 @@ pub(crate) struct Template<'a> {
     pub(crate) federation: &'a toml::Table,
     pub(crate) retention: &'a toml::Table,
     pub(crate) limits: Limits,
+    pub(crate) joiner_cores: Option<usize>,
     pub(crate) disk: DiskModel,
 }
 
@@ -85,6 +86,7 @@ impl Node {
         fs::write(&config, settings(part, template).to_string())?;
 
         let log = template.logs.join(format!("{}.log", part.ip));
+        let cores = template.joiner_cores.filter(|_| part.role == Role::Joiner);
         let spec = ServerSpec {
             program: template.wade.to_owned(),
             args: vec!["serve".into(), "--config".into(), config.clone().into()],
@@ -92,7 +94,7 @@ impl Node {
             data_dir: data_dir.clone(),
             log: log.clone(),
             address: Some(part.ip),
-            limits: template.limits,
+            limits: Limits { cores: cores.or(template.limits.cores), ..template.limits },
             disk: template.disk,
         };
         Ok(Self {

@@ -1,6 +1,6 @@
 //! A scenario file: what a run is made of. `docs/lab.md` explains each setting.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, num::NonZeroUsize, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ruma::RoomVersionId;
@@ -110,6 +110,8 @@ pub(crate) struct Servers {
     #[serde(default)]
     pub(crate) replicated: bool,
     pub(crate) size: Size,
+    /// How many cores each joiner has, if not as many as its size says.
+    pub(crate) joiner_cores: Option<NonZeroUsize>,
     /// Whether they take the busiest stand-in's word for other servers' keys.
     #[serde(default)]
     pub(crate) notary: bool,

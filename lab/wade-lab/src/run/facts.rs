@@ -80,7 +80,9 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
         "The first resident is replicated, and the costs under its name are its load balancer's."
             .to_owned()
     });
-    let conditions = [size.to_owned()].into_iter().chain(fsync).chain(notary).chain(replicated);
+    let cores = scenario.servers.joiner_cores.map(|it| format!("Cores for each joiner: {it}."));
+    let conditions =
+        [Some(size.to_owned()), cores, fsync, notary, replicated].into_iter().flatten();
     let left_out = LINK_MODEL_OMITS.iter().chain(SERVER_MODEL_OMITS);
     lab.recorder.record(Run {
         scenario: scenario.name.clone(),

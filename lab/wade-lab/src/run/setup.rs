@@ -182,6 +182,7 @@ fn template<'a>(
         federation: &scenario.servers.federation,
         retention: &scenario.servers.retention,
         limits: scenario.servers.size.limits(),
+        joiner_cores: scenario.servers.joiner_cores.map(usize::from),
         disk: DiskModel {
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },
             fsync: scenario.servers.fsync.map_or(Fsync::Real, Fsync::Takes),
