@@ -48,11 +48,17 @@ impl<const SHARE: usize> FairList<SHARE> {
         }
         let entries = Arc::make_mut(&mut self.0);
         entries.push((event, server.as_str().into()));
+        // Short of the bound on all, only the server that has just gained one can be over its share.
+        if entries.len() <= IN_ALL {
+            let mut own = (0..entries.len()).filter(|&at| *entries[at].1 == *server.as_str());
+            let oldest = own.next().filter(|_| own.count() >= SHARE)?;
+            return Some(entries.remove(oldest));
+        }
         let mut counts = std::collections::HashMap::<&str, usize>::new();
         entries.iter().for_each(|(_, server)| *counts.entry(server).or_default() += 1);
         let most = *counts.values().max()?;
         let oldest = entries.iter().position(|(_, server)| counts[&**server] == most)?;
-        (most > SHARE || entries.len() > IN_ALL).then(|| entries.remove(oldest))
+        Some(entries.remove(oldest))
     }
 
     pub(crate) fn remove(&mut self, event: EventHash) {
