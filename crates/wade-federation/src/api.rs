@@ -5,6 +5,7 @@
 //! what our users send, and refuse whatever would pass our state off as complete.
 
 pub(crate) mod about;
+mod auth_events;
 mod chunk;
 mod dates;
 mod delegation;
@@ -171,6 +172,7 @@ impl Api {
                 .serve(feed::feed)
                 .serve(servers::servers)
                 .serve(member::member)
+                .serve(auth_events::auth_events)
                 .serve(gossip::stream),
             ExtensionMode::Plain => routes,
         }

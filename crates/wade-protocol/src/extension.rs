@@ -25,6 +25,8 @@ pub enum Extension {
     /// The endpoint [`gossip`]. See [`wade_delivery::gossip`].
     #[serde(rename = "relay")]
     Gossip,
+    /// The endpoint [`auth_events`](crate::auth_events).
+    AuthEvents,
 }
 
 pub type Extensions = BTreeSet<Extension>;
@@ -47,6 +49,7 @@ impl ExtensionMode {
                 Extension::Heads,
                 Extension::FastJoin,
                 Extension::Gossip,
+                Extension::AuthEvents,
             ]
             .into(),
             Self::Plain => [].into(),

@@ -2,6 +2,7 @@
 //!
 //! This crate has no I/O and never knows a room. `docs/extensions.md` describes each exchange.
 
+pub mod auth_events;
 pub mod backfill;
 pub mod chunk;
 pub mod delegation;

@@ -5,6 +5,7 @@
 //! the room and to the network. Nothing is saved: after a restart the room says again what it lacks.
 
 mod agenda;
+mod auth_batches;
 mod driver;
 mod missing_events;
 mod sources;

@@ -1,4 +1,4 @@
-//! Connects one room's two machines to the room, the clock and the network.
+//! Connects one room's machines to the room, the clock and the network.
 
 use std::{
     sync::Arc,
@@ -22,6 +22,7 @@ use wade_tasks::Backoff;
 
 use super::{
     PullBacklog, Sources,
+    auth_batches::{self, AuthBatches},
     missing_events::{self, Gaps},
     state::{self, StateSearches},
     state_request::StateRequest,
@@ -63,6 +64,7 @@ pub(super) struct Driver {
     join_check: JoinCheck,
     precedent: Precedent,
 
+    batches: AuthBatches,
     gaps: Gaps,
     states: StateSearches,
     sources: Sources,
@@ -86,6 +88,8 @@ pub(super) struct Driver {
 }
 
 enum Done {
+    /// The room has been given what a batch brought, and took this long.
+    Batch(auth_batches::Batch, Result<Duration, Failure>),
     Asked(missing_events::Request, Result<Answer, Failure>),
     StateRequest(state::Request, state::Outcome),
     Called(state::Input),
@@ -110,6 +114,7 @@ impl Driver {
             peer_clients,
             repair,
             precedent: Precedent::default(),
+            batches: AuthBatches::default(),
             gaps: Gaps::new(),
             states: StateSearches::new(move |server| keys.shares(server, Extension::StateDigests)),
             wants: OrdMap::new(),
@@ -144,8 +149,8 @@ impl Driver {
                 (last_live, last_needed) = (time::Instant::now(), time::Instant::now());
                 continue;
             }
-            let due = self.gaps.next_due().into_iter().chain(self.states.next_due()).min();
-            let due = due.filter(|_| !is_resting);
+            let due = [self.batches.next_due(), self.gaps.next_due(), self.states.next_due()];
+            let due = due.into_iter().flatten().min().filter(|_| !is_resting);
             tokio::select! {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
@@ -207,13 +212,23 @@ impl Driver {
             {
                 self.step_states(state::Input::Closed(old.cited_by.clone()));
             }
-            self.step_gaps(match change {
-                DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
-                    missing_events::Input::Wanted(event.clone(), want.clone())
+            match change {
+                DiffItem::Add(event, want)
+                    if want.needed_as == NeededAs::Auth && self.resync.is_some() =>
+                {
+                    self.batches.want(event.clone());
                 }
-                DiffItem::Remove(event, _) => missing_events::Input::Met(event.clone()),
-            });
+                DiffItem::Update { new: (event, _), .. } if self.batches.wants(event) => {}
+                DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
+                    self.step_gaps(missing_events::Input::Wanted(event.clone(), want.clone()));
+                }
+                DiffItem::Remove(event, _) => {
+                    self.batches.forget(event);
+                    self.step_gaps(missing_events::Input::Met(event.clone()));
+                }
+            }
         }
+        self.poll_batches(&status);
         let boundary_events =
             std::mem::replace(&mut self.boundary_events, status.boundary_events.clone());
         for change in boundary_events.diff(&status.boundary_events) {
@@ -223,6 +238,40 @@ impl Driver {
                 }
                 DiffItem::Remove(event, _) => state::Input::Closed(event.clone()),
             });
+        }
+    }
+
+    fn poll_batches(&mut self, status: &Status) {
+        let keys = &self.peer_clients.keys;
+        let servers = || {
+            let announced = keys.announced().borrow().clone();
+            let able = announced.iter().filter(|(server, extensions)| {
+                extensions.contains(&Extension::AuthEvents)
+                    && keys.announces(Extension::AuthEvents)
+                    && status.destinations.contains(server)
+            });
+            able.map(|(server, _)| server.clone()).collect()
+        };
+        let resident = status.resync.as_ref().map(|resync| &resync.resident);
+        match self.batches.poll(Instant::now(), resident, servers) {
+            Some(auth_batches::Effect::Ask(batch)) => {
+                let source = self.peer_clients.source(&self.room, batch.server.clone());
+                self.tasks.spawn(async move {
+                    let outcome =
+                        source.supply_auth_events(batch.events.clone(), batch.timeout).await;
+                    Done::Batch(batch, outcome)
+                });
+            }
+            Some(auth_batches::Effect::SeekSingly(events)) => self.seek_singly(events),
+            None => {}
+        }
+    }
+
+    fn seek_singly(&mut self, events: Vec<OwnedEventId>) {
+        for event in events {
+            if let Some(want) = self.wants.get(&event).cloned() {
+                self.step_gaps(missing_events::Input::Wanted(event, want));
+            }
         }
     }
 
@@ -326,6 +375,14 @@ impl Driver {
 
     fn conclude(&mut self, done: Done) {
         match done {
+            Done::Batch(batch, outcome) => {
+                if let Err(failure) = &outcome {
+                    tracing::debug!(room = %self.room.id(), "no batch of auth events: {failure}");
+                }
+                self.observe(self.room.status());
+                let rest = self.batches.end(Instant::now(), batch, outcome.ok());
+                self.seek_singly(rest);
+            }
             Done::Asked(request, Ok(Answer { size, events })) => {
                 if let Question::Gap { before, limit } = &request.question
                     && events.len() >= *limit

@@ -4,13 +4,16 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     pin::pin,
+    time::{Duration, Instant},
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::OwnedEventId;
-use wade_graph::Verified;
+use wade_graph::{Body, Verified};
 use wade_keys::Route;
-use wade_rooms::View;
+use wade_net::Limits;
+use wade_protocol::auth_events;
+use wade_rooms::{Arrival, View};
 
 use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 use crate::failure::{Failure, Result};
@@ -20,11 +23,33 @@ const REQUESTS_AT_ONCE: usize = 8;
 const MAX_HELD_BYTES: usize = 16 << 20;
 /// An allowance is overdrawn by no more than so many events.
 const CHARGED_AT_ONCE: usize = 64;
+/// One server's key must not hold up a whole batch. Its events are then sought singly.
+const KEYS_OF_A_BATCH: Duration = Duration::from_millis(100);
 
 impl PeerClient {
     /// Those of `ids` that the server gives us a good copy of.
     pub async fn fetch(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
         self.ask_each(ids.into_iter().map(|id| Question::Event(id, Copies::Any)).collect()).await
+    }
+
+    /// Gives the room those of the missing auth events `ids` that a Wade server has whole, with the
+    /// member events that they turn out to need. Says how long the room took over them.
+    pub(crate) async fn supply_auth_events(
+        &self,
+        ids: Vec<OwnedEventId>,
+        timeout: Duration,
+    ) -> Result<Duration> {
+        let request = auth_events::Request::new(self.room.id().into(), ids);
+        let limits = Limits { timeout, max_bytes: 2 * auth_events::MAX_ANSWER_BYTES as u64 };
+        let pdus = self.send_within(request, limits).await?.pdus;
+        let way = self.way_in().waiting_at_most(KEYS_OF_A_BATCH);
+        let mut events = self.clients.verifier.sift(&way, &self.room, pdus).await?;
+        events.retain(|event| event.body() == Body::Intact);
+        let began = Instant::now();
+        if !events.is_empty() {
+            self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
+        }
+        Ok(began.elapsed())
     }
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.

@@ -26,7 +26,9 @@ use ruma::{
 };
 use serde_json::{Value, json};
 use wade_graph::Verified;
-use wade_protocol::{chunk, delegation, feed, gossip, heads, member, missed, servers, states};
+use wade_protocol::{
+    auth_events, chunk, delegation, feed, gossip, heads, member, missed, servers, states,
+};
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
@@ -357,6 +359,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "GET /org.riverbendcommons.servers" => {
             (Refused, peer.ask(us, servers::Request::new(room)).await)
+        }
+        "POST /org.riverbendcommons.auth_events" => {
+            (Refused, peer.ask(us, auth_events::Request::new(room, vec![id])).await)
         }
         "GET /org.riverbendcommons.member" => {
             (Refused, peer.ask(us, member::Request::new(room, peer.user())).await)

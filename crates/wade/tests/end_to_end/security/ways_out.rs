@@ -198,6 +198,13 @@ impl Scene {
                 None,
                 "event_id",
             ),
+            way(
+                "POST /unstable/org.riverbendcommons.auth_events/{}",
+                &[room],
+                "",
+                Some(json!({ "events": [early_secret, late_message, topic] })),
+                late,
+            ),
             way("POST /unstable/org.riverbendcommons.states/{}", &[room], "", Some(states), last),
             way(
                 "POST /unstable/org.riverbendcommons.feed/{}",
