@@ -7,6 +7,8 @@
 //! SAVE_DATABASES_AS=0.2.0 cargo test --test end_to_end upgrading
 //! ```
 
+mod pair;
+mod rejoined;
 mod unfinished;
 
 use std::{
@@ -51,6 +53,15 @@ fn named_server(world: &World, name: &str) -> Server {
     fs::write(server.data_dir().join("signing.key"), KEY).unwrap();
     server.set("server_name", name).set("federation.tls_cert", &pem).set("federation.tls_key", pem);
     server
+}
+
+fn login_of(user: &User) -> Value {
+    json!({ "user_id": user.id, "device_id": user.device_id, "access_token": user.token })
+}
+
+fn user_of(server: &Server, login: Value) -> User {
+    let answer = Answer { status: 200, headers: Default::default(), body: login };
+    User::from_login(&server.client(), answer)
 }
 
 /// Uses most kinds of record, and enough of them that some are filed and some are not yet.
@@ -100,7 +111,7 @@ async fn live(world: &World, home: &mut Server) -> Memory {
     for room in [&own_room, &joined_room] {
         histories.insert(room.clone(), ada.history(room).await);
     }
-    let login = json!({ "user_id": ada.id, "device_id": ada.device_id, "access_token": ada.token });
+    let login = login_of(&ada);
     let since = ada.token_now().await;
     assert!(home.stop().await.success());
     Memory { login, since, own_room, joined_room, partial_room, answers, histories }
@@ -108,8 +119,7 @@ async fn live(world: &World, home: &mut Server) -> Memory {
 
 async fn check(server: &Server, memory: Memory) {
     let Memory { login, since, own_room, joined_room, partial_room, answers, histories } = memory;
-    let login = Answer { status: 200, headers: Default::default(), body: login };
-    let ada = User::from_login(&server.client(), login);
+    let ada = user_of(server, login);
     for (path, then) in answers {
         let now = ada.get(&path).await.ok();
         then.as_object()

@@ -1,19 +1,19 @@
 //! Work that an older build left unfinished is finished by this one: a room in partial state, events
 //! that wait for a parent, and events and EDUs that wait for a peer. Both servers were saved.
 
-use std::{collections::BTreeMap, env, fs, path::Path};
-
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{NAME, named_server, restore_database, save_database, saved_folders};
+use super::{
+    NAME, login_of,
+    pair::{HUB, upgrade_pair},
+    user_of,
+};
 use crate::{
-    harness::{Answer, Dialler, Gate, Puppet, Server, User, World, eventually, texts, x_matrix},
+    harness::{Dialler, Gate, Puppet, Server, User, World, eventually, texts, x_matrix},
     joining::is_partial,
 };
-
-const HUB: &str = "hub.test";
 
 #[derive(Serialize, Deserialize)]
 struct Memory {
@@ -23,21 +23,6 @@ struct Memory {
     partial_room: String,
     /// The message for which the pending events wait. No server has it.
     missing_parent: Value,
-}
-
-/// The home server, the hub, and the gates before them.
-fn servers(world: &World) -> ([Server; 2], [Gate; 2]) {
-    let pem = world.issue(&format!("127.0.0.1 {NAME} {HUB}"), -1..90);
-    for path in [world.certificate(), world.private_key()] {
-        fs::write(path, &pem).unwrap();
-    }
-    let mut servers = [NAME, HUB].map(|name| named_server(world, name));
-    let gates = servers.each_ref().map(|server| Gate::open(world, server.federation_address()));
-    for server in &mut servers {
-        let hosts = [(NAME, gates[0].address()), (HUB, gates[1].address())];
-        server.set("federation.hosts", BTreeMap::from(hosts));
-    }
-    (servers, gates)
 }
 
 /// Pushes events in the hub's name, past the gate.
@@ -101,8 +86,7 @@ async fn live(world: &World, servers: &mut [Server; 2], gates: &[Gate; 2]) -> Me
     assert!(is_partial(&ada, &partial_room).await);
     servers.iter_mut().for_each(Server::kill);
 
-    let [ada, bob] = [ada, bob]
-        .map(|it| json!({ "user_id": it.id, "device_id": it.device_id, "access_token": it.token }));
+    let [ada, bob] = [&ada, &bob].map(login_of);
     Memory { ada, bob, full_room, partial_room, missing_parent: chain.remove(0) }
 }
 
@@ -111,10 +95,7 @@ async fn check(world: &World, servers: &mut [Server; 2], memory: Memory) {
     servers[0].start().await;
     push(world, servers, "parent", &[missing_parent]).await;
     servers[1].start().await;
-    let [ada, bob] = [(&servers[0], ada), (&servers[1], bob)].map(|(server, body)| {
-        let login = Answer { status: 200, headers: Default::default(), body };
-        User::from_login(&server.client(), login)
-    });
+    let (ada, bob) = (user_of(&servers[0], ada), user_of(&servers[1], bob));
 
     let has_said = async |user: &User, room, all: &[&str]| {
         let is_there = async || {
@@ -141,42 +122,12 @@ async fn check(world: &World, servers: &mut [Server; 2], memory: Memory) {
     }
 }
 
-async fn upgrade_on(store: &str, new_world: fn() -> World) {
-    let files = ["home", "hub", "json"].map(|part| format!("{store}-unfinished.{part}.zst"));
-    let world = new_world();
-    let ours = match env::var_os("SAVE_DATABASES_AS") {
-        Some(name) => saved_folders().join(name),
-        None => world.folder("saved"),
-    };
-    let (mut old, gates) = servers(&world);
-    let memory = serde_json::to_vec(&live(&world, &mut old, &gates).await).unwrap();
-    fs::create_dir_all(&ours).unwrap();
-    for (name, bytes) in files.iter().zip([save_database(&old[0]), save_database(&old[1]), memory])
-    {
-        fs::write(ours.join(name), zstd::encode_all(&*bytes, 19).unwrap()).unwrap();
-    }
-
-    let folders = fs::read_dir(saved_folders()).unwrap().map(|it| it.unwrap().path());
-    let older = Vec::from_iter(folders.filter(|folder| folder.join(&files[0]).exists()));
-    assert!(!older.is_empty());
-    for folder in older.into_iter().chain([ours]) {
-        println!("opening {}", folder.display());
-        let read = |path: &Path| zstd::decode_all(&*fs::read(path).unwrap()).unwrap();
-        let [home, hub, memory] = files.each_ref().map(|name| read(&folder.join(name)));
-        let world = new_world();
-        let (mut servers, _gates) = servers(&world);
-        restore_database(&servers[0], home);
-        restore_database(&servers[1], hub);
-        check(&world, &mut servers, serde_json::from_slice(&memory).unwrap()).await;
-    }
-}
-
 #[tokio::test]
 async fn what_an_older_build_left_unfinished_on_sqlite_is_finished() {
-    upgrade_on("sqlite", World::on_sqlite).await;
+    upgrade_pair("sqlite-unfinished", World::on_sqlite, live, check).await;
 }
 
 #[tokio::test]
 async fn what_an_older_build_left_unfinished_on_postgresql_is_finished() {
-    upgrade_on("postgresql", World::on_postgres).await;
+    upgrade_pair("postgresql-unfinished", World::on_postgres, live, check).await;
 }
