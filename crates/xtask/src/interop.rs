@@ -5,6 +5,7 @@ use std::{
     env, fs,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -18,13 +19,14 @@ const SYNADM: &str = "synadm-requirements.txt";
 const STORIES: &str = "stories-requirements.txt";
 const PSYCOPG: &str = "psycopg-requirements.txt";
 
-pub(crate) fn test(filters: &[String]) -> Result<()> {
+pub(crate) fn tests() -> Result<Command> {
     install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
     let mut tests =
         cargo("test --locked --workspace --lib --test end_to_end --test demo -- --ignored");
     // The one long absence is ignored for its length, and has nothing to do with Synapse.
-    run(tests.args(["--skip", "repairing::absence"]).args(filters))
+    tests.args(["--skip", "repairing::absence"]);
+    Ok(tests)
 }
 
 pub(crate) fn install() -> Result<()> {

@@ -1,13 +1,15 @@
 //! Runs the stories of the bugs that are still open. Each is expected to break.
 
+use std::process::Command;
+
 use anyhow::Result;
 
 use crate::{
     interop,
-    shell::{cargo, is_root, run},
+    shell::{cargo, is_root},
 };
 
-pub(crate) fn test(filters: &[String]) -> Result<()> {
+pub(crate) fn tests() -> Result<Command> {
     interop::install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
     let mut stories = cargo("test --locked --workspace --test known_issues -- --ignored");
@@ -15,5 +17,5 @@ pub(crate) fn test(filters: &[String]) -> Result<()> {
         // These listen on port 443, or mount a file system.
         stories.args(["--skip", "as_root::"]);
     }
-    run(stories.args(filters))
+    Ok(stories)
 }

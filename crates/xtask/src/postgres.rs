@@ -2,10 +2,12 @@
 //!
 //! The store's own tests are quick, so every run of them uses both databases.
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use wade_lab_postgres::{HOW_TO_INSTALL, STORE_VARIABLE, find_programs};
 
-use crate::shell::{cargo, run, try_to_install};
+use crate::shell::{cargo, try_to_install};
 
 /// These tests choose their own store, so a second run would show nothing new.
 const ON_ONE_STORE: &[&str] =
@@ -20,10 +22,11 @@ pub(crate) fn install() -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn test(filters: &[String]) -> Result<()> {
+pub(crate) fn tests() -> Result<Command> {
     install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
     let mut servers = cargo("test --locked --workspace --test end_to_end --");
-    servers.args(ON_ONE_STORE.iter().flat_map(|name| ["--skip", name])).args(filters);
-    run(servers.env(STORE_VARIABLE, "postgres"))
+    servers.args(ON_ONE_STORE.iter().flat_map(|name| ["--skip", name]));
+    servers.env(STORE_VARIABLE, "postgres");
+    Ok(servers)
 }

@@ -38,10 +38,15 @@ pub(crate) fn cargo(arguments: &str) -> Command {
     command(env!("CARGO"), arguments)
 }
 
-pub(crate) fn run(command: &mut Command) -> Result<()> {
+/// The command as somebody would type it.
+pub(crate) fn line_of(command: &Command) -> String {
     let program = Path::new(command.get_program()).file_name().unwrap_or_default();
     let words = [program].into_iter().chain(command.get_args()).map(OsStr::to_string_lossy);
-    let line = words.collect::<Vec<_>>().join(" ");
+    words.collect::<Vec<_>>().join(" ")
+}
+
+pub(crate) fn run(command: &mut Command) -> Result<()> {
+    let line = line_of(command);
     eprintln!("$ {line}");
     let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
     ensure!(status.success(), "`{line}` failed");

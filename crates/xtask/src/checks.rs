@@ -1,0 +1,73 @@
+//! What a merge must pass, and what a release must.
+
+use std::{process::Command, thread};
+
+use anyhow::Result;
+
+use crate::{
+    interop, known_issues, lab, postgres,
+    shell::{cargo, run},
+    side_by_side::{self, MANY_CORES, Stage, cores},
+    suites::{END_TO_END, SEEDS, Suites},
+};
+
+const CLIPPY: &str = "clippy --locked --workspace --all-targets -- --deny warnings";
+
+pub(crate) fn quick() -> Result<()> {
+    prepare()?;
+    let suites = Suites::build()?;
+    let mut small = vec![cargo(CLIPPY)];
+    small.extend(suites.commands(|name| ![END_TO_END, SEEDS].contains(&name))?);
+    side_by_side::run(vec![
+        Stage { name: "unit-tests", share: 1, commands: small },
+        with_servers("sqlite", 3, suites.commands(|name| name == END_TO_END)?)?,
+    ])
+}
+
+pub(crate) fn test() -> Result<()> {
+    prepare()?;
+    // Side by side, since each build has stretches on few cores. No test runs meanwhile.
+    let suites = thread::scope(|scope| {
+        let optimized = scope.spawn(lab::build);
+        run(&mut cargo(CLIPPY))?;
+        let suites = Suites::build();
+        optimized.join().expect("running a program does not panic").and(suites)
+    })?;
+    let mut small = suites.commands(|name| name != END_TO_END)?;
+    small.push(cargo("test --locked --workspace --doc"));
+    side_by_side::run(vec![
+        Stage { name: "unit-tests", share: 1, commands: small },
+        with_servers("sqlite", 1, suites.commands(|name| name == END_TO_END)?)?,
+        with_servers("postgres", 1, vec![postgres::tests()?])?,
+        with_servers("interop", 1, vec![interop::tests()?, known_issues::tests()?])?,
+    ])?;
+    run(&mut lab::scenario("smoke")?)
+}
+
+/// Each has cores of its own, since the lab holds waits to 3 s and cannot excuse a lack of cores.
+pub(crate) fn scenarios() -> Result<()> {
+    let stage = |name, share, scenarios: &[&str]| {
+        let commands = scenarios.iter().copied().map(lab::scenario).collect::<Result<_>>()?;
+        anyhow::Ok(Stage { name, share, commands })
+    };
+    let mut stages = vec![stage("faults", 1, &["chaos-short", "fanout-gaps", "wild-short"])?];
+    if cores()?.len() >= MANY_CORES {
+        stages.push(stage("peak", 3, &["peak-300"])?);
+    }
+    side_by_side::run(stages)
+}
+
+/// These tests mostly wait for their servers, so as many run at once as if they had every core.
+fn with_servers(name: &'static str, share: usize, mut commands: Vec<Command>) -> Result<Stage> {
+    for command in &mut commands {
+        command.env("RUST_TEST_THREADS", cores()?.len().to_string());
+    }
+    Ok(Stage { name, share, commands })
+}
+
+/// This comes first, so that a missing tool is named in seconds and not after the build.
+fn prepare() -> Result<()> {
+    interop::install()?;
+    postgres::install()?;
+    run(&mut cargo("fmt --all --check"))
+}
