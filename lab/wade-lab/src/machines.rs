@@ -4,20 +4,24 @@
 //! between them is data alone: the time, what each has seen so far, and at the end the histories.
 
 use std::{
+    fs::{File, OpenOptions},
+    io,
     net::{IpAddr, SocketAddr},
     path::Path,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    fs::{File, OpenOptions},
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::{sleep, timeout},
 };
-use wade_lab_check::history::{Clock, Time};
+use wade_lab_check::history::{Clock, Time, condense};
+
+use crate::aside;
 
 /// How long the machines wait for the last of them to be started.
 const GATHERING: Duration = Duration::from_secs(300);
@@ -125,27 +129,42 @@ impl Machines {
         }
     }
 
-    /// Appends every other machine's history to the leader's.
-    pub(crate) async fn merge_histories(&mut self, history: &Path) -> Result<()> {
+    /// Appends every other machine's history to the leader's. Each first compresses its own, and
+    /// [condenses](condense) it if `disks` allows.
+    pub(crate) async fn merge_histories(&mut self, history: &Path, disks: Disks) -> Result<()> {
+        let history = history.to_owned();
         match &mut self.role {
             Role::Leader { followers } => {
-                let mut merged = OpenOptions::new().append(true).open(history).await?;
-                for follower in followers {
-                    let length: u64 = follower.read().await?;
-                    let mut theirs = (&mut follower.0).take(length);
-                    let copied = tokio::io::copy(&mut theirs, &mut merged).await?;
-                    ensure!(copied == length, "another machine's history was cut short");
-                }
-                merged.flush().await?;
+                let packed = try_join_all(followers.iter_mut().map(Peer::read_bytes)).await?;
+                aside(move || {
+                    let merged = OpenOptions::new().append(true).open(history)?;
+                    Ok(packed
+                        .iter()
+                        .try_for_each(|it| zstd::stream::copy_decode(&it[..], &merged))?)
+                })
+                .await?
             }
             Role::Follower { leader } => {
-                let mut ours = File::open(history).await?;
-                leader.write(&ours.metadata().await?.len()).await?;
-                tokio::io::copy(&mut ours, &mut leader.0).await?;
+                leader.write_bytes(&aside(move || pack(&history, disks)).await??).await
             }
         }
-        Ok(())
     }
+}
+
+/// What a run does to its servers' disks.
+#[derive(Clone, Copy)]
+pub(crate) enum Disks {
+    AllLast,
+    MayBeLost,
+}
+
+fn pack(history: &Path, disks: Disks) -> Result<Vec<u8>> {
+    let mut packer = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    match disks {
+        Disks::AllLast => condense(history, &mut packer)?,
+        Disks::MayBeLost => _ = io::copy(&mut File::open(history)?, &mut packer)?,
+    }
+    Ok(packer.finish()?)
 }
 
 /// Another machine. A message is JSON after its length.
@@ -158,17 +177,24 @@ impl Peer {
     }
 
     async fn write(&mut self, message: &impl Serialize) -> Result<()> {
-        let json = serde_json::to_vec(message)?;
-        let frame = [&u32::try_from(json.len())?.to_be_bytes()[..], &json].concat();
-        self.0.write_all(&frame).await.context("another machine left the run")
+        self.write_bytes(&serde_json::to_vec(message)?).await
     }
 
     async fn read<T: DeserializeOwned>(&mut self) -> Result<T> {
+        Ok(serde_json::from_slice(&self.read_bytes().await?)?)
+    }
+
+    async fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        let frame = [&u32::try_from(bytes.len())?.to_be_bytes()[..], bytes].concat();
+        self.0.write_all(&frame).await.context("another machine left the run")
+    }
+
+    async fn read_bytes(&mut self) -> Result<Vec<u8>> {
         let length = self.0.read_u32().await.context("another machine left the run")?;
         ensure!(length <= LONGEST_MESSAGE, "something that is not a lab has connected");
-        let mut json = vec![0; length as usize];
-        self.0.read_exact(&mut json).await.context("another machine left the run")?;
-        Ok(serde_json::from_slice(&json)?)
+        let mut bytes = vec![0; length as usize];
+        self.0.read_exact(&mut bytes).await.context("another machine left the run")?;
+        Ok(bytes)
     }
 }
 
@@ -193,7 +219,10 @@ mod tests {
 
             let history = folder.path().join(this.to_string());
             fs::write(&history, format!("{this}\n")).unwrap();
-            machines.merge_histories(&history).await.unwrap();
+            machines
+                .merge_histories(&history, [Disks::AllLast, Disks::MayBeLost][this % 2])
+                .await
+                .unwrap();
             machines.exchange(()).await.unwrap();
         };
         join_all([2, 0, 1].map(machine)).await;

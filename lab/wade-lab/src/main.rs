@@ -39,7 +39,7 @@ use wade_lab_check::{Report, history};
 use self::{
     budget::Budget,
     import::Importer,
-    machines::{Machines, Roster},
+    machines::{Disks, Machines, Roster},
     progress::Progress,
     run::Setup,
     scenario::Scenario,
@@ -136,11 +136,16 @@ fn run(args: RunArgs) -> Result<u8> {
         // Other machines' servers may still be fetching from ours, and the checker needs the memory.
         machines.exchange(()).await?;
         let folders: Vec<_> = lab.nodes.values().map(|node| node.data_dir.clone()).collect();
+        let disks =
+            if lab.plan.scenario.faults.is_empty() { Disks::AllLast } else { Disks::MayBeLost };
         drop(lab);
         // To make room for the histories. Whatever is left goes with the rest, at the end.
         folders.into_iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
 
-        machines.merge_histories(&setup.out.join(history::FILE_NAME)).await?;
+        if setup.roster.addresses.len() > 1 {
+            let _task = Progress::new(true).task("Gathering the histories", None);
+            machines.merge_histories(&setup.out.join(history::FILE_NAME), disks).await?;
+        }
         let mut code = COULD_NOT_RUN;
         if setup.roster.this == 0 {
             let out = setup.out.clone();

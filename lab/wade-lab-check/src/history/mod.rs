@@ -22,6 +22,7 @@
 //! Before the audit, stop the load, end the faults, and wait until the servers have caught up or
 //! the scenario's settling timeout has run out. What is missing then is a violation.
 
+mod condense;
 mod facts;
 mod ids;
 mod observations;
@@ -32,7 +33,9 @@ mod time;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::reader::{History, for_each_block};
-pub use self::{facts::*, ids::*, observations::*, recorder::Recorder, time::*};
+pub use self::{
+    condense::condense, facts::*, ids::*, observations::*, recorder::Recorder, time::*,
+};
 
 /// The history's name in a run's folder.
 pub const FILE_NAME: &str = "history.jsonl";

@@ -151,8 +151,12 @@ fn is_sighting(line: &str) -> bool {
     line.starts_with(r#"{"synced":"#) || line.starts_with(r#"{"delivery":"#)
 }
 
-fn is_push(line: &str) -> bool {
+pub(super) fn is_push(line: &str) -> bool {
     line.starts_with(r#"{"push":"#)
+}
+
+pub(super) fn parse(line: &str) -> Result<Record, Error> {
+    serde_json::from_str(line).map_err(|why| Error::Malformed(format!("{why} in {line:.200}")))
 }
 
 /// Parses each batch on every core.
@@ -161,9 +165,6 @@ fn for_each_batch(
     wanted: fn(&str) -> bool,
     mut take: impl FnMut(Vec<Record>) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let parse = |line: &str| {
-        serde_json::from_str(line).map_err(|why| Error::Malformed(format!("{why} in {line:.200}")))
-    };
     for_each_block(&folder.join(FILE_NAME), |block| {
         take(block.par_lines().filter(|line| wanted(line)).map(parse).collect::<Result<_, _>>()?)
     })

@@ -11,7 +11,7 @@ mod whole_room;
 
 use std::collections::{HashMap, HashSet};
 
-use parking_lot::Mutex;
+use rayon::prelude::*;
 use ruma::events::StateEventType;
 
 use self::{
@@ -58,7 +58,7 @@ pub(crate) struct Oracle {
     judged: HashMap<Ix, Judged>,
     /// The judged events, parents first.
     order: Vec<Ix>,
-    resolver: Mutex<Resolver>,
+    resolver: Resolver,
 }
 
 impl Oracle {
@@ -76,24 +76,43 @@ impl Oracle {
             .filter(|ix| !cited.contains(ix) && (!trusting || oracle.judged.contains_key(ix)))
             .collect();
 
-        let mut stack: Vec<Ix> = oracle.first_heads.iter().copied().chain(graph.live()).collect();
+        // A raid has a merge for nearly every event, and those of one generation need nothing of each other.
+        for generation in oracle.put_in_order(trusting) {
+            let judge = |&(ix, place): &(Ix, usize)| {
+                let (verdict, state_after) = oracle.judge(ix)?;
+                Ok((ix, Judged { verdict, state_after, place }))
+            };
+            let judged = generation.par_iter().map(judge).collect::<Result<Vec<_>, Error>>()?;
+            oracle.judged.extend(judged);
+        }
+        Ok(oracle)
+    }
+
+    /// Gives each event that is to be judged its place. An event is in a later generation than all that it cites.
+    fn put_in_order(&mut self, trusting: bool) -> Vec<Vec<(Ix, usize)>> {
+        let Self { graph, first_heads, judged, order, .. } = self;
+        let mut ranks: HashMap<Ix, usize> = judged.keys().map(|&ix| (ix, 0)).collect();
+        let mut generations = vec![Vec::new()];
+        let mut stack: Vec<Ix> = first_heads.iter().copied().chain(graph.live()).collect();
         stack.reverse();
         while let Some(&ix) = stack.last() {
-            if oracle.judged.contains_key(&ix) {
+            if ranks.contains_key(&ix) {
                 stack.pop();
                 continue;
             }
-            let (node, depth) = (&oracle.graph[ix], stack.len());
-            let auth = node.auth.iter().filter(|&&cited| !trusting || oracle.graph.is_live(cited));
-            stack.extend(
-                node.parents.iter().chain(auth).filter(|ix| !oracle.judged.contains_key(ix)),
-            );
+            let (node, depth) = (&graph[ix], stack.len());
+            let auth = node.auth.iter().filter(|&&cited| !trusting || graph.is_live(cited));
+            let cited = node.parents.iter().chain(auth);
+            stack.extend(cited.clone().filter(|ix| !ranks.contains_key(ix)));
             if stack.len() == depth {
-                let (verdict, state_after) = oracle.judge(ix)?;
-                oracle.conclude(ix, verdict, state_after);
+                let rank = 1 + cited.map(|ix| ranks[ix]).max().unwrap_or(0);
+                ranks.insert(ix, rank);
+                generations.resize(generations.len().max(rank + 1), Vec::new());
+                generations[rank].push((ix, order.len()));
+                order.push(ix);
             }
         }
-        Ok(oracle)
+        generations
     }
 
     fn adopt_known_states(&mut self, history: &History) -> Result<(), Error> {
@@ -141,7 +160,7 @@ impl Oracle {
             return Ok((Verdict::Miscited, state));
         };
         if [by_state, by_auth].contains(&Allowed::BySynapseAlone) {
-            self.resolver.lock().disputed.insert(ix);
+            self.resolver.disputed.write().insert(ix);
         }
         node.key.into_iter().for_each(|key| state.set(key, Some(ix)));
         Ok((Verdict::Accepted, state))
@@ -149,7 +168,7 @@ impl Oracle {
 
     fn resolve(&self, events: &[Ix], role: Role) -> Result<State, Error> {
         let states = events.iter().filter_map(|&ix| self.state_after(ix)).cloned().collect();
-        self.resolver.lock().resolve(&self.graph, states, role)
+        self.resolver.resolve(&self.graph, states, role)
     }
 
     pub(crate) fn verdict(&self, ix: Ix) -> Verdict {
@@ -252,6 +271,6 @@ impl Oracle {
 
     /// Repeats the merges that matter on whole states, and fails if any comes out differently.
     pub(crate) fn confirm(&self, seed: u64) -> Result<Confirmation, Error> {
-        self.resolver.lock().confirm(&self.graph, seed)
+        self.resolver.confirm(&self.graph, seed)
     }
 }

@@ -10,7 +10,7 @@ use std::{
     iter,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;
 use ruma::{
@@ -63,14 +63,14 @@ pub struct Confirmation {
 
 #[derive(Default)]
 pub(super) struct Resolver {
-    merges: BTreeMap<Vec<u128>, Merge>,
+    merges: Mutex<BTreeMap<Vec<u128>, Merge>>,
     /// Events that ruma's rules refuse and Synapse's allow.
-    pub disputed: HashSet<Ix>,
+    pub disputed: RwLock<HashSet<Ix>>,
 }
 
 impl Resolver {
     pub(super) fn resolve(
-        &mut self,
+        &self,
         graph: &Graph,
         mut inputs: Vec<State>,
         role: Role,
@@ -81,17 +81,20 @@ impl Resolver {
             return Ok(inputs.pop().unwrap_or_default());
         }
         let name: Vec<u128> = inputs.iter().map(State::digest).collect();
-        if let Some(merge) = self.merges.get_mut(&name) {
+        if let Some(merge) = self.merges.lock().get_mut(&name) {
             merge.role = merge.role.min(role);
             return Ok(merge.result.clone());
         }
         let result = self.on_differences(graph, &inputs)?;
-        self.merges.insert(name, Merge { inputs, result: result.clone(), role });
-        Ok(result)
+        let mut merges = self.merges.lock();
+        let merge = merges.entry(name).or_insert(Merge { inputs, result, role });
+        merge.role = merge.role.min(role);
+        Ok(merge.result.clone())
     }
 
     pub(super) fn confirm(&self, graph: &Graph, seed: u64) -> Result<Confirmation, Error> {
-        let mut sample: Vec<&Merge> = self.merges.values().collect();
+        let merges = self.merges.lock();
+        let mut sample: Vec<&Merge> = merges.values().collect();
         sample.shuffle(&mut StdRng::seed_from_u64(seed));
         let mut entries = 0;
         sample.retain(|merge| {
@@ -105,7 +108,7 @@ impl Resolver {
         let next = || queue.lock().next();
         let work = |_| iter::from_fn(next).try_for_each(|merge| merge.confirm(graph));
         (0..THREADS).into_par_iter().try_for_each(work)?;
-        Ok(Confirmation { merges: self.merges.len(), on_whole_states: sample.len() })
+        Ok(Confirmation { merges: merges.len(), on_whole_states: sample.len() })
     }
 
     fn on_differences(&self, graph: &Graph, inputs: &[State]) -> Result<State, Error> {
@@ -128,7 +131,7 @@ impl Resolver {
         let subgraph = conflicted_subgraph(graph, inputs.iter().flat_map(conflicted).collect());
         let mut keys = BTreeSet::from_iter(graph.key(&StateEventType::RoomCreate, ""));
         for &ix in difference.union(&subgraph) {
-            if self.disputed.contains(&ix) {
+            if self.disputed.read().contains(&ix) {
                 let event = graph.describe(ix);
                 return Err(Error::Oracle(format!("ruma cannot resolve {event} as Synapse would")));
             }

@@ -5,6 +5,7 @@ mod crowd;
 mod facts;
 mod failover;
 mod faults;
+mod join_figures;
 mod joiner;
 mod ledger;
 mod load;
@@ -31,8 +32,8 @@ use wade_lab_room::StandIns;
 
 pub(crate) use self::setup::{Setup, set_up};
 use self::{
-    crowd::Crowd, joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
-    side_room::SideRoom,
+    crowd::Crowd, join_figures::JoinFigures, joiner::Arrivals, ledger::Ledger, load::Sender,
+    observers::Observers, peer::Peer, side_room::SideRoom,
 };
 use crate::{
     machines::Machines, node::Node, plan::Plan, progress::Progress, replicated::Replicated,
@@ -52,6 +53,7 @@ pub(crate) struct Lab {
     peer: Peer,
     recorder: Recorder,
     ledger: Arc<Ledger>,
+    join_figures: Arc<JoinFigures>,
     observers: Observers,
     sender: Sender,
     arrivals: Arrivals,
@@ -71,6 +73,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let overhead = meter::Overhead::begin(lab);
     let senders = stages::load(lab, machines).await?;
     let overhead = overhead.end(lab);
+    join_figures::tell(lab, machines).await?;
     let unseen = stages::settle(lab, machines, senders).await?;
     untold::record(lab).await;
 

@@ -24,7 +24,8 @@ use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network
 use wade_lab_room::{Authority, Form, Layout, Room, StandIns};
 
 use super::{
-    Lab, ledger::Ledger, load::Sender, observers::Observers, peer::Peer, sockets::Switched,
+    Lab, join_figures::JoinFigures, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
+    sockets::Switched,
 };
 use crate::{
     aside,
@@ -108,10 +109,13 @@ pub(crate) async fn set_up(
 
     let rules = plan.room.spec().version.rules().context("unknown room version")?;
     let ledger = Arc::new(Ledger::new(&plan.cast, rules));
-    let listener = ledger.clone();
+    let join_figures = Arc::new(JoinFigures::new(&plan));
+    let listeners = (ledger.clone(), join_figures.clone());
     let history = setup.out.join(history::FILE_NAME);
-    let recorder =
-        Recorder::overheard(&history, machines.clock, move |record| listener.overhear(record))?;
+    let recorder = Recorder::overheard(&history, machines.clock, move |record| {
+        listeners.0.overhear(record);
+        listeners.1.overhear(record);
+    })?;
     let mut network = start_network(&plan, &setup.roster, &machine).await?;
     let layout = layout(&plan.cast, &setup.roster);
     let stand_ins = {
@@ -144,6 +148,7 @@ pub(crate) async fn set_up(
         network,
         recorder,
         ledger,
+        join_figures,
         progress,
     }))
 }
