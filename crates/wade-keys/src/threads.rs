@@ -15,9 +15,8 @@ use wade_tasks::{blocking, joined};
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
-/// On a server that is never idle a resync would hardly move, and partial state costs more the
-/// longer it lasts. So after this long the work takes an equal share, until it has had a rest.
-const YIELDS_FOR: Duration = Duration::from_mins(1);
+/// On a server that is never idle the work would hardly move. So after a while it takes an equal
+/// share, until it has had this long a rest.
 const REST: Duration = Duration::from_secs(30);
 
 /// Clones share their threads, which end when they have been idle.
@@ -25,6 +24,7 @@ const REST: Duration = Duration::from_secs(30);
 pub struct Background {
     pool: Arc<Pool>,
     spell: Arc<Mutex<Spell>>,
+    yields_for: Duration,
     equal_threads: Arc<Semaphore>,
 }
 
@@ -33,10 +33,10 @@ pub struct Background {
 struct Spell(Option<(Instant, Instant)>);
 
 impl Spell {
-    fn still_yields(&mut self, now: Instant) -> bool {
+    fn still_yields(&mut self, now: Instant, yields_for: Duration) -> bool {
         let began = self.0.filter(|&(_, latest)| now < latest + REST).map_or(now, |it| it.0);
         self.0 = Some((began, now));
-        now < began + YIELDS_FOR
+        now < began + yields_for
     }
 }
 
@@ -44,7 +44,7 @@ impl Spell {
 struct Pool(Option<Runtime>);
 
 impl Background {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(threads: usize, yields_for: Duration) -> Self {
         let mut pool = runtime::Builder::new_current_thread();
         pool.max_blocking_threads(threads).thread_name("background");
         pool.on_thread_start(|| {
@@ -54,11 +54,16 @@ impl Background {
             rustix::process::nice(NICENESS).ok();
         });
         let pool = Arc::new(Pool(Some(pool.build().expect("it opens no files"))));
-        Self { pool, spell: Arc::default(), equal_threads: Semaphore::new(threads).into() }
+        Self {
+            pool,
+            spell: Arc::default(),
+            yields_for,
+            equal_threads: Semaphore::new(threads).into(),
+        }
     }
 
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if !self.spell.lock().still_yields(Instant::now()) {
+        if !self.spell.lock().still_yields(Instant::now(), self.yields_for) {
             return on_one_of(&self.equal_threads, work).await;
         }
         let pool = self.pool.0.as_ref().expect("it is there until it is dropped");
@@ -77,11 +82,13 @@ impl Drop for Pool {
 mod tests {
     use super::*;
 
+    const MINUTE: Duration = Duration::from_mins(1);
+
     #[test]
     fn work_that_goes_on_for_a_minute_stops_yielding_until_it_has_rested() {
         let (mut spell, start) = (Spell::default(), Instant::now());
-        let yields =
-            [0, 25, 50, 75, 100, 140].map(|s| spell.still_yields(start + Duration::from_secs(s)));
+        let yields = [0, 25, 50, 75, 100, 140]
+            .map(|s| spell.still_yields(start + Duration::from_secs(s), MINUTE));
         assert_eq!(yields, [true, true, true, false, false, true]);
     }
 
@@ -89,7 +96,7 @@ mod tests {
     async fn background_work_yields_to_its_caller_and_leaves_the_caller_as_it_was() {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let before = niceness();
-        assert_eq!(Background::new(1).run(niceness).await, (before + NICENESS).min(19));
+        assert_eq!(Background::new(1, MINUTE).run(niceness).await, (before + NICENESS).min(19));
         assert_eq!(niceness(), before);
     }
 }

@@ -12,6 +12,7 @@ use std::{
     num::NonZeroUsize,
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use futures_util::{StreamExt, future, stream};
@@ -41,6 +42,10 @@ const MAX_INLINE_BYTES: usize = 8192;
 
 /// More threads than this would only wait for the room's writer.
 const MAX_THREADS: usize = 8;
+
+/// By then the user who joined has spoken. Partial state costs more the longer it lasts
+/// (journal/a-newcomer-short-of-cpu.md).
+const RESYNC_YIELDS_FOR: Duration = Duration::from_secs(5);
 
 /// Why a well-formed event was not let in.
 #[derive(Debug, thiserror::Error)]
@@ -97,7 +102,7 @@ impl Verifier {
         Self {
             keys,
             fitting: FittingKeys::new(),
-            background: Background::new(cores),
+            background: Background::new(cores, RESYNC_YIELDS_FOR),
             bulk_threads,
             live_threads,
         }

@@ -45,6 +45,8 @@ const PURGE_EVERY: Duration = Duration::from_mins(2);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
 const SEEDER_WAIT: Duration = Duration::from_secs(1);
+/// Packing gives way to the joins of a storm, but not for ever.
+const PACKING_YIELDS_FOR: Duration = Duration::from_mins(1);
 
 /// Those that this server made, and those that it fetched. Cheap to clone.
 #[derive(Clone)]
@@ -75,7 +77,7 @@ impl Snapshots {
     /// Chunks are kept in `folder`, in files without a name.
     pub fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
         let (rooms, desk, workbench) = Default::default();
-        let packer = Background::new(1);
+        let packer = Background::new(1, PACKING_YIELDS_FOR);
         Self(Arc::new(Shared {
             identity,
             folder: folder.into(),
