@@ -6,7 +6,7 @@
 //! each there is a pause, so that they leave most of the time for taking the fork in.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{Edits, Event, Membership, Prefix, State};
+use wade_graph::{Edits, Event, Prefix, State};
 use wade_store::{Batch, rooms::AuthResult};
 
 use super::{merge_queue::Payer, resolve::Merge};
@@ -86,10 +86,10 @@ struct BackgroundMerge {
     barely_outrun: u32,
     /// The state events that have come since the running resolution began.
     changes: u32,
-    /// Messages or joins have moved the heads in this turn, and the state has yet to follow.
+    /// Messages or memberships have moved the heads in this turn, and the state has yet to follow.
     is_stale: bool,
-    /// How many of those were joins.
-    unresolved_joins: u32,
+    /// How many of those were memberships.
+    unresolved: u32,
 }
 
 impl BackgroundMerge {
@@ -116,22 +116,23 @@ impl Engine {
             self.current.background.is_stale = true;
             return Ok(());
         }
-        // A turn takes all that was pushed, whatever the time, and our users' sends wait for its end.
-        // So in a crowd of heads a join that conflicts with nothing can wait too. It puts nobody out.
+        // So can a change of membership that conflicts with nothing, of which a raid brings a hundred a
+        // second. But one that leaves a server without members may have heads set aside.
         if is_in_a_turn
-            && self.heads.vacancies() == 0
-            && !self.current.is_interim()
-            && event.membership() == Some(Membership::Join)
             && fits
+            && !self.current.is_interim()
+            && let Some(target) = event.target()
+            && (self.heads.vacancies() == 0 || !self.crosses_boundary(event)?)
             && self.apply_unless_in_conflict(event, auth_result)?
+            && self.state().known_on(&self.buffer, target.server_name())?.joined > 0
         {
             self.current.background.is_stale = true;
-            self.current.background.unresolved_joins += 1;
+            self.current.background.unresolved += 1;
             return Ok(());
         }
         if !self.current.is_interim() {
             self.set_aside_raced_heads()?;
-            self.resolve_joins()?;
+            self.resolve_deferred()?;
             if let Some(state) = self.resolve_if_cheap(&self.heads.merge())? {
                 self.current.set(state);
                 return Ok(());
@@ -158,12 +159,12 @@ impl Engine {
         Ok(follows)
     }
 
-    /// Spends the reads that each waiting join would have had, or their number alone would make the
+    /// Spends the reads that each deferred membership would have had, or their number alone would make the
     /// heads seem a deep fork.
-    fn resolve_joins(&mut self) -> Result<()> {
-        let joins = std::mem::take(&mut self.current.background.unresolved_joins);
-        if joins > 0 {
-            let reads = self.cache().tuning.resolution_reads.saturating_mul(joins);
+    fn resolve_deferred(&mut self) -> Result<()> {
+        let deferred = std::mem::take(&mut self.current.background.unresolved);
+        if deferred > 0 {
+            let reads = self.cache().tuning.resolution_reads.saturating_mul(deferred);
             self.resolve_by_slot(&self.heads.merge(), reads)?;
         }
         Ok(())
@@ -186,7 +187,7 @@ impl Engine {
         if !std::mem::take(&mut self.current.background.is_stale) && !self.current.is_interim() {
             return Ok(());
         }
-        self.resolve_joins()?;
+        self.resolve_deferred()?;
         let heads = self.heads.merge();
         if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
             self.current.set(state);

@@ -24,6 +24,8 @@ const RESOLUTIONS_KEPT: usize = 1024;
 /// How long the [`Memo`] outlives the last costly resolution. Other servers' merges of the same
 /// fork arrive within this time.
 const MEMO_LIFETIME: Duration = Duration::from_secs(10);
+/// The writer's own memo is dropped when so many times the allowance of one resolution has been read.
+const CHEAP_MEMO_ALLOWANCES: u32 = 8;
 
 /// States to be resolved, sorted and distinct. If they are partial, with the depth of our join.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,6 +87,8 @@ pub(crate) struct Merges {
     queue: MergeQueue,
     /// What the recent costly resolutions have read, and when the last of them ended.
     memo: Option<(Arc<Memo>, Instant)>,
+    /// The same for those on the writer's thread, with how many reads went into it.
+    cheap_memo: (Memo, u32),
     backlog: Backlog,
     /// Whoever else keeps states must forget them whenever these are forgotten.
     pub(crate) epoch: StateEpoch,
@@ -106,6 +110,7 @@ impl Merges {
             by_slot: SlotResolver::new(version),
             queue: MergeQueue::default(),
             memo: None,
+            cheap_memo: Default::default(),
             backlog: Backlog::None,
             epoch: StateEpoch::begin(),
         }
@@ -138,7 +143,7 @@ impl Merges {
     pub(crate) fn forget(&mut self) {
         self.known.clear();
         self.by_slot.forget();
-        self.memo = None;
+        (self.memo, self.cheap_memo) = Default::default();
         self.end_epoch();
     }
 
@@ -191,7 +196,14 @@ impl Engine {
             return Ok(state);
         }
         let metered = Metered { buffer: &mut self.buffer, reads_left: Cell::new(reads) };
-        match merge.resolve(&Memo::default(), &metered, self.version) {
+        let (memo, spent) = &mut self.merges.cheap_memo;
+        let outcome = merge.resolve(memo, &metered, self.version);
+        *spent = spent.saturating_add(reads - metered.reads_left.get());
+        // What it holds is not counted again. So it must not grow until a costly merge seems cheap.
+        if outcome.is_err() || *spent / CHEAP_MEMO_ALLOWANCES > reads {
+            self.merges.cheap_memo = Default::default();
+        }
+        match outcome {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),
             Err(Stop::Failed(error)) => Err(error),
