@@ -19,6 +19,7 @@ mod comparison;
 pub mod digests;
 mod driver;
 mod machine;
+mod roll_call;
 #[cfg(test)]
 mod tests;
 

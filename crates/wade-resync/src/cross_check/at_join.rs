@@ -30,6 +30,8 @@ const FIRST_BYTE: Duration = Duration::from_secs(3);
 const ALLOWANCE: Duration = Duration::from_secs(60);
 /// How long the witnesses may be silent, before another member's list will do (ruling 4).
 const SILENCE: Duration = Duration::from_mins(2);
+/// How long a witness has to list the state before the next is asked too. Each list may be 20 MB.
+const HEAD_START: Duration = Duration::from_secs(3);
 
 /// One room's witnesses, and how much of our time each has had. Cheap to clone.
 #[derive(Clone)]
@@ -37,12 +39,14 @@ pub(crate) struct JoinCheck {
     peer_clients: PeerClients,
     room: Room,
     spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
+    last_to_list: Arc<Mutex<Option<OwnedServerName>>>,
     began: Instant,
 }
 
 impl JoinCheck {
     pub(crate) fn new(peer_clients: PeerClients, room: Room) -> Self {
-        Self { peer_clients, room, spent: Arc::default(), began: Instant::now() }
+        let (spent, last_to_list) = Default::default();
+        Self { peer_clients, room, spent, last_to_list, began: Instant::now() }
     }
 
     /// The state before `event` by the word of the first witness to list it, for when a mere member
@@ -61,15 +65,21 @@ impl JoinCheck {
             (witness, time::timeout(timeout + ALLOWANCE, state).await)
         };
         let witnesses = Witnesses::of(&self.room).await?;
-        let mut answers = FuturesUnordered::from_iter(witnesses.all().cloned().map(ask));
-        while let Some(answer) = answers.next().await {
-            match answer {
-                (witness, Ok(Ok(Ok(state)))) => return Ok(Some((witness, state))),
-                (_, Ok(Err(ours @ Failure::Room(_)))) => return Err(ours),
-                _ => {}
+        let mut unasked = Vec::from_iter(witnesses.all().cloned());
+        unasked.sort_by_cached_key(|it| self.last_to_list.lock().as_ref() != Some(it));
+        let (mut unasked, mut answers) = (unasked.into_iter(), FuturesUnordered::new());
+        loop {
+            answers.extend(unasked.next().map(&ask));
+            match time::timeout(HEAD_START, answers.next()).await {
+                Ok(Some((witness, Ok(Ok(Ok(state)))))) => {
+                    *self.last_to_list.lock() = Some(witness.clone());
+                    return Ok(Some((witness, state)));
+                }
+                Ok(Some((_, Ok(Err(ours @ Failure::Room(_)))))) => return Err(ours),
+                Ok(None) => return Ok(None),
+                Ok(Some(_)) | Err(_) => {}
             }
         }
-        Ok(None)
     }
 
     /// The `state` before `event` that `source_server` has supplied, with whatever the witnesses prove it to lack.

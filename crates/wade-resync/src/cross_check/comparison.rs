@@ -4,18 +4,22 @@
 //! is asked about one event that descends from them all, and about each only if we disagree there.
 //! That misses a lie that has lost to the truth by then, and so it is not done in a small room, nor for
 //! a state that decides who reads a message.
+//!
+//! In a large room, a plain server that agrees with us is asked for a further list only where no
+//! second witness has confirmed the state (ruling 24, checking has an end).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use http::StatusCode;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventIndex, Prefix, Trust};
+use wade_protocol::states;
 use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View};
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{Heard, PeerClient, PeerClients},
+    peer_client::{Accounts, Heard, PeerClient, PeerClients},
 };
 
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
@@ -35,6 +39,11 @@ pub(super) struct Findings {
     pub(super) is_unresolved: bool,
 }
 
+/// Whether a whole list of the room's state is a short answer.
+pub(super) fn has_small_state(view: &View) -> wade_rooms::Result<bool> {
+    Ok(view.status().state.known().tally(view, Prefix::ALL)?.entries <= SMALL_STATE)
+}
+
 pub(super) struct Hearing {
     source: PeerClient,
     room: Room,
@@ -44,6 +53,10 @@ pub(super) struct Hearing {
     findings: Findings,
     /// Whether the room's state is so small that a whole list is a short answer.
     is_small: bool,
+    /// The states that are worth a further whole list, or `None` if all are.
+    worth_a_list: Option<BTreeSet<EventIndex>>,
+    /// What a Wade server has said of many states in one answer.
+    told: Accounts,
     fruitless: usize,
     until: Instant,
 }
@@ -63,12 +76,19 @@ impl Hearing {
             trust,
             findings: Findings::default(),
             is_small: true,
+            worth_a_list: None,
+            told: Accounts::new(),
             fruitless: 0,
             until,
         }
     }
 
-    pub(super) async fn about(mut self, supplied: &[EventIndex]) -> Findings {
+    pub(super) async fn about(
+        mut self,
+        supplied: &[EventIndex],
+        worth_a_list: Option<BTreeSet<EventIndex>>,
+    ) -> Findings {
+        self.worth_a_list = worth_a_list;
         let outcome =
             time::timeout_at(self.until, self.by_common_descendants(supplied.to_vec())).await;
         self.end(outcome.ok())
@@ -91,9 +111,7 @@ impl Hearing {
     }
 
     async fn by_common_descendants(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
-        let state = self.room.status().state.known();
-        let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
-        self.is_small = size <= SMALL_STATE;
+        self.is_small = self.room.read(has_small_state).await?;
         while self.fruitless < MAX_FRUITLESS {
             let these = rest.clone();
             let Some(common_descendant) =
@@ -103,8 +121,17 @@ impl Hearing {
             };
             rest.retain(|&index| common_descendant.supplied.iter().all(|it| it.index != index));
             self.at_confluence(common_descendant).await?;
+            let spared = Vec::from_iter(rest.extract_if(.., |index| self.is_spared(*index)));
+            self.findings.answered.extend(spared);
         }
         Ok(())
+    }
+
+    /// Whether the server, which has given one list, need give none for the state before `event`.
+    fn is_spared(&self, event: EventIndex) -> bool {
+        let has_agreed =
+            self.findings.corrected + self.fruitless == 0 || self.trust == Trust::Stranger;
+        has_agreed && self.worth_a_list.as_ref().is_some_and(|worth| !worth.contains(&event))
     }
 
     async fn at_confluence(
@@ -138,13 +165,21 @@ impl Hearing {
         let mut decisive = Vec::new();
         for one in supplied {
             let index = one.index;
-            match self.room.read(move |view| view.decides_who_reads(index)).await? {
+            match !self.is_spared(index)
+                && self.room.read(move |view| view.decides_who_reads(index)).await?
+            {
                 true => decisive.push(one),
                 false => self.findings.answered.push(index),
             }
         }
-        for one in decisive {
-            self.compare(one).await?;
+        for some in decisive.chunks(states::MAX_EVENTS) {
+            if some.len() > 1 && self.source.has_digests() {
+                let ids = Vec::from_iter(some.iter().map(|one| one.id().to_owned()));
+                self.told = self.source.states_before(&ids).await?.unwrap_or_default();
+            }
+            for one in some {
+                self.compare(one).await?;
+            }
         }
         Ok(())
     }
@@ -209,6 +244,9 @@ impl Hearing {
 
     /// `None` if the server does not know the state there.
     async fn ask(&self, event: &Event) -> Result<Option<Arc<StateIds>>, Failure> {
+        if let Some(Some(state)) = self.told.get(event.id()) {
+            return Ok(Some(state.clone()));
+        }
         match self.source.state_ids(event.id(), FIRST_BYTE).await {
             Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
             answer => answer.map(Some),

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,15 +17,17 @@ use tokio::{
     sync::{Notify, mpsc, watch},
     time,
 };
+use wade_graph::EventIndex;
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Forgeries, Result, Room, Unchecked, View};
+use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
     MAX_DISPUTES, by_history,
-    comparison::Hearing,
+    comparison::{Findings, Hearing, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
+    roll_call::RollCall,
 };
 use crate::peer_client::PeerClients;
 
@@ -38,6 +41,8 @@ const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
 const AWAIT_WITNESSES: Duration = Duration::from_mins(2);
 /// How long the witnesses have to themselves when somebody waits, before the history is tried too.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// While each witness answers within this time there is no need for a [`RollCall`].
+const PROMPT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct Handle {
@@ -69,6 +74,7 @@ pub(super) struct Driver {
     room: Room,
     peer_clients: PeerClients,
     machine: Machine,
+    roll_call: RollCall,
     forgeries: Forgeries,
     out_since: Option<Instant>,
     news: Arc<Notify>,
@@ -90,12 +96,13 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
-        let (machine, forgeries, out_since) = Default::default();
+        let (machine, roll_call, forgeries, out_since) = Default::default();
         let mut driver = Self {
             us,
             room,
             peer_clients,
             machine,
+            roll_call,
             forgeries,
             out_since,
             news,
@@ -119,6 +126,7 @@ impl Driver {
         if status.state.is_partial()
             || self.out_since.is_some_and(|it| it.elapsed() > CHECK_WHILE_OUT)
         {
+            self.roll_call = RollCall::default();
             self.news.notified().await;
             return Ok(());
         }
@@ -139,14 +147,15 @@ impl Driver {
         }
 
         let is_hurried = self.is_hurried.swap(false, Relaxed);
-        if status.awaits_witnesses && !self.machine.awaits_a_witness(&candidates) {
+        if status.awaits_witnesses && self.has_heard_enough(&candidates).await? {
             // What they have corrected must count first, and may name further witnesses.
             if !status.is_steady {
                 self.room.until(|status| status.is_steady).await;
                 self.is_hurried.fetch_or(is_hurried, Relaxed);
                 return Ok(());
             }
-            self.room.stop_awaiting_witnesses().await?;
+            self.machine.stop_hurrying();
+            return self.room.stop_awaiting_witnesses().await;
         } else if status.awaits_witnesses && is_hurried {
             self.machine.hurry();
         }
@@ -174,10 +183,53 @@ impl Driver {
         Ok(())
     }
 
+    /// Whether the room may serve joins and history (ruling 24, checking has an end).
+    async fn has_heard_enough(&self, candidates: &[Candidate]) -> Result<bool> {
+        if !self.machine.awaits_a_witness(candidates) {
+            return Ok(true);
+        }
+        let present = candidates.iter().filter(|it| !self.roll_call.is_absent(&it.server));
+        let is_enough_if_open = self.machine.unconfirmed(candidates).is_empty()
+            || !self.machine.awaits_a_witness(&Vec::from_iter(present.cloned()));
+        Ok(is_enough_if_open && self.room.read(View::is_public).await?)
+    }
+
+    /// A hearing that the room awaits is cut short when its witness turns out to be absent. The next
+    /// is not, since some proxies refuse only the cheap request.
+    async fn hear(
+        &self,
+        witness: &Candidate,
+        events: &[EventIndex],
+        candidates: &[Candidate],
+    ) -> Findings {
+        let worth_a_list = witness.is_costly.then(|| self.machine.unconfirmed(candidates));
+        let mut hearing = pin!(self.hearing(witness).about(events, worth_a_list));
+        if witness.role != Role::Vouched
+            || self.roll_call.is_absent(&witness.server)
+            || !self.room.watch().borrow().awaits_witnesses
+        {
+            return hearing.await;
+        }
+        let prompt = time::timeout(PROMPT, &mut hearing).await.ok();
+        if prompt.as_ref().is_none_or(|findings| findings.answered.is_empty()) {
+            for awaited in candidates.chunks(1).filter(|it| self.machine.awaits_a_witness(it)) {
+                let source = self.peer_clients.source(&self.room, awaited[0].server.clone());
+                self.roll_call.call(source, self.news.clone());
+            }
+        }
+        match prompt {
+            Some(findings) => findings,
+            None => tokio::select! {
+                findings = hearing => findings,
+                () = self.roll_call.until_absent(&witness.server) => Findings::default(),
+            },
+        }
+    }
+
     async fn carry_out(&mut self, effect: Effect, candidates: &[Candidate]) -> Result<()> {
         let alarm = match effect {
             Effect::Hear(witness, events) => {
-                let findings = self.hearing(&witness).about(&events).await;
+                let findings = self.hear(&witness, &events, candidates).await;
                 self.machine.heard(&witness, &events, &findings.answered);
                 if findings.corrected > 0 {
                     self.machine.corrected(&witness, &events);
@@ -222,22 +274,27 @@ impl Driver {
         Hearing::new(&self.peer_clients, &self.room, witness.server.clone(), witness.trust())
     }
 
-    /// Each once. Senders come in random order, so that sending more does not get one a seat.
+    /// Each once, the most powerful first. Senders come in random order, so that sending more does not get one a seat.
     async fn candidates(&self) -> Result<Vec<Candidate>> {
         let witnesses = Witnesses::named_in(&self.room).await?;
+        let moderators = self.room.read(|view| view.moderators_servers(MAX_MODERATORS)).await?;
+        let is_small = self.room.read(has_small_state).await?;
         let mut senders = self.room.read(View::recent_senders).await?;
         senders.shuffle(&mut rand::rng());
         let destinations = self.room.status().destinations;
         let listed = destinations.servers().cloned().sample(&mut rand::rng(), LISTED_CANDIDATES);
 
-        let all = (witnesses.all().cloned().map(|server| (server, Role::Vouched)))
+        let vouched = moderators.into_iter().chain(witnesses.all().cloned());
+        let all = (vouched.map(|server| (server, Role::Vouched)))
             .chain(senders.into_iter().map(|server| (server, Role::Sender)))
             .chain(listed.into_iter().map(|server| (server, Role::Listed)));
         let mut candidates = Vec::<Candidate>::new();
         for (server, role) in all {
             if server != self.us && candidates.iter().all(|other| other.server != server) {
                 let has_digests = self.peer_clients.keys.shares(&server, Extension::StateDigests);
-                candidates.push(Candidate { server, role, has_digests });
+                let (is_costly, is_via) =
+                    (!has_digests && !is_small, witnesses.has_chosen(&server));
+                candidates.push(Candidate { server, role, has_digests, is_costly, is_via });
             }
         }
         Ok(candidates)

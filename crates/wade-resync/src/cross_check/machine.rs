@@ -1,7 +1,7 @@
 //! Whom to ask about which of a room's supplied states, and when.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -18,8 +18,12 @@ const PANEL: usize = 3;
 const VOUCHED_ON_PANEL: usize = 2;
 
 /// They may all be the liar's accomplices, so then every other witness is heard, and this many
-/// senders in all. Plain ones take turns, one for each wait, since their answers are huge.
+/// senders in all whose answers are short. Plain ones take turns, one for each wait.
 const MAX_SENDERS: usize = 32;
+
+/// A state is confirmed once so many witnesses have given it, its source among them (ruling 24,
+/// checking has an end).
+const TO_CONFIRM: usize = 2;
 
 /// After this many strangers have failed, the rest of them wait for the next round.
 const MAX_FAILURES: usize = 12;
@@ -43,6 +47,10 @@ pub(super) struct Candidate {
     pub(super) server: OwnedServerName,
     pub(super) role: Role,
     pub(super) has_digests: bool,
+    /// Whether each of its answers is the whole list of a large state.
+    pub(super) is_costly: bool,
+    /// Whoever chose the join's `via` may have chosen all of it, so together they count as one witness.
+    pub(super) is_via: bool,
 }
 
 impl Candidate {
@@ -134,9 +142,20 @@ impl Machine {
         self.is_hurried = true;
     }
 
+    /// Nobody waits any more, so the remaining plain witnesses take their turns.
+    pub(super) fn stop_hurrying(&mut self) {
+        self.is_hurried = false;
+    }
+
     /// Whether some witness among `candidates` has yet to have its say on some supplied state.
     pub(super) fn awaits_a_witness(&self, candidates: &[Candidate]) -> bool {
         candidates.iter().any(|witness| self.cases.values().any(|case| case.awaits(witness)))
+    }
+
+    /// The supplied states that are not yet [confirmed](TO_CONFIRM).
+    pub(super) fn unconfirmed(&self, candidates: &[Candidate]) -> BTreeSet<EventIndex> {
+        let open = self.cases.iter().filter(|(_, case)| !case.is_confirmed(candidates));
+        open.map(|(&event, _)| event).collect()
     }
 
     /// The hearing of a witness that has yet to have its say, and has not failed lately.
@@ -290,6 +309,13 @@ impl Case {
             && self.heard.iter().all(|heard| heard.server != witness.server)
     }
 
+    /// Where witnesses have differed one of them is wrong, and no two are enough.
+    fn is_confirmed(&self, candidates: &[Candidate]) -> bool {
+        let agreeing = candidates.iter().filter(|it| it.role == Role::Vouched && !self.awaits(it));
+        let apart = BTreeSet::from_iter(agreeing.map(|it| (!it.is_via).then_some(&it.server)));
+        apart.len() >= TO_CONFIRM && self.correctors.is_empty() && !self.is_unresolved
+    }
+
     fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
         let strangers_failed = self.failed.iter().filter(|f| f.role != Role::Vouched).count();
         let fresh = |role| {
@@ -302,11 +328,14 @@ impl Case {
         let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
         let vouched = VOUCHED_ON_PANEL.saturating_sub(heard(Role::Vouched));
         let mut panel = Vec::from_iter(fresh(Role::Vouched).take(vouched));
-        let seats = PANEL.saturating_sub(heard(Role::Vouched) + heard(Role::Sender) + panel.len());
+        let seats =
+            PANEL.saturating_sub(VOUCHED_ON_PANEL - vouched + heard(Role::Sender) + panel.len());
         panel.extend(fresh(Role::Sender).take(seats));
+        panel.extend(fresh(Role::Vouched).skip(vouched).filter(|it| it.has_digests));
         if panel.is_empty() {
             let seats = MAX_SENDERS.saturating_sub(heard(Role::Sender));
-            panel.extend(fresh(Role::Vouched).chain(fresh(Role::Sender).take(seats)));
+            let senders = fresh(Role::Sender).filter(|it| !it.is_costly).take(seats);
+            panel.extend(fresh(Role::Vouched).chain(senders));
         }
         if panel.is_empty() && self.heard.is_empty() {
             panel.extend(fresh(Role::Listed).take(1));

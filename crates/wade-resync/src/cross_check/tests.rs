@@ -18,7 +18,13 @@ use super::machine::{
 const DAY: Duration = Duration::from_hours(24);
 
 fn plain(name: &str, role: Role) -> Candidate {
-    Candidate { server: name.try_into().unwrap(), role, has_digests: false }
+    Candidate {
+        server: name.try_into().unwrap(),
+        role,
+        has_digests: false,
+        is_costly: false,
+        is_via: false,
+    }
 }
 
 fn wade(name: &str, role: Role) -> Candidate {
@@ -95,13 +101,48 @@ fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_supplied
     let (at_once, later) = (Duration::ZERO, PLAIN_PEERS_WAIT);
     let expected = [
         ("mod", 40, at_once),
+        ("spare", 40, at_once),
         ("via", 40, later),
         ("talker", 40, later),
-        ("spare", 40, later),
         ("chatter", 40, later),
     ];
     assert_eq!(asked, expected.map(|(name, count, at)| (name.to_owned(), count, at)));
     assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn in_a_large_room_each_plain_witness_is_asked_once_within_ten_minutes_and_one_sender() {
+    let costly =
+        |role| move |n| Candidate { is_costly: true, ..plain(&format!("{role:?}{n}"), role) };
+    let candidates = (0..16).map(costly(Vouched)).chain((0..100).map(costly(Sender)));
+    let mut room = Room::new(&["hub"], candidates.collect());
+
+    let asked = room.run(Duration::from_mins(10), |_| true);
+
+    assert_eq!(names(&asked)[..4], ["Vouched0", "Vouched1", "Sender0", "Vouched2"]);
+    assert_eq!(asked.len(), 17);
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn a_state_is_confirmed_by_a_moderators_server_and_not_by_the_rest_of_via() {
+    let via = |name| Candidate { is_via: true, ..wade(name, Vouched) };
+    let others = [wade("mod", Vouched), plain("far", Vouched), wade("talker", Sender)];
+    for (silent, unconfirmed) in [("mod", 1), ("ally", 0)] {
+        let mut room = Room::new(&["hub"], [&[via("hub"), via("ally")], &others[..]].concat());
+        room.run(Duration::ZERO, |server| server != silent);
+        assert_eq!(room.machine.unconfirmed(&room.candidates).len(), unconfirmed, "{silent}");
+    }
+}
+
+#[test]
+fn no_two_witnesses_confirm_a_state_that_one_has_corrected() {
+    let candidates = [wade("hub", Vouched), wade("mod", Vouched), plain("far", Vouched)];
+    let mut room = Room::new(&["hub"], candidates.to_vec());
+    room.run(Duration::ZERO, |_| true);
+    room.machine.corrected(&candidates[1], &[EventIndex(0)]);
+    room.machine.heard(&candidates[0], &[EventIndex(0)], &[EventIndex(0)]);
+    assert_eq!(room.machine.unconfirmed(&candidates).len(), 1);
 }
 
 #[test]
