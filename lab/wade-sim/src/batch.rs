@@ -65,7 +65,6 @@ fn play(seed: u64, arguments: &Arguments) -> Result<Outcome> {
     command.args(arguments.log.iter().flat_map(|levels| ["--log", levels]));
     let sabotage = arguments.sabotage.and_then(|sabotage| sabotage.to_possible_value());
     command.args(sabotage.iter().flat_map(|sabotage| ["--sabotage", sabotage.get_name()]));
-    command.args(arguments.strict.then_some("--strict"));
     let output = command.stderr(Stdio::inherit()).output()?;
     let died = |_| Outcome::failed(format!("the simulation ended with {}", output.status));
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(died))

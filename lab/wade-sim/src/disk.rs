@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::sync::oneshot;
 use wade_graph::EventIndex;
+use wade_lab_check::history::Id;
 use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
 
 use crate::{
@@ -48,8 +49,7 @@ impl Disk {
     }
 
     pub(crate) fn as_it_was(&self, at: Duration) -> Result<Arc<Self>> {
-        let mut commits = self.state.lock().commits.clone();
-        commits.retain(|&(time, _)| time <= at);
+        let commits = self.commits_until(at);
         let database = replay(&commits)?;
         Ok(Arc::new(Self { database, state: Mutex::new(State { commits, ..State::default() }) }))
     }
@@ -57,8 +57,13 @@ impl Disk {
     /// The events of `room` on it, in the order of their storing. They are read from a copy, so
     /// that the server notices nothing.
     pub(crate) fn events(&self, room: &str) -> anyhow::Result<Events> {
-        let commits = self.state.lock().commits.clone();
-        let (store, mut events) = (Store::new(replay(&commits)?)?, Events::default());
+        self.events_at(room, Duration::MAX)
+    }
+
+    /// The same as they were `at` that time.
+    pub(crate) fn events_at(&self, room: &str, at: Duration) -> anyhow::Result<Events> {
+        let (store, mut events) =
+            (Store::new(replay(&self.commits_until(at))?)?, Events::default());
         let Some(room) = store.rooms()?.into_iter().find(|it| it.id == room) else {
             return Ok(events);
         };
@@ -69,7 +74,32 @@ impl Disk {
         for event in (0..).map_while(|n| store.event(room.number, &room.id, EventIndex(n)).ok()) {
             events.stored.push(Pdu::parse(event.id().as_str(), event.json())?);
         }
+        let mark = store.mark(room.number, store.position())?;
+        events.is_partial = mark.is_some_and(|(_, mark)| mark.state.is_partial());
         Ok(events)
+    }
+
+    /// When it first had the text of `message`.
+    pub(crate) fn first_had(&self, room: &str, message: Id) -> Option<Duration> {
+        let times = Vec::from_iter(self.commits_until(Duration::MAX).iter().map(|it| it.0));
+        let first = times.partition_point(|&at| {
+            let is_it = |pdu: &Pdu| pdu.id() == message && pdu.has_text();
+            !self.events_at(room, at).is_ok_and(|events| events.all().any(is_it))
+        });
+        times.get(first).copied()
+    }
+
+    /// Whether it has a key of `server` from that server itself.
+    pub(crate) fn has_key_of(&self, server: &str) -> anyhow::Result<bool> {
+        let keys = Store::new(replay(&self.commits_until(Duration::MAX))?)?.server_keys()?;
+        let Some((_, held)) = keys.iter().find(|(name, _)| name == server) else {
+            return Ok(false);
+        };
+        Ok(serde_json::from_str::<serde_json::Value>(held)?["entries"].get(0).is_some())
+    }
+
+    fn commits_until(&self, at: Duration) -> Vec<Commit> {
+        self.state.lock().commits.iter().filter(|&&(time, _)| time <= at).cloned().collect()
     }
 
     pub(crate) fn afflict(&self, ailment: Ailment, length: Duration) {
@@ -94,6 +124,13 @@ pub(crate) struct Events {
     pub stored: Vec<Pdu>,
     /// Those that wait for a parent or an auth event, whether or not they are stored too.
     pub pending: Vec<Pdu>,
+    pub is_partial: bool,
+}
+
+impl Events {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Pdu> {
+        self.stored.iter().chain(&self.pending)
+    }
 }
 
 fn replay(commits: &[Commit]) -> Result<Sqlite> {

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hash, Hasher},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -12,12 +13,13 @@ use http::{Request, Response, header};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client, server, service::service_fn};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 use tokio::io::DuplexStream;
 use wade_lab_check::history::Id;
 
-use crate::{disk::Disk, network::Socket, pdu::Pdu};
+use crate::{disk::Disk, kernel::now, network::Socket, pdu::Pdu};
 
 /// The localparts of the members about whom it tells the truth. Clients are checked for being given
 /// every one of these at all times, and a lie may stand until an honest witness is heard.
@@ -29,6 +31,10 @@ pub(crate) struct Liar {
     seed: u64,
     victims: Vec<String>,
     lies_told: AtomicU64,
+    /// When each victim was first told a lie.
+    deceived: Mutex<BTreeMap<String, Duration>>,
+    /// The answers to `/state_ids` that are wholly its own.
+    invented: Mutex<BTreeMap<Id, Value>>,
 }
 
 enum Claim<'a> {
@@ -40,7 +46,22 @@ enum Claim<'a> {
 
 impl Liar {
     pub(crate) fn new(name: &str, seed: u64, victims: Vec<String>) -> Self {
-        Self { name: name.to_owned(), seed, victims, lies_told: AtomicU64::new(0) }
+        let (lies_told, deceived, invented) = Default::default();
+        Self { name: name.to_owned(), seed, victims, lies_told, deceived, invented }
+    }
+
+    /// Whoever asks for the state at `event` is told the deepest of `past` in each slot.
+    pub(crate) fn invent_state(&self, event: Id, past: &[Pdu]) {
+        let mut chain = Vec::from_iter(past.iter().filter(|pdu| pdu.state_key.is_some()));
+        chain.sort_by_key(|pdu| pdu.depth);
+        let slots = chain.iter().map(|pdu| ((&pdu.kind, &pdu.state_key), &pdu.event_id));
+        let state = Vec::from_iter(BTreeMap::from_iter(slots).into_values());
+        let chain = Vec::from_iter(chain.iter().map(|pdu| &pdu.event_id));
+        self.invented.lock().insert(event, json!({ "pdu_ids": state, "auth_chain_ids": chain }));
+    }
+
+    pub(crate) fn has_deceived(&self, server: &str, by: Duration) -> bool {
+        self.deceived.lock().get(server).is_some_and(|&at| at <= by)
     }
 
     pub(crate) fn lies_told(&self) -> u64 {
@@ -59,14 +80,24 @@ impl Liar {
         let sender = tokio::sync::Mutex::new(sender);
         let answer = |mut request: Request<Incoming>| async {
             request.headers_mut().remove(header::ACCEPT_ENCODING);
-            let is_victim = origin_of(&request).is_some_and(|it| self.victims.contains(&it));
+            let victim = origin_of(&request).filter(|it| self.victims.contains(it));
+            let invented =
+                state_asked(&request).and_then(|id| self.invented.lock().get(&id).cloned());
+            if let Some(answer) = invented {
+                self.note_lie(victim);
+                return Ok(Response::new(Full::from(answer.to_string())));
+            }
             let (path, mut sender) = (request.uri().path().to_owned(), sender.lock().await);
             sender.ready().await?;
             let (mut head, body) = sender.send_request(request).await?.into_parts();
             let mut body = body.collect().await?.to_bytes();
             let has_state = path.contains("/state") || path.contains("/send_join/");
-            if is_victim && has_state && head.status.is_success() {
+            if victim.is_some() && has_state && head.status.is_success() {
+                let told = self.lies_told();
                 body = self.falsify(&body, &disk.events(&room_in(&path))?.stored)?;
+                if self.lies_told() > told {
+                    self.note_lie(victim);
+                }
             }
             head.headers.remove(header::CONTENT_LENGTH);
             head.headers.remove(header::TRANSFER_ENCODING);
@@ -74,6 +105,12 @@ impl Liar {
         };
         let builder = server::conn::http1::Builder::new();
         Ok(builder.serve_connection(TokioIo::new(peer), service_fn(answer)).await?)
+    }
+
+    fn note_lie(&self, victim: Option<String>) {
+        if let Some(victim) = victim {
+            self.deceived.lock().entry(victim).or_insert_with(now);
+        }
     }
 
     fn falsify(&self, body: &[u8], held: &[Pdu]) -> Result<Bytes> {
@@ -135,6 +172,13 @@ impl Liar {
 /// The room ID in a path such as `/_matrix/federation/v1/state/{roomId}`.
 fn room_in(path: &str) -> String {
     percent_decode_str(path.split('/').nth(5).unwrap_or_default()).decode_utf8_lossy().into_owned()
+}
+
+/// The event, if `request` is for `/state_ids`.
+fn state_asked(request: &Request<Incoming>) -> Option<Id> {
+    let query = request.uri().query().filter(|_| request.uri().path().contains("/state_ids/"))?;
+    let event = query.split('&').find_map(|it| it.strip_prefix("event_id="))?;
+    Some(Id::of(&percent_decode_str(event).decode_utf8().ok()?))
 }
 
 fn origin_of(request: &Request<Incoming>) -> Option<String> {

@@ -43,7 +43,7 @@ const CPU_SECONDS_PER_LONG_SEED: u64 = 120;
 #[derive(Parser)]
 struct Arguments {
     /// One seed, or a range such as 0..100000.
-    #[arg(env = "WADE_SEEDS", default_value = "0..200", value_parser = seeds)]
+    #[arg(env = "WADE_SEEDS", default_value = "0..300", value_parser = seeds)]
     seeds: Range<u64>,
     /// The twists of each seed: `any` draws them from the seed. Or `none`, or a list such as `forgery,liar`.
     #[arg(long, default_value = "any")]
@@ -57,9 +57,6 @@ struct Arguments {
     /// Break a promise on purpose, to see that it is noticed.
     #[arg(long)]
     sabotage: Option<Sabotage>,
-    /// Also fail a seed in which a removed server's disk has a later message of shared history. Some do.
-    #[arg(long)]
-    strict: bool,
     /// Be the process that runs the first seed, in this folder.
     #[arg(long, hide = true)]
     play_in: Option<PathBuf>,
@@ -83,8 +80,9 @@ fn main() -> Result<ExitCode> {
 
 fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCode> {
     let twists = twists.of_seed(arguments.seeds.start);
-    let is_long =
-        [Twist::Flood, Twist::OldParents, Twist::Deaths].iter().any(|it| twists.contains(it));
+    let is_long = [Twist::Flood, Twist::OldParents, Twist::Deaths, Twist::LargeRoom]
+        .iter()
+        .any(|it| twists.contains(it));
     let limit = Some(if is_long { CPU_SECONDS_PER_LONG_SEED } else { CPU_SECONDS_PER_SEED });
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit })?;
     kernel::start(arguments.seeds.start);
@@ -100,8 +98,7 @@ fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCod
     // The oracle would otherwise start threads, which would take turns with the servers'.
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let runtime = runtime::Builder::new_current_thread().enable_time().build()?;
-    let Arguments { sabotage, strict, .. } = *arguments;
-    runtime.block_on(story::play(arguments.seeds.start, twists, sabotage, strict, folder, finish))
+    runtime.block_on(story::play(arguments.seeds.start, twists, arguments.sabotage, folder, finish))
 }
 
 /// Leaves the servers as they are, since taking them down would only cost time.

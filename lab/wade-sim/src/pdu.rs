@@ -19,6 +19,8 @@ pub(crate) struct Pdu {
     pub state_key: Option<String>,
     pub content: Value,
     pub depth: u64,
+    /// The event that it redacts.
+    pub redacts: Option<Id>,
     pub prev_events: Vec<Id>,
     pub auth_events: Vec<Id>,
 }
@@ -33,11 +35,13 @@ impl Pdu {
             state_key: Option<String>,
             content: Value,
             depth: u64,
+            redacts: Option<String>,
             prev_events: Vec<String>,
             auth_events: Vec<String>,
         }
-        let Fields { sender, kind, state_key, content, depth, prev_events, auth_events } =
+        let Fields { sender, kind, state_key, content, depth, redacts, prev_events, auth_events } =
             serde_json::from_str(json.get())?;
+        let redacts = redacts.as_deref().or(content["redacts"].as_str()).map(Id::of);
         let [prev_events, auth_events] =
             [prev_events, auth_events].map(|ids| ids.iter().map(|id| Id::of(id)).collect());
         let (event_id, json) = (event_id.to_owned(), json.to_owned());
@@ -49,6 +53,7 @@ impl Pdu {
             state_key,
             content,
             depth,
+            redacts,
             prev_events,
             auth_events,
         })
@@ -70,6 +75,10 @@ impl Pdu {
 
     pub(crate) fn is_join_of(&self, user: &str) -> bool {
         self.membership() == Some((user, "join"))
+    }
+
+    pub(crate) fn has_text(&self) -> bool {
+        self.content.get("body").is_some()
     }
 
     pub(crate) fn cited(&self) -> impl Iterator<Item = Id> {

@@ -64,7 +64,8 @@ pub(crate) struct Server {
     key: [u8; 32],
     settings: PathBuf,
     disk: RefCell<Arc<Disk>>,
-    lost_disks: RefCell<Vec<Arc<Disk>>>,
+    /// Each with the time at which it was lost.
+    lost_disks: RefCell<Vec<(Arc<Disk>, Duration)>>,
     is_destroyed: Cell<bool>,
     skew_ms: Cell<i64>,
     running: RefCell<Option<(&'static Process, Runtime)>>,
@@ -133,7 +134,13 @@ impl Server {
 
     /// The disks that it had before, as they were when it lost them.
     pub(crate) fn lost_disks(&self) -> Vec<Arc<Disk>> {
-        self.lost_disks.borrow().clone()
+        self.lost_disks.borrow().iter().map(|(disk, _)| disk.clone()).collect()
+    }
+
+    /// The disk that it ran on `at` that time.
+    pub(crate) fn disk_at(&self, at: Duration) -> Arc<Disk> {
+        let lost = self.lost_disks.borrow().iter().find(|(_, lost)| at < *lost).cloned();
+        lost.map_or_else(|| self.disk(), |(disk, _)| disk)
     }
 
     /// Ends it for good, with its disk.
@@ -201,7 +208,7 @@ impl Server {
     /// Swaps the disk for a copy made `at` that time, and says what that loses.
     pub(crate) fn rewind_disk(&self, at: Duration) -> Result<Loss> {
         let lost = self.disk.replace(self.disk().as_it_was(at)?);
-        self.lost_disks.borrow_mut().push(lost);
+        self.lost_disks.borrow_mut().push((lost, now()));
         Ok(Loss { from: at, until: now() })
     }
 

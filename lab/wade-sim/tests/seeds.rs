@@ -56,6 +56,8 @@ fn no_seed_breaks_a_promise() {
             "transactions repeated",
             "latecomers refused",
             "faults: Death",
+            "held to history visibility",
+            "parents invented",
         ];
         for ordeal in ordeals.into_iter().chain([": relay", ": carry", ": chunk"]) {
             assert!(report.contains(ordeal), "there were no {ordeal}:\n{report}");

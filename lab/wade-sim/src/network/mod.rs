@@ -103,6 +103,8 @@ struct Links {
     extensions_used: BTreeSet<String>,
     /// The event of each `send_join`, with the server that sent it, and when it first did.
     joins_sent: BTreeMap<(Host, Id), Duration>,
+    /// The resident to which each server last sent one.
+    residents: BTreeMap<Host, Host>,
 }
 
 impl Network {
@@ -115,6 +117,7 @@ impl Network {
             trace: DefaultHasher::new(),
             extensions_used: BTreeSet::new(),
             joins_sent: BTreeMap::new(),
+            residents: BTreeMap::new(),
         })))
     }
 
@@ -132,6 +135,10 @@ impl Network {
     pub(crate) fn joins_sent_by(&self, host: Host) -> Vec<(Id, Duration)> {
         let joins = &self.0.lock().joins_sent;
         joins.iter().filter(|(join, _)| join.0 == host).map(|(join, &at)| (join.1, at)).collect()
+    }
+
+    pub(crate) fn last_resident_of(&self, host: Host) -> Option<Host> {
+        self.0.lock().residents.get(&host).copied()
     }
 
     pub(crate) fn afflict(&self, from: Host, to: Host, trouble: Trouble, length: Duration) {
@@ -174,8 +181,9 @@ impl Network {
         let mut links = self.0.lock();
         (now(), route, bytes).hash(&mut links.trace);
         links.extensions_used.extend(extension(bytes));
-        if let (Route::Link { from, .. }, Some(join)) = (route, join_sent(bytes)) {
+        if let (Route::Link { from, to }, Some(join)) = (route, join_sent(bytes)) {
             links.joins_sent.entry((from, join)).or_insert_with(now);
+            links.residents.insert(from, to);
         }
         let at = links.arrival(route).max(links.withheld_until(route, bytes));
         if !links.has_mishap(route, bytes) {

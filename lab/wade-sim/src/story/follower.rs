@@ -42,6 +42,8 @@ pub(super) struct Picture {
     /// The last count that it was given.
     pub joined_members: Option<u64>,
     pub shown: BTreeSet<Id>,
+    /// The IDs of those, as a client would name them.
+    pub timeline: Vec<String>,
     pub withdrawn: BTreeSet<Id>,
     /// The token of the last sync that was `limited`, or that showed the room anew.
     pub last_gap: String,
@@ -131,6 +133,7 @@ impl Picture {
         }
 
         let timeline = items(&entry["timeline"]["events"]);
+        me.reads(timeline);
         timeline.iter().try_for_each(|event| self.show(world, me, event))?;
         self.state.extend(state_of(state));
         if field == "state" {
@@ -161,6 +164,7 @@ impl Picture {
         let (me, id, sender) = (&me.client.id, text(&event["event_id"]), text(&event["sender"]));
         ensure!(self.ever_shown.insert(Id::of(&id)), "order: {me} was shown {id} twice");
         self.shown.insert(Id::of(&id));
+        self.timeline.push(id.clone());
         ensure!(event["type"] != "org.matrix.dummy_event", "order: {me} was shown a dummy event");
         world.count("events shown in syncs");
 

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::{
     Twist,
     people::{Person, Role},
-    rogue::{MALLORYS_LEVEL, Rogue},
+    rogue::{GREATEST_DEPTH, MALLORYS_LEVEL, Rogue},
     world::{FOUNDER, World},
 };
 use crate::{
@@ -21,6 +21,10 @@ use crate::{
 
 /// Long enough for a server that has joined to have the state, while nothing goes wrong.
 const QUIET: Duration = Duration::from_secs(5);
+/// A server checks every told state of up to 200 entries, and derives the states of a history that
+/// is up to 2,000 deep. These are beyond both.
+const LARGE_STATE: usize = 200;
+const LARGE_DEPTH: u64 = 5000;
 
 pub(super) async fn found_room(world: &mut World, rng: &mut StdRng) -> Result<()> {
     world.room = create_room(world, rng).await?;
@@ -36,6 +40,14 @@ pub(super) async fn found_room(world: &mut World, rng: &mut StdRng) -> Result<()
     }
     if let Some(rogue) = &world.rogue {
         admit_rogue(world, rogue, rng).await?;
+        if world.has(Twist::GreatestDepth) {
+            rogue.deepen(world, GREATEST_DEPTH - rng.random_range(0..12)).await?;
+        } else if world.has(Twist::LargeRoom) {
+            rogue.deepen(world, LARGE_DEPTH).await?;
+        }
+    }
+    for number in (0..LARGE_STATE).filter(|_| world.has(Twist::LargeRoom)) {
+        creator.put(&world.path(&format!("state/org.example.note/{number}")), json!({})).await?;
     }
     if world.has(Twist::JoinRules) {
         let lobby = creator.post("/createRoom", json!({ "preset": "public_chat" })).await?;

@@ -38,7 +38,6 @@ pub(crate) async fn play<T>(
     seed: u64,
     twists: BTreeSet<Twist>,
     sabotage: Option<Sabotage>,
-    is_strict: bool,
     folder: &Path,
     finish: fn(&Outcome) -> !,
 ) -> Result<T> {
@@ -50,7 +49,7 @@ pub(crate) async fn play<T>(
     let followers = try_join_all(followers.collect::<Vec<_>>());
     let verdict = tokio::select! {
         verdict = followers => verdict.map(drop),
-        verdict = plot(&world, sabotage, is_strict, rng) => verdict,
+        verdict = plot(&world, sabotage, rng) => verdict,
     };
     let failure = verdict.err().map(|error| format!("{error:#} {twists:?}"));
     twists.iter().for_each(|twist| world.count(&format!("seeds with the twist: {twist:?}")));
@@ -63,12 +62,7 @@ pub(crate) async fn play<T>(
     finish(&Outcome { failure, trace: world.network.trace(), tally: world.tally.take() })
 }
 
-async fn plot(
-    world: &World,
-    sabotage: Option<Sabotage>,
-    is_strict: bool,
-    mut rng: StdRng,
-) -> Result<()> {
+async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Result<()> {
     kernel::set_hiccups(*[0.0, 0.002, 0.02].choose(&mut rng).expect("there are three"));
     let pace = Duration::from_secs(rng.random_range(5..15));
     let lives = world.people.iter().map(|person| people::live(world, person, pace, rng.fork()));
@@ -84,7 +78,7 @@ async fn plot(
     people::regain_accounts(world).await?;
     sleep(SILENCE - RESYNC).await;
     tracing::info!("the audit begins");
-    audit::all(world, &not_shown, is_strict).await
+    audit::all(world, &not_shown).await
 }
 
 /// A time up to `longest`, and often far shorter: races need things to happen close together.

@@ -2,11 +2,12 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use wade_lab_check::history::Id;
@@ -18,7 +19,7 @@ use super::{
     world::{FOUNDER, Receipt, World},
 };
 use crate::{
-    client::{Answer, Client, Failure, items, text},
+    client::{Answer, Client, Failure, escape, items, text},
     kernel::now,
     network::name_of,
 };
@@ -47,6 +48,8 @@ pub(super) struct Person {
     pub picture: RefCell<Picture>,
     /// Pairs of one sender's messages that their sync had in this order, which is not the order sent.
     pub overtakings: RefCell<Vec<[Id; 2]>>,
+    /// The messages whose text a sync or a page has shown them, and when it first did.
+    pub read: RefCell<BTreeMap<Id, Duration>>,
     /// The number of their latest message that was given an ID, and that ID.
     last_message: Cell<Option<(u64, Id)>>,
 }
@@ -54,8 +57,14 @@ pub(super) struct Person {
 impl Person {
     pub(super) fn new(client: Client, role: Role) -> Self {
         let joins = Vec::from_iter((role == Role::Creator).then(now)).into();
-        let (was_unsettled, picture, overtakings, last_message) = Default::default();
-        Self { client, role, joins, was_unsettled, picture, overtakings, last_message }
+        let (was_unsettled, picture, overtakings, read, last_message) = Default::default();
+        Self { client, role, joins, was_unsettled, picture, overtakings, read, last_message }
+    }
+
+    pub(super) fn reads(&self, events: &[Value]) {
+        for event in events.iter().filter(|event| event["content"].get("body").is_some()) {
+            self.read.borrow_mut().entry(Id::of(&text(&event["event_id"]))).or_insert_with(now);
+        }
     }
 
     /// The time since which they have been in the room beyond doubt, and their server has known it.
@@ -108,6 +117,7 @@ enum Deed {
     Knock,
     SetJoinRule,
     SetVisibility,
+    Redact,
 }
 
 const HABITS: [(Deed, u32); 11] = [
@@ -125,13 +135,14 @@ const HABITS: [(Deed, u32); 11] = [
 ];
 
 /// What people also do in a seed with that twist.
-const TWISTED_HABITS: [(Twist, Deed, u32); 6] = [
+const TWISTED_HABITS: [(Twist, Deed, u32); 7] = [
     (Twist::JoinRules, Deed::Invite, 8),
     (Twist::JoinRules, Deed::SetJoinRule, 4),
     (Twist::Visibility, Deed::SetVisibility, 4),
     (Twist::Quarrel, Deed::SetPower, 20),
     (Twist::Quarrel, Deed::Moderate("kick"), 4),
     (Twist::Flood, Deed::Flood, 3),
+    (Twist::Redactions, Deed::Redact, 8),
 ];
 
 /// Acts about once in every `pace` until the storm is over.
@@ -218,6 +229,7 @@ impl<'a> Life<'a> {
                 let members = items(&body["chunk"]).iter().map(|event| text(&event["state_key"]));
                 world.check_complete(client, members)?;
             }
+            (Ok(body), Deed::ReadBack) => self.me.reads(items(&body["chunk"])),
             (Ok(body), _) => {
                 let event = text(&body["event_id"]);
                 tracing::info!("{id}: {deed:?} since {since:.3} is done {event}");
@@ -250,12 +262,15 @@ impl<'a> Life<'a> {
                 client.post(&format!("/knock/{}?{}", world.room, self.via()), json!({})).await
             }
             Deed::SetJoinRule => {
-                let rule = join_rule(world, &mut self.rng);
+                let mut rule = join_rule(world, &mut self.rng);
+                // A repeated setting would be answered with the ID of the old event.
+                rule["reason"] = words.into();
                 tracing::info!("{} wants {}", client.id, rule["join_rule"]);
                 client.put(&world.path("state/m.room.join_rules"), rule).await
             }
             Deed::SetVisibility => {
-                let setting = visibility(&mut self.rng);
+                let mut setting = visibility(&mut self.rng);
+                setting["reason"] = words.into();
                 tracing::info!("{} wants {setting}", client.id);
                 client.put(&world.path("state/m.room.history_visibility"), setting).await
             }
@@ -286,6 +301,13 @@ impl<'a> Life<'a> {
             Deed::Leave => {
                 me.was_unsettled.set(true);
                 client.post(&world.path("leave"), json!({})).await
+            }
+            Deed::Redact => {
+                let target = me.picture.borrow().timeline.choose(&mut self.rng.fork()).cloned();
+                let Some(target) = target else { return Ok(Value::Null) };
+                tracing::info!("{} wants to redact {target}", client.id);
+                let path = format!("redact/{}/{}", escape(&target), self.deeds);
+                client.put(&world.path(&path), json!({})).await
             }
             Deed::ListMembers => client.get(&world.path("members")).await,
             Deed::ReadBack => client.get(&world.path("messages?dir=b&limit=30")).await,

@@ -37,6 +37,7 @@ const MAX_PARENTS: usize = 20;
 const MAX_PDUS: usize = 50;
 /// More heads than the server takes in unasked.
 const MOST_SIBLINGS: usize = 160;
+pub(super) const GREATEST_DEPTH: u64 = (1 << 53) - 1;
 const POWER_LEVELS: &str = "m.room.power_levels";
 
 pub(super) struct Rogue {
@@ -74,6 +75,9 @@ impl Rogue {
                 for _ in 0..if are_many { rng.random_range(1..=MOST_SIBLINGS) } else { 1 } {
                     events.extend(self.cite_old_parents(world, &held, &mut rng)?);
                 }
+            }
+            if world.has(Twist::InventedParents) && rng.random_bool(0.15) {
+                events.extend(self.invent_parent(world, &held, &mut rng)?);
             }
             self.push(world, host, &events).await?;
         }
@@ -124,6 +128,35 @@ impl Rogue {
         self.sign(world, &self.trudy, message(rng.random()), &parents, None).map(Some)
     }
 
+    /// A message of Trudy's that follows the newest event of `held`, and one that nobody is given.
+    /// Asked for the state at either, her server tells that at some earlier event.
+    fn invent_parent(&self, world: &World, held: &[Pdu], rng: &mut StdRng) -> Result<Option<Pdu>> {
+        let server = &world.servers[self.host];
+        let own = server.disk().events(&world.room)?.stored;
+        let floor = self.beginning.borrow().iter().map(|pdu| pdu.depth).max();
+        let earlier = (0..own.len()).filter(|&at| Some(own[at].depth) >= floor).choose(rng);
+        let (Some(earlier), Some(newest)) = (earlier, held.iter().max_by_key(|it| it.depth)) else {
+            return Ok(None);
+        };
+        let parent =
+            self.sign(world, &self.trudy, message(rng.random()), &[&own[earlier]], None)?;
+        let child =
+            self.sign(world, &self.trudy, message(rng.random()), &[&parent, newest], None)?;
+        let liar = server.liar.as_ref().context("this twist needs a liar")?;
+        [&parent, &child].into_iter().for_each(|pdu| liar.invent_state(pdu.id(), &own[..=earlier]));
+        world.count("parents invented");
+        Ok(Some(child))
+    }
+
+    /// Has the room go on from `depth`, by a message of Trudy's that claims it.
+    pub(super) async fn deepen(&self, world: &World, depth: u64) -> Result<()> {
+        let newest = self.beginning.borrow().last().cloned().context("the room has no event")?;
+        let mut event = message(0);
+        event["depth"] = depth.into();
+        let event = [self.sign(world, &self.trudy, event, &[&newest], None)?];
+        self.push(world, FOUNDER, &event).await
+    }
+
     /// A message of Mallory's from the time when she was a member: valid, but to be soft-failed.
     pub(super) fn evade_removal(&self, world: &World) -> Result<Pdu> {
         let join = self.first(|pdu| pdu.is_join_of(&self.mallory.id))?;
@@ -172,7 +205,8 @@ impl Rogue {
         }
         event["auth_events"] = auth.iter().chain(also_cited).map(|it| &*it.event_id).collect();
         event["prev_events"] = parents.iter().map(|it| &*it.event_id).collect();
-        event["depth"] = parents.iter().map(|it| it.depth + 1).max().into();
+        let depths = parents.iter().map(|it| it.depth + 1).chain(event["depth"].as_u64());
+        event["depth"] = depths.max().min(Some(GREATEST_DEPTH)).into();
         event["origin_server_ts"] = json!(MilliSecondsSinceUnixEpoch::now());
         event["room_id"] = json!(world.room);
         event["sender"] = json!(sender.id);

@@ -25,12 +25,30 @@ pub(crate) enum Twist {
     OldParents,
     /// In the end every member scrolls back to the room's creation.
     ScrollBack,
+    /// A member cites a parent that it gives to nobody, and tells a stale state there.
+    InventedParents,
+    /// Users redact messages and state, their own and those of others.
+    Redactions,
+    /// The room reaches the greatest depth, after which all its events are equally deep.
+    GreatestDepth,
+    /// The room has too much state and is too deep for the checks that only a small room gets.
+    LargeRoom,
 }
 
 impl Twist {
     /// The chance that a seed has it. A flood costs as much as ten other seeds.
     fn chance(self) -> f64 {
-        if self == Self::Flood { 0.03 } else { 0.2 }
+        match self {
+            Self::Flood => 0.03,
+            Self::InventedParents | Self::Redactions | Self::GreatestDepth | Self::LargeRoom => 0.1,
+            _ => 0.2,
+        }
+    }
+
+    /// Whether it takes events that no server would make by itself.
+    pub(super) fn needs_rogue(self) -> bool {
+        use Twist::*;
+        [Forgery, Liar, OldParents, InventedParents, GreatestDepth, LargeRoom].contains(&self)
     }
 }
 

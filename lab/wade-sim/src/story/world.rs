@@ -93,13 +93,13 @@ impl World {
                 people.push(Person::new(Client::new(name, host, &network), role));
             }
         }
-        let needs_rogue = [Twist::Forgery, Twist::Liar, Twist::OldParents];
-        let rogue = needs_rogue.iter().any(|twist| twists.contains(twist));
+        let rogue = twists.iter().any(|twist| twist.needs_rogue());
         let rogue = rogue.then(|| Rogue::new(count, &network));
         if rogue.is_some() {
             let server = server(count, Manner::Passive)?;
-            let lies = twists.contains(&Twist::Liar);
-            servers.push(if lies { server.lying_to(&servers) } else { server });
+            let victims = if twists.contains(&Twist::Liar) { &servers[..] } else { &[] };
+            let lies = !victims.is_empty() || twists.contains(&Twist::InventedParents);
+            servers.push(if lies { server.lying_to(victims) } else { server });
         }
         let latecomer = server(servers.len(), Manner::Wade)?;
         try_join_all(servers.iter().map(Server::start)).await?;

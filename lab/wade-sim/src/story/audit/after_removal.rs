@@ -8,12 +8,18 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use wade_lab_check::Verdict;
 
-use super::record::{Entry, Record};
-use crate::{network::Host, pdu::Pdu};
+use super::{
+    audience::Audience,
+    record::{Entry, Record},
+};
+use crate::pdu::Pdu;
 
-/// The events under shared history that follow every join of `host`, and its removal too.
-pub(super) fn said_after_removal(record: &Record, host: Host) -> Result<Vec<&Pdu>> {
-    let is_join = |pdu: &&Pdu| pdu.origin() == Some(host) && pdu.is_join_of(&pdu.sender);
+/// The events under shared history that follow every join of `them`, and their removal too.
+pub(super) fn said_after_removal<'a>(
+    record: &'a Record,
+    them: Audience<'_>,
+) -> Result<Vec<&'a Pdu>> {
+    let is_join = |pdu: &&Pdu| them.is_made(&["join"], pdu);
     let mut joins = accepted(record).filter(is_join).peekable();
     let mut later = Vec::from_iter(joins.peek().into_iter().flat_map(|_| accepted(record)));
     for join in joins {
@@ -26,17 +32,21 @@ pub(super) fn said_after_removal(record: &Record, host: Host) -> Result<Vec<&Pdu
         later.retain(|pdu| descendants.contains(&pdu.id()));
     }
     let mut closed = Vec::new();
-    for pdu in later.into_iter().filter(|pdu| pdu.origin() != Some(host)) {
+    for pdu in later.into_iter().filter(|pdu| !them.has(&pdu.sender)) {
         let state = record.state_before(pdu)?;
-        let is_out = !record.has_user(&state, host, &["join"]);
+        let is_out = !them.is(&["join"], record, &state);
         closed.extend((is_out && record.visibility(&state) == "shared").then_some(pdu));
     }
     Ok(closed)
 }
 
-/// Whether `message` is under shared history, and some other event, resolved with it, counts `host` in.
+/// Whether `message` is under shared history, and some other event, resolved with it, counts `them` in.
 /// That costs a resolution for each event, so it is asked only of a message that was given.
-pub(super) fn is_opened_by_resolution(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
+pub(super) fn is_opened_by_resolution(
+    record: &Record,
+    them: Audience<'_>,
+    message: &Pdu,
+) -> Result<bool> {
     if record.visibility(&record.state_before(message)?) != "shared" {
         return Ok(false);
     }
@@ -44,7 +54,7 @@ pub(super) fn is_opened_by_resolution(record: &Record, host: Host, message: &Pdu
     for other in accepted(record).map(Pdu::id).filter(|id| !earlier.contains(id)) {
         let is_beside = !record.ancestry([other]).contains(&message.id());
         let heads = [other].into_iter().chain(is_beside.then(|| message.id()));
-        if record.has_user(&record.state_after(heads)?, host, &["join"]) {
+        if them.is(&["join"], record, &record.state_after(heads)?) {
             return Ok(true);
         }
     }

@@ -1,4 +1,4 @@
-//! What servers give each other: none has, or can get, a message that none of its users may read.
+//! What servers give out: no server and no client has, or can get, a message that it may not read.
 
 use anyhow::{Context, Result, bail, ensure};
 use ruma::{
@@ -14,10 +14,11 @@ use wade_lab_check::Verdict;
 
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
+    audience::Audience::{Server, User},
+    limits,
     record::{Entry, Record},
 };
 use crate::{
-    disk::Events,
     network::{Host, name_of},
     pdu::{MESSAGE, Pdu},
     story::world::{ANSWERS, World},
@@ -26,23 +27,26 @@ use crate::{
 /// How many of the oldest messages that it may not read a server asks for, and how many of the newest.
 const PROBES: usize = 2;
 
-/// Finds messages that a server may not read.
-type Secrets = for<'a> fn(&World, &'a Record, Host) -> Result<Vec<&'a Pdu>>;
-
 /// No disk has ever had the content of such a message, by whatever way it came.
-pub(super) fn check_disks(world: &World, record: &Record, secrets_from: Secrets) -> Result<()> {
+pub(super) fn check_disks(world: &World, record: &Record) -> Result<()> {
     for server in &world.servers {
-        let secrets = secrets_from(world, record, server.host)?;
+        let mut secrets = secrets_from(world, record, server.host)?;
+        secrets.extend(secrets_since_removal(world, record, server.host)?);
         if secrets.is_empty() {
             continue;
         }
         for disk in server.lost_disks().into_iter().chain([server.disk()]) {
-            let Events { stored, pending } = disk.events(&world.room)?;
-            for copy in stored.iter().chain(&pending).filter(|it| has_words(&it.content)) {
+            for copy in disk.events(&world.room)?.all().filter(|it| it.has_text()) {
                 if secrets.iter().any(|it| it.event_id == copy.event_id)
-                    && !is_opened_by_resolution(record, server.host, copy)?
+                    && !is_opened_by_resolution(record, Server(server.host), copy)?
                 {
-                    bail!("privacy: {} was given {}", server.name, describe(record, copy)?);
+                    let at = disk.first_had(&world.room, copy.id()).context("it has the copy")?;
+                    let Some(limit) = limits::of_giving(world, record, server.host, copy, at)?
+                    else {
+                        let what = describe(record, copy)?;
+                        bail!("privacy: {} was given {what}, at {at:.3?}", server.name);
+                    };
+                    limit.count(world);
                 }
             }
         }
@@ -51,7 +55,30 @@ pub(super) fn check_disks(world: &World, record: &Record, secrets_from: Secrets)
     Ok(())
 }
 
-/// Nor does a server get it by asking, be it a member, removed or never in the room.
+/// No sync and no page has ever had the text of a message that its user may not read.
+pub(super) fn check_clients(world: &World, record: &Record) -> Result<()> {
+    for person in &world.people {
+        let me = User(&person.client.id);
+        let later = said_after_removal(record, me)?;
+        for (&id, &at) in &*person.read.borrow() {
+            let Some(Entry { pdu, verdict: Verdict::Accepted, .. }) = record.get(id) else {
+                continue;
+            };
+            let is_closed = !me.may_read(record, pdu)? || later.iter().any(|it| it.id() == id);
+            if is_closed && is_honest(world, pdu) && !is_opened_by_resolution(record, me, pdu)? {
+                let Some(limit) = limits::of_showing(world, record, person, pdu, at)? else {
+                    let what = describe(record, pdu)?;
+                    bail!("privacy: {} was shown {what}, at {at:.3?}", person.client.id);
+                };
+                limit.count(world);
+            }
+            world.count("messages in syncs and pages held to history visibility");
+        }
+    }
+    Ok(())
+}
+
+/// A server does not get such a message by asking, be it a member, removed or never in the room.
 pub(super) async fn check_answers(world: &World, record: &Record) -> Result<()> {
     for asker in world.servers.iter().filter(|server| !server.is_destroyed()) {
         probe(world, record, asker.host, &secrets_from(world, record, asker.host)?).await?;
@@ -94,11 +121,10 @@ pub(super) fn secrets_from<'a>(
 ) -> Result<Vec<&'a Pdu>> {
     let mut secrets = Vec::new();
     for Entry { pdu, verdict, .. } in record.entries() {
-        let is_honest = pdu.origin().is_some_and(|origin| !world.is_rogue(origin));
         let is_message = pdu.kind == MESSAGE && *verdict == Verdict::Accepted;
-        if is_honest
+        if is_honest(world, pdu)
             && is_message
-            && !may_read(record, host, pdu)?
+            && !Server(host).may_read(record, pdu)?
             && !crosses_a_join(world, record, host, pdu)
         {
             secrets.push(pdu);
@@ -113,9 +139,8 @@ pub(super) fn secrets_since_removal<'a>(
     record: &'a Record,
     host: Host,
 ) -> Result<Vec<&'a Pdu>> {
-    let is_honest = |pdu: &Pdu| pdu.origin().is_some_and(|origin| !world.is_rogue(origin));
-    let mut secrets = said_after_removal(record, host)?;
-    secrets.retain(|pdu| pdu.kind == MESSAGE && is_honest(pdu));
+    let mut secrets = said_after_removal(record, Server(host))?;
+    secrets.retain(|pdu| pdu.kind == MESSAGE && is_honest(world, pdu));
     Ok(secrets)
 }
 
@@ -133,24 +158,6 @@ fn crosses_a_join(world: &World, record: &Record, host: Host, message: &Pdu) -> 
     })
 }
 
-/// The client-server API's "Room History Visibility", for any user of `host`. Shared history is open
-/// to any server that has joined. That it closes again is [checked apart](super::after_removal).
-pub(super) fn may_read(record: &Record, host: Host, message: &Pdu) -> Result<bool> {
-    let state = record.state_before(message)?;
-    if message.origin() == Some(host) || record.has_user(&state, host, &["join"]) {
-        return Ok(true);
-    }
-    Ok(match record.visibility(&state) {
-        "joined" => false,
-        "invited" => record.has_user(&state, host, &["invite"]),
-        "world_readable" => true,
-        _ => record.entries().any(|Entry { pdu, verdict, .. }| {
-            (*verdict, pdu.origin()) == (Verdict::Accepted, Some(host))
-                && pdu.is_join_of(&pdu.sender)
-        }),
-    })
-}
-
 /// Asks each server that holds one of `secrets` for it, by `/event` and by `/backfill`.
 async fn probe(world: &World, record: &Record, asker: Host, secrets: &[&Pdu]) -> Result<()> {
     let us = world.as_peer(asker)?;
@@ -165,7 +172,7 @@ async fn probe(world: &World, record: &Record, asker: Host, secrets: &[&Pdu]) ->
             let page = page.into_iter().flat_map(|page| page.pdus);
             for copy in page.chain(one.map(|answer| answer.pdu)) {
                 if let Some(secret) = disclosed_by(&copy, secrets)?
-                    && !is_opened_by_resolution(record, asker, secret)?
+                    && !is_opened_by_resolution(record, Server(asker), secret)?
                 {
                     bail!("privacy: {them} gives s{asker} {}", describe(record, secret)?);
                 }
@@ -176,6 +183,10 @@ async fn probe(world: &World, record: &Record, asker: Host, secrets: &[&Pdu]) ->
     Ok(())
 }
 
+fn is_honest(world: &World, pdu: &Pdu) -> bool {
+    pdu.origin().is_some_and(|origin| !world.is_rogue(origin))
+}
+
 fn honest_holders<'a>(world: &'a World, entry: &'a Entry) -> impl Iterator<Item = &'a Host> {
     entry.holders.keys().filter(|&&host| !world.is_rogue(host))
 }
@@ -183,15 +194,11 @@ fn honest_holders<'a>(world: &'a World, entry: &'a Entry) -> impl Iterator<Item 
 /// Which of `secrets` this is a whole copy of.
 fn disclosed_by<'a>(copy: &RawValue, secrets: &[&'a Pdu]) -> Result<Option<&'a Pdu>> {
     let copy: Value = serde_json::from_str(copy.get())?;
-    let hash = copy["hashes"]["sha256"].as_str().filter(|_| has_words(&copy["content"]));
+    let hash = copy["hashes"]["sha256"].as_str().filter(|_| copy["content"].get("body").is_some());
     Ok(hash.and_then(|hash| secrets.iter().copied().find(|it| it.json.get().contains(hash))))
 }
 
 fn describe(record: &Record, secret: &Pdu) -> Result<String> {
     let state = record.state_before(secret)?;
     Ok(format!("the content of {secret}, where history was {}", record.visibility(&state)))
-}
-
-fn has_words(content: &Value) -> bool {
-    content.get("body").is_some()
 }

@@ -3,22 +3,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use ruma::{ServerName, api::federation::membership::prepare_join_event::v1 as make_join};
-use wade_graph::RoomVersion;
 use wade_lab_check::NamedState;
 
-use super::record::Record;
+use super::{record::Record, unreachable::heads_offered};
 use crate::{
     client::{Client, items},
-    network::{Host, name_of},
+    network::Host,
     pdu::MEMBER,
     server::Manner,
-    story::{
-        Twist,
-        follower::state_of,
-        people::Person,
-        world::{ANSWERS, World},
-    },
+    story::{Twist, follower::state_of, people::Person, world::World},
 };
 
 /// What a person's own server says of them.
@@ -102,10 +95,7 @@ impl<'a> Room<'a> {
     async fn is_resident(&self, world: &World, host: Host) -> Result<bool> {
         let other = self.members.iter().find(|it| it.client.host != host);
         let Some(Person { client, .. }) = other else { return Ok(true) };
-        let mut request = make_join::Request::new(world.room.parse()?, client.id.parse()?);
-        request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-        let them = ServerName::parse(name_of(host))?;
-        Ok(world.as_peer(client.host)?.send_within(&them, request, ANSWERS).await.is_ok())
+        Ok(heads_offered(world, host, client).await?.is_some())
     }
 
     /// Whether `person`'s server has the final state, and their syncs add up to it.

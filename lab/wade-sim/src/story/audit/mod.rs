@@ -1,13 +1,16 @@
 //! What must be so once the faults have passed. "Limit N" is one of the promises' limits in the design.
 
 mod after_removal;
+mod audience;
 mod disclosed;
+mod limits;
 mod members;
 mod record;
 mod saved;
 mod shown;
 #[cfg(test)]
 mod tests;
+mod unreachable;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,7 +19,6 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use self::{
-    disclosed::{secrets_from, secrets_since_removal},
     members::{Room, agree, state_for},
     record::Record,
     shown::{Reader, Timeline},
@@ -41,8 +43,13 @@ pub(super) fn rooms_are_full(world: &World) -> Result<Vec<&Person>> {
 }
 
 /// `not_shown` is from [`rooms_are_full`].
-pub(super) async fn all(world: &World, not_shown: &[&Person], is_strict: bool) -> Result<()> {
-    let record = &Record::read(world)?;
+pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
+    let mut record = Record::read(world)?;
+    let unreachable = unreachable::find(world, &record).await?;
+    unreachable.values().for_each(|limit| limit.count(world));
+    record.give_up(&Vec::from_iter(unreachable.into_keys()));
+    let record = &record;
+    disclosed::check_clients(world, record)?;
     saved::check_receipts(world, record)?;
     let room = &Room::survey(world, record).await?;
     for Person { client: Client { id, .. }, .. } in not_shown {
@@ -80,7 +87,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person], is_strict: bool) -
         }
     }
 
-    disclosed::check_disks(world, record, secrets_from)?;
+    disclosed::check_disks(world, record)?;
     disclosed::check_answers(world, record).await?;
 
     let speaker = active.iter().find(|person| world.home_of(person).manner == Manner::Wade);
@@ -102,8 +109,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person], is_strict: bool) -
     disclosed::check_stranger(world, record).await?;
     a_latecomer_joins(world, record, room, world.latecomer.host, speaker).await?;
     disclosed::check_latecomer(world, record).await?;
-    a_removed_user_is_not_heard(world, &active).await?;
-    if is_strict { disclosed::check_disks(world, record, secrets_since_removal) } else { Ok(()) }
+    a_removed_user_is_not_heard(world, &active).await
 }
 
 /// A new user of `host` gets an answer within 3 s, be that a refusal (limit 6), and then the final state.

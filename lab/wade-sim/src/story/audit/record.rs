@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use wade_lab_check::{NamedState, Verdict, WholeRoom, history::Id};
 
+use super::audience::Audience;
 use crate::{
     disk::Events,
     network::Host,
@@ -35,7 +36,8 @@ pub(super) enum Fate {
     /// It must spread, but an ancestor is lost, so it need not be shown or counted (limit 1).
     CutOff,
     /// Nothing is demanded, because every copy is destroyed (limit 1), or only the hostile server
-    /// has one, or its server signed it for a handshake that was never finished.
+    /// has one, or its server signed it for a handshake that was never finished, or it is
+    /// [unreachable](super::unreachable).
     Lost,
 }
 
@@ -100,6 +102,32 @@ impl Record {
         Ok(Self { oracle, entries, order })
     }
 
+    /// Demands nothing more for `events`, and of their descendants only that they spread.
+    pub(super) fn give_up(&mut self, events: &[Id]) {
+        for id in self.order.clone() {
+            let is_cut_off = self[id].pdu.cited().any(|cited| self[cited].fate != Fate::Sound);
+            self.entries.entry(id).and_modify(|entry| match entry.fate {
+                _ if events.contains(&id) => entry.fate = Fate::Lost,
+                Fate::Sound if is_cut_off => entry.fate = Fate::CutOff,
+                _ => {}
+            });
+        }
+    }
+
+    /// Each event's distance from the room's creation. Its depth is only a claim.
+    pub(super) fn generations(&self) -> BTreeMap<Id, u64> {
+        let mut generations = BTreeMap::new();
+        for Entry { pdu, .. } in self.entries() {
+            let parents = pdu.prev_events.iter().map(|parent| generations[parent] + 1);
+            generations.insert(pdu.id(), parents.max().unwrap_or(1));
+        }
+        generations
+    }
+
+    pub(super) fn is_redacted(&self, id: Id) -> bool {
+        self.entries().any(|it| it.verdict == Verdict::Accepted && it.pdu.redacts == Some(id))
+    }
+
     /// Parents first.
     pub(super) fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.order.iter().map(|id| &self.entries[id])
@@ -155,8 +183,7 @@ impl Record {
 
     /// Whether `host` has a user in `state` whose membership is one of `memberships`.
     pub(super) fn has_user(&self, state: &NamedState, host: Host, memberships: &[&str]) -> bool {
-        let mut members = state.values().filter_map(|&id| self.get(id)?.pdu.membership());
-        members.any(|(user, how)| home_of(user) == Some(host) && memberships.contains(&how))
+        Audience::Server(host).is(memberships, self, state)
     }
 
     /// The history visibility in `state`.
@@ -227,6 +254,10 @@ impl Record {
     /// before one, and a server may or may not know what a lost event descended from.
     pub(super) fn final_states(&self) -> impl Iterator<Item = Result<NamedState>> {
         self.readings().map(|(also, sees_through_losses)| self.resolve(also, sees_through_losses))
+    }
+
+    pub(super) fn state_of_sound_events(&self) -> Result<NamedState> {
+        self.resolve(Vec::new(), false)
     }
 
     /// Whether `claim` is one of the final states once events from outside the room are set aside.
@@ -301,10 +332,10 @@ fn gather(world: &World) -> Result<(BTreeMap<Id, Pdu>, Copies)> {
     all.extend(world.rogue.iter().flat_map(|rogue| rogue.made.borrow().clone()));
     for server in &world.servers {
         for disk in server.lost_disks() {
-            let Events { stored, pending } = disk.events(&world.room)?;
+            let Events { stored, pending, .. } = disk.events(&world.room)?;
             all.extend(stored.into_iter().chain(pending));
         }
-        let Events { stored, pending } = server.disk().events(&world.room)?;
+        let Events { stored, pending, .. } = server.disk().events(&world.room)?;
         for (pdus, holding) in [(pending, Holding::Pending), (stored, Holding::Stored)] {
             for pdu in pdus {
                 let copy = Surviving { host: server.host, holding, content: pdu.content.clone() };

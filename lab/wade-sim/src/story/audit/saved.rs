@@ -77,7 +77,8 @@ fn on_old_branches(world: &World, record: &Record, join: &Pdu, sent: Duration) -
     let (receipts, (generations, time)) = (world.receipts.borrow(), LONG_BEFORE);
     let is_fresh = |id| receipts.iter().any(|it| it.event == id && it.asked + time >= sent);
     let mut recent = record.ancestry([join.id()]);
-    recent.retain(|&id| record[id].pdu.depth + generations >= join.depth || is_fresh(id));
+    let depths = record.generations();
+    recent.retain(|&id| depths[&id] + generations >= depths[&join.id()] || is_fresh(id));
     let mut old = Vec::new();
     for Entry { pdu, .. } in record.entries() {
         if pdu.prev_events.iter().any(|parent| recent.contains(parent)) {

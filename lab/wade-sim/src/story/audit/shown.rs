@@ -119,7 +119,7 @@ impl Reader<'_> {
                 let event = shown.get(&pdu.id());
                 let event =
                     event.with_context(|| format!("saved: {me} is not shown {pdu}{when}"))?;
-                let is_whole = event["content"] == pdu.content;
+                let is_whole = event["content"] == pdu.content || self.record.is_redacted(pdu.id());
                 ensure!(is_whole, "saved: {me} is shown {pdu} without its content{when}");
                 self.world.count("honest messages found in /messages");
             }
@@ -128,7 +128,7 @@ impl Reader<'_> {
     }
 
     fn check_allowed(&self, timeline: &Timeline) -> Result<()> {
-        let (me, shown) = (&self.person.client.id, timeline.ids());
+        let (me, shown, events) = (&self.person.client.id, timeline.ids(), timeline.by_id());
         ensure!(shown.len() == timeline.0.len(), "order: {me} finds an event twice in /messages");
         for Entry { pdu, verdict, .. } in shown.into_iter().filter_map(|id| self.record.get(id)) {
             ensure!(pdu.kind != "org.matrix.dummy_event", "order: {me} is shown {pdu}");
@@ -136,6 +136,10 @@ impl Reader<'_> {
             ensure!(is_accepted, "converge: {me} is shown {pdu}, which is {verdict:?}");
             let is_secret = pdu.kind == MESSAGE && !self.may_see(pdu)?;
             ensure!(!is_secret, "privacy: {me} is shown {pdu} despite the history visibility");
+            let own =
+                pdu.redacts.and_then(|id| events.get(&id)).filter(|it| it["sender"] == pdu.sender);
+            let is_undone = own.is_some_and(|it| it["content"].get("body").is_some());
+            ensure!(!is_undone, "privacy: {me} is shown {pdu}, and the text that it redacts");
         }
         Ok(())
     }
@@ -204,7 +208,7 @@ pub(super) fn honest_messages(
             if pdu.sender != user || pdu.kind != MESSAGE || *fate != Fate::Sound {
                 continue;
             }
-            let is_new = numbers.insert(pdu.content["number"].as_u64());
+            let is_new = pdu.content["number"].as_u64().is_none_or(|it| numbers.insert(it));
             let has_forgotten = !world.home_of(person).losses.borrow().is_empty();
             ensure!(is_new || has_forgotten, "order: one transaction made {pdu} and another");
             let leaves = record.leaves_after(pdu, &departures);

@@ -8,10 +8,15 @@ use wade_lab_check::history::Id;
 
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
-    disclosed::may_read,
+    audience::Audience::{Server, User},
+    limits::{is_open, lacks_what_closes},
     record::{Fate, Holding, Record, Surviving},
+    unreachable::not_cited_by,
 };
-use crate::pdu::{MEMBER, MESSAGE, Pdu};
+use crate::{
+    disk::Events,
+    pdu::{MEMBER, MESSAGE, Pdu},
+};
 
 const FOUNDER: &str = "@ada:s0";
 const BOB: &str = "@bob:s1";
@@ -183,7 +188,7 @@ fn a_server_may_read_shared_history_and_other_history_only_while_it_is_in() {
         let after = room.message(&leave, &join);
         let record = room.record();
         let open_to =
-            |host| [&before, &during, &after].map(|it| may_read(&record, host, it).unwrap());
+            |host| [&before, &during, &after].map(|it| Server(host).may_read(&record, it).unwrap());
         assert_eq!(open_to(2), [is_past_open, true, is_past_open]);
         assert_eq!(open_to(3), [false; 3]);
     }
@@ -205,8 +210,8 @@ fn shared_history_closes_at_a_removal_until_the_server_joins_again_or_the_remova
     let beside = room.message(&entry, &join);
     let is_closed = |room: &Room, message: &Pdu| {
         let record = room.record();
-        said_after_removal(&record, 2).unwrap().iter().any(|it| it.id() == message.id())
-            && !is_opened_by_resolution(&record, 2, message).unwrap()
+        said_after_removal(&record, Server(2)).unwrap().iter().any(|it| it.id() == message.id())
+            && !is_opened_by_resolution(&record, Server(2), message).unwrap()
     };
     assert!(is_closed(&room, &after) && !is_closed(&room, &beside));
 
@@ -265,4 +270,48 @@ fn no_order_is_demanded_across_an_event_whose_every_copy_is_destroyed() {
     assert!(!is_in_order(room.record()));
     room.destroyed.push(lost.id());
     assert!(is_in_order(room.record()));
+}
+
+#[test]
+fn a_user_may_not_read_what_only_their_neighbour_may() {
+    let (mut room, join) = Room::found();
+    let (founder, content) = (room.events[1].clone(), json!({ "history_visibility": "joined" }));
+    let kind = ("m.room.history_visibility", Some(""));
+    let setting = room.add(FOUNDER, kind, content, &[&join], &[&founder]);
+    let message = room.message(&setting, &join);
+    let record = room.record();
+    let may_read = [Server(0), User(FOUNDER), User("@cy:s0")]
+        .map(|it| it.may_read(&record, &message).unwrap());
+    assert_eq!(may_read, [true, true, false]);
+
+    let mut held = Events { stored: room.events[..4].to_vec(), ..Events::default() };
+    assert!(is_open(&held));
+    held.pending.push(setting);
+    assert!(!is_open(&held), "a pending setting closes the room");
+}
+
+#[test]
+fn a_leak_is_no_limit_once_the_ban_is_on_the_disk() {
+    let (mut room, join) = Room::found();
+    let mut held = Events { stored: room.events.clone(), ..Events::default() };
+    let founder = room.events[1].clone();
+    let ban = room.member(FOUNDER, "@carol:s2", "ban", &[&join], &[&founder]);
+    let message = room.message(&ban, &join);
+    let record = room.record();
+    assert!(lacks_what_closes(&record, &held, Server(2), &message).unwrap());
+    held.pending.push(ban);
+    assert!(!lacks_what_closes(&record, &held, Server(2), &message).unwrap());
+}
+
+#[test]
+fn an_event_is_given_up_only_if_nothing_that_is_named_leads_to_it() {
+    let (mut room, join) = Room::found();
+    let [cited, beside] = [(); 2].map(|()| room.message(&join, &join));
+    let head = room.message(&cited, &join);
+    let mut record = room.record();
+    assert_eq!(not_cited_by(&record, [head.id()].into()), [beside.id()]);
+
+    record.give_up(&[cited.id()]);
+    let fates = [&cited, &head, &beside].map(|it| record[it.id()].fate);
+    assert_eq!(fates, [Fate::Lost, Fate::CutOff, Fate::Sound]);
 }
