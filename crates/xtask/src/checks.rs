@@ -12,15 +12,20 @@ use crate::{
 };
 
 const CLIPPY: &str = "clippy --locked --workspace --all-targets -- --deny warnings";
+/// Attacks take turns, and would hold up the other tests' threads while they wait.
+const ATTACKS: &[&str] = &["security::"];
+const NO_ATTACKS: &[&str] = &["--skip", ATTACKS[0]];
 
 pub(crate) fn quick() -> Result<()> {
     prepare()?;
     let suites = Suites::build()?;
     let mut small = vec![cargo(CLIPPY)];
-    small.extend(suites.commands(|name| ![END_TO_END, SEEDS].contains(&name))?);
+    small.extend(suites.commands(is_unit_test)?);
+    let on_sqlite = || suites.commands(|name| name == END_TO_END);
     side_by_side::run(vec![
-        Stage { name: "unit-tests", share: 1, commands: small },
-        with_servers("sqlite", 3, suites.commands(|name| name == END_TO_END)?)?,
+        Stage { name: "unit-tests", share: 3, commands: small },
+        with_servers("sqlite", 3, on_sqlite()?, NO_ATTACKS)?,
+        with_servers("sqlite-attacks", 2, on_sqlite()?, ATTACKS)?,
     ])
 }
 
@@ -33,13 +38,17 @@ pub(crate) fn test() -> Result<()> {
         let suites = Suites::build();
         optimized.join().expect("running a program does not panic").and(suites)
     })?;
-    let mut small = suites.commands(|name| name != END_TO_END)?;
+    let mut small = suites.commands(is_unit_test)?;
     small.push(cargo("test --locked --workspace --doc"));
+    let on_sqlite = || suites.commands(|name| name == END_TO_END);
     side_by_side::run(vec![
-        Stage { name: "unit-tests", share: 1, commands: small },
-        with_servers("sqlite", 1, suites.commands(|name| name == END_TO_END)?)?,
-        with_servers("postgres", 1, vec![postgres::tests()?])?,
-        with_servers("interop", 1, vec![interop::tests()?, known_issues::tests()?])?,
+        Stage { name: "unit-tests", share: 3, commands: small },
+        Stage { name: "simulator", share: 9, commands: suites.commands(|name| name == SEEDS)? },
+        with_servers("sqlite", 4, on_sqlite()?, NO_ATTACKS)?,
+        with_servers("sqlite-attacks", 4, on_sqlite()?, ATTACKS)?,
+        with_servers("postgres", 4, vec![postgres::tests()?], NO_ATTACKS)?,
+        with_servers("postgres-attacks", 4, vec![postgres::tests()?], ATTACKS)?,
+        with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
     ])?;
     run(&mut lab::scenario("smoke")?)
 }
@@ -57,10 +66,19 @@ pub(crate) fn scenarios() -> Result<()> {
     side_by_side::run(stages)
 }
 
+fn is_unit_test(suite: &str) -> bool {
+    ![END_TO_END, SEEDS].contains(&suite)
+}
+
 /// These tests mostly wait for their servers, so as many run at once as if they had every core.
-fn with_servers(name: &'static str, share: usize, mut commands: Vec<Command>) -> Result<Stage> {
+fn with_servers(
+    name: &'static str,
+    share: usize,
+    mut commands: Vec<Command>,
+    filter: &[&str],
+) -> Result<Stage> {
     for command in &mut commands {
-        command.env("RUST_TEST_THREADS", cores()?.len().to_string());
+        command.args(filter).env("RUST_TEST_THREADS", cores()?.len().to_string());
     }
     Ok(Stage { name, share, commands })
 }
