@@ -61,7 +61,7 @@ mod writer;
 
 pub use wade_store::rooms::{
     ClientTransaction, Display, HistoryIndex, LogIndex, Mark, MembershipRecord, OutboxIndex,
-    Outside, PackedEvent,
+    Outside, PackedEvent, StateBefore,
 };
 
 #[cfg(all(fuzzing, not(test)))]

@@ -70,7 +70,12 @@ pub(crate) fn pack(record: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
+    unpack_first(bytes).map(|(record, _)| record)
+}
+
+/// The record with which `bytes` begin, and the rest of them.
+pub(crate) fn unpack_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes)
         .map_err(|_| Error::Damaged(format!("a record is not a {}", std::any::type_name::<T>())))
 }
 

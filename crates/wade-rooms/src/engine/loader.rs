@@ -98,6 +98,7 @@ impl Loader {
                 if !is_first {
                     engine.record_skip(event);
                 }
+                engine.buffer.amend(event.index, |meta| meta.grounds.told = Some(so_far))?;
                 Basis::firm(so_far)
             }
         };

@@ -239,6 +239,7 @@ impl Engine {
         engine.refresh_policy()?;
         engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
+        engine.doubt_states_without_grounds()?;
         engine.resume_asking_for_assumed_states()?;
         Ok(engine)
     }

@@ -100,20 +100,22 @@ impl Room {
         let (mut believed, mut refused) = (Vec::new(), Vec::new());
         for SuppliedState { before, state, source } in told {
             let (id, teller, state) = (before.clone(), source.clone(), state.state());
-            let believe = move |view: &View| {
+            let believe = move |view: &View| -> Result<_> {
                 let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
-                view.edits_to_believe(&event, state, &teller)
+                let told = view.is_word_of_a_witness(&event, &teller)?.then_some(state);
+                Ok(view.edits_to_believe(&event, state, &teller)?.map(|edits| (edits, told)))
             };
             match self.read(believe).await? {
-                Some(edits) => {
-                    believed.push((before, self.write_state(state, edits).await?, source))
+                Some((edits, told)) => {
+                    believed.push((before, self.write_state(state, edits).await?, told, source))
                 }
                 None => refused.push(before),
             }
         }
         let supply = move |engine: &mut Engine| {
-            (believed.iter())
-                .try_for_each(|(id, state, source)| engine.supply_state(id, *state, source))
+            (believed.iter()).try_for_each(|(id, state, told, source)| {
+                engine.supply_believed(id, *state, *told, source)
+            })
         };
         self.writer.call(supply).await.map(|()| refused)
     }

@@ -24,6 +24,7 @@ mod forged_gaps;
 mod forks;
 mod full_pool;
 mod gaps;
+mod grounds;
 mod hearsay;
 mod hidden_while_out;
 mod history_order;

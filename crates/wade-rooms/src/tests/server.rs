@@ -295,10 +295,13 @@ impl Server {
         let (told, source) = (self.make_state(model, state), source.try_into().unwrap());
         self.engine.commit().unwrap();
         let view = self.view();
-        let edits = view.edits_to_believe(&view.find(id).unwrap().unwrap(), told, source).unwrap();
-        let Some(edits) = edits else { return false };
+        let event = view.find(id).unwrap().unwrap();
+        let Some(edits) = view.edits_to_believe(&event, told, source).unwrap() else {
+            return false;
+        };
         let state = self.engine.edit_state(told, edits).unwrap();
-        self.engine.supply_state(id, state, source).unwrap();
+        let told = view.is_word_of_a_witness(&event, source).unwrap().then_some(told);
+        self.engine.supply_believed(id, state, told, source).unwrap();
         self.run();
         true
     }

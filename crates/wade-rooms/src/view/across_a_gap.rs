@@ -29,15 +29,12 @@ impl View {
         told: State,
         source: &ServerName,
     ) -> Result<Option<Edits>> {
-        let is_in_resync = self.status.resync.as_ref().is_some_and(|resync| {
-            resync.join == event.id() || resync.join_parents.iter().any(|id| id == event.id())
-        });
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
         let ours = self.latest_full_state()?;
         let is_vouched = (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)?;
         let is_final =
             || Ok::<_, Error>(self.is_resident(source) || self.is_outranked_by_none(source)?);
-        if is_in_resync || is_vouched && (ours.is_none() || is_final()?) {
+        if self.is_in_resync(event) || is_vouched && (ours.is_none() || is_final()?) {
             return Ok(Some(Edits::new()));
         }
         let Some(ours) = ours else { return Ok(None) };
@@ -91,6 +88,24 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Whether what `source` says of the state before `event` may decide who reads. The state at our
+    /// join does whoever gave it, since the witnesses have had their say on it.
+    pub(crate) fn is_word_of_a_witness(&self, event: &Event, source: &ServerName) -> Result<bool> {
+        Ok(self.is_in_resync(event) || self.is_present_witness(source)?)
+    }
+
+    /// Whether `server` is a witness, and has not left the room since our join.
+    pub fn is_present_witness(&self, server: &ServerName) -> Result<bool> {
+        Ok(server != self.status.us
+            && self.is_witness(server)?
+            && !self.has_gone_since_our_join(server)?)
+    }
+
+    fn is_in_resync(&self, event: &Event) -> bool {
+        self.status.resync.as_ref().is_some_and(|resync| resync.join == event.id())
+            || self.is_parent_of_join(event)
     }
 
     /// The edits that take out of `state` those changes by the target of `removal` that are neither

@@ -117,7 +117,7 @@ impl View {
             && !self.has_gone_since_our_join(server)?)
     }
 
-    fn has_gone_since_our_join(&self, server: &ServerName) -> Result<bool> {
+    pub(super) fn has_gone_since_our_join(&self, server: &ServerName) -> Result<bool> {
         Ok(match (self.status.state.full(), self.state_at_join()?) {
             (Some(_), Some(at_join)) => {
                 self.has_member_in(at_join, server)? && !self.is_in_room(server)?

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use roaring::{MultiOps, RoaringBitmap};
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph};
-use wade_store::rooms::{Display, EventMeta, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex, StateBefore};
 
 use crate::{
     Result, View,
@@ -25,6 +25,11 @@ pub struct CommonDescendant {
 }
 
 impl View {
+    /// The state before `event`, as far as it may decide who reads (ruling 16).
+    pub fn state_before(&self, event: EventIndex) -> Result<StateBefore> {
+        Ok(self.meta(event)?.state_for_reading())
+    }
+
     /// The events before which a peer supplied the state. Every other state is
     /// derived from theirs. The oldest come first and should be compared first: a lie about one can
     /// make us reject events that the true state at a later one has.

@@ -3,11 +3,14 @@
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventIndex, FullState, PartialState, RoomState, State};
 
-use super::{LogIndex, RoomNumber};
+use super::{
+    LogIndex, RoomNumber,
+    grounds::{FullGround, Grounds, PartialGround, StateBefore, StoredGrounds},
+};
 use crate::{
     Batch, Result, Store,
     tables::Table,
-    value::{pack, unpack},
+    value::{pack, unpack, unpack_first},
 };
 
 /// The default, which takes no row, is an outlier that its own auth events allow.
@@ -34,6 +37,9 @@ pub struct EventMeta {
     /// The first row whose result under full state relied on it as an auth event. A message has one
     /// if anything but its own rows names it by its number, and then it is never removed.
     pub first_cited: Option<LogIndex>,
+    /// It is stored after the other fields, unless they [imply](Self::implied_grounds) it.
+    #[serde(skip)]
+    pub grounds: Grounds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,10 +100,10 @@ impl EventMeta {
     pub fn states(&self) -> impl Iterator<Item = State> + use<> {
         let Self {
             supplied_state, provisional, under_full_state, fails_auth_events: _, below_join: _,
-            log_index: _, shown_early: _, was_set_aside: _, first_cited: _,
+            log_index: _, shown_early: _, was_set_aside: _, first_cited: _, grounds,
         } = *self;
         let results = provisional.map(|it| it.auth_result).into_iter().chain(under_full_state);
-        results.flat_map(|it| [it.before, it.after]).chain(supplied_state)
+        results.flat_map(|it| [it.before, it.after]).chain(supplied_state).chain(grounds.states())
     }
 
     /// Whether it is rejected under full state.
@@ -113,7 +119,8 @@ impl EventMeta {
         self.under_full_state.or(self.provisional.map(|it| it.auth_result)).map(|it| it.after)
     }
 
-    /// The best that is known of the state before the event. `None` for an outlier.
+    /// The best that is known of the state before the event. `None` for an outlier. It may be a guess,
+    /// so who reads goes by [`Self::state_for_reading`].
     pub fn state_before(&self) -> Option<RoomState> {
         let full = self
             .under_full_state
@@ -123,17 +130,70 @@ impl EventMeta {
         let full = full.map(|state| RoomState::Full(declared_full(state)));
         full.or(partial.map(|state| RoomState::Partial(PartialState::new(state))))
     }
+
+    pub fn state_for_reading(&self) -> StateBefore {
+        let Grounds { told, partial, full, .. } = self.grounds;
+        match (self.under_full_state.map(|it| (it.before, full)), told, self.provisional) {
+            (Some((before, FullGround::Known)), None, _) => {
+                StateBefore::Derived(declared_full(before))
+            }
+            (Some((before, FullGround::Known) | (_, FullGround::Edited { before, .. })), ..)
+            | (_, Some(before), _) => StateBefore::Told(declared_full(before)),
+            (None, None, Some(it)) if partial == PartialGround::FollowsJoin => {
+                StateBefore::Provisional(PartialState::new(it.auth_result.before))
+            }
+            _ => StateBefore::Unknown,
+        }
+    }
+
+    /// The state after an event in the graph, if the one [before it](Self::state_for_reading) is known.
+    pub fn state_after_for_reading(&self) -> Option<RoomState> {
+        match self.under_full_state.map(|it| (it.after, self.grounds.full)) {
+            Some((after, FullGround::Known) | (_, FullGround::Edited { after, .. })) => {
+                Some(RoomState::Full(declared_full(after)))
+            }
+            Some((_, FullGround::Unknown { .. })) => None,
+            None => (self.provisional)
+                .filter(|_| self.grounds.partial == PartialGround::FollowsJoin)
+                .map(|it| RoomState::Partial(PartialState::new(it.auth_result.after))),
+        }
+    }
+
+    /// The grounds of nearly every event, which therefore take no room.
+    fn implied_grounds(&self) -> Grounds {
+        let partial = match self.provisional.map(|it| it.provenance) {
+            Some(Provenance::Join) => PartialGround::FollowsJoin,
+            Some(Provenance::Assumed) | None => PartialGround::BesideJoin,
+        };
+        Grounds { told: self.supplied_state, partial, full: FullGround::Known, settled_until: None }
+    }
+
+    fn pack(&self) -> Vec<u8> {
+        match self.grounds == self.implied_grounds() {
+            true => pack(self),
+            false => pack(&(self, StoredGrounds::V1(self.grounds))),
+        }
+    }
+
+    pub(super) fn unpack(record: &[u8]) -> Result<Self> {
+        let (meta, rest) = unpack_first::<Self>(record)?;
+        let grounds = match rest {
+            [] => meta.implied_grounds(),
+            _ => unpack(rest).map(|StoredGrounds::V1(grounds)| grounds)?,
+        };
+        Ok(Self { grounds, ..meta })
+    }
 }
 
 impl Store {
     pub fn meta(&self, room: RoomNumber, event: EventIndex) -> Result<EventMeta> {
         let meta = self.record(Table::EventMeta, room, event.0.into())?;
-        meta.map_or(Ok(EventMeta::default()), |meta| unpack(&meta))
+        meta.map_or(Ok(EventMeta::default()), |meta| EventMeta::unpack(&meta))
     }
 }
 
 impl Batch {
     pub fn set_event_meta(&mut self, room: RoomNumber, event: EventIndex, meta: &EventMeta) {
-        self.changes.put(Table::EventMeta, room, event.0.into(), pack(meta));
+        self.changes.put(Table::EventMeta, room, event.0.into(), meta.pack());
     }
 }

@@ -135,7 +135,7 @@ impl Store {
                 if theirs.0.get(&index) == Some(&hash) {
                     is_held[at] = true;
                     let summary = unpack::<Record<'_>>(records.get(index)?)?.summary()?;
-                    let meta = event_meta.0.get(&index.0.into()).map(|bytes| unpack(bytes));
+                    let meta = event_meta.0.get(&index.0.into()).map(|it| EventMeta::unpack(it));
                     visit(Found {
                         hash,
                         index,

@@ -4,6 +4,7 @@ mod erasures;
 mod event_meta;
 mod events;
 mod expiry;
+mod grounds;
 mod late_rows;
 mod log;
 mod memberships;
@@ -24,6 +25,7 @@ use wade_graph::RoomVersion;
 pub use self::{
     event_meta::{AuthResult, EventMeta, Provenance, Provisional, Verdict},
     events::{EventRecord, Found},
+    grounds::{FullGround, Grounds, PartialGround, StateBefore},
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     moved_rows::HistoryIndex,

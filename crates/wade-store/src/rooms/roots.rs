@@ -23,7 +23,7 @@ impl Store {
         mut visit: impl FnMut(State),
     ) -> Result<()> {
         self.scan(Table::EventMeta, room, |record| {
-            unpack::<EventMeta>(record).map(|meta| meta.states().for_each(&mut visit))
+            EventMeta::unpack(record).map(|meta| meta.states().for_each(&mut visit))
         })?;
         self.scan(Table::Log, room, |record| {
             unpack::<(EventIndex, Display, RoomState)>(record).map(|row| visit(row.2.known()))

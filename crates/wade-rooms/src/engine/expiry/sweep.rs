@@ -141,6 +141,9 @@ impl Engine {
         self.buffer.amend(event.index, |meta| {
             *meta =
                 EventMeta { supplied_state: None, provisional: None, under_full_state, ..*meta };
+            if under_full_state.is_none() {
+                meta.grounds = Default::default();
+            }
         })
     }
 

@@ -157,11 +157,11 @@ impl Engine {
         for child in children {
             let event = self.buffer.event(child)?;
             self.restore_outlived_if_filled(&event)?;
-            if let Some(supplied_state) = self.buffer.meta(child)?.supplied_state
+            if self.buffer.meta(child)?.supplied_state.is_some()
                 && let Some(derived) = self.derive_now(AuthMode::Full, &event)?
-                && supplied_state.digest(&self.buffer)? != derived.state.digest(&self.buffer)?
             {
-                self.replace_supplied_state(child, supplied_state, derived.state)?;
+                let known = self.known_from_parents(&event, derived.state)?;
+                self.overrule_supplied_state(child, derived.state, known)?;
             }
         }
         Ok(())

@@ -63,10 +63,8 @@ impl Engine {
             let Some((supplied, derived)) = supplied.zip(auth.state_before(event)) else {
                 continue;
             };
-            if supplied.digest(&self.buffer)? != derived.digest(&self.buffer)? {
-                self.replace_supplied_state(event, supplied, derived)?;
-                corrected += 1;
-            }
+            corrected += usize::from(!self.is_same_state(supplied, derived)?);
+            self.overrule_supplied_state(event, derived, Some(derived))?;
             self.supplied.remove(event);
         }
         Ok(corrected)

@@ -43,6 +43,8 @@ pub(crate) struct SuppliedStates {
     was_corrected: Saved<bool>,
     /// Those that an earlier participation only assumed, and that no peer has supplied yet.
     wanted: Saved<BTreeSet<EventIndex>>,
+    /// Whether the events' grounds say which were a witness's word. Older databases do not.
+    has_grounds: Saved<bool>,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -57,6 +59,7 @@ impl SuppliedStates {
             unused: Saved::load(cache, "unused supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
+            has_grounds: Saved::load(cache, "supplied states have grounds")?,
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -67,6 +70,7 @@ impl SuppliedStates {
 
     pub(crate) fn insert(&mut self, event: EventIndex) {
         self.at.insert(event);
+        *self.has_grounds = true;
     }
 
     /// Whether the state before `event` was supplied for a participation that has ended.
@@ -155,15 +159,29 @@ impl Part for SuppliedStates {
         self.unused.save(cache, batch);
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
+        self.has_grounds.save(cache, batch);
         self.children.save(cache, batch);
     }
 }
 
 impl Engine {
+    /// Takes a `state` that needs no edits, from a witness or from the room's history.
     pub(crate) fn supply_state(
         &mut self,
         id: &EventId,
         state: State,
+        source: &ServerName,
+    ) -> Result<()> {
+        self.supply_believed(id, state, Some(state), source)
+    }
+
+    /// Takes the `state` that we have made of the word of `source`, and if that is a witness, the word
+    /// as it was `told`.
+    pub(crate) fn supply_believed(
+        &mut self,
+        id: &EventId,
+        state: State,
+        told: Option<State>,
         source: &ServerName,
     ) -> Result<()> {
         let index = self.buffer.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
@@ -171,11 +189,17 @@ impl Engine {
         if source != self.identity.server_name {
             self.check_create(state)?;
         }
-        let state = self.without_unlisted(index, state)?;
+        let (believed, state) = (state, self.without_unlisted(index, state)?);
+        let told = match told {
+            Some(told) if told != believed => Some(self.without_unlisted(index, told)?),
+            unedited => unedited.and(Some(state)),
+        };
         let meta = self.buffer.meta(index)?;
         // A state that we derived, or were supplied before, changes only by `replace_supplied_state`.
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
-            self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
+            self.buffer.amend(index, |meta| {
+                (meta.supplied_state, meta.grounds.told) = (Some(state), told);
+            })?;
             self.supplied.insert(index);
             self.await_parents(index)?;
             self.check_when_used(index, state, source)?;
@@ -196,6 +220,27 @@ impl Engine {
         self.pending.look_again(id);
         self.join.record_supplied(state);
         self.close_boundary_event(index, id);
+        Ok(())
+    }
+
+    /// An older database does not say who told a state. Across a gap that is still open it may have been
+    /// any member.
+    pub(crate) fn doubt_states_without_grounds(&mut self) -> Result<()> {
+        if *self.supplied.has_grounds {
+            return Ok(());
+        }
+        for index in self.supplied.at.clone() {
+            *self.supplied.has_grounds = true;
+            let (event, meta) = (self.buffer.event(index)?, self.buffer.meta(index)?);
+            if meta.log_index.is_none_or(|row| row > self.log.start())
+                && !self.is_boundary_event(&event)
+                && !self.leads_to_state_at_join(self.log.participation(), index)?
+                && self.parents(AuthMode::Full, &event)?.is_none()
+            {
+                self.buffer.amend(index, |meta| meta.grounds.told = None)?;
+                self.reauthorize_from_supplied(index)?;
+            }
+        }
         Ok(())
     }
 
@@ -283,10 +328,45 @@ impl Engine {
             return Ok(false);
         }
         let new = self.without_unlisted(supplied_at, new)?;
-        self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
+        let told = meta.grounds.told.map(|told| if told == old { new } else { told });
+        self.buffer.amend(supplied_at, |meta| {
+            (meta.supplied_state, meta.grounds.told) = (Some(new), told);
+        })?;
         if meta.under_full_state.is_some() {
             *self.supplied.was_corrected = true;
             self.merges.end_epoch();
+        }
+        self.reauthorize_from_supplied(supplied_at).map(|()| true)
+    }
+
+    /// Puts `state` in the place of whatever was supplied before `event`. Who reads goes by `known`
+    /// from now on, if there is one.
+    pub(crate) fn overrule_supplied_state(
+        &mut self,
+        event: EventIndex,
+        state: State,
+        known: Option<State>,
+    ) -> Result<()> {
+        let Some(supplied) = self.buffer.meta(event)?.supplied_state else { return Ok(()) };
+        if !self.is_same_state(supplied, state)? {
+            self.replace_supplied_state(event, supplied, state)?;
+        }
+        let meta = self.buffer.meta(event)?;
+        let known = if known == Some(state) { meta.supplied_state } else { known };
+        match (meta.grounds.told, known) {
+            (_, None) => Ok(()),
+            (Some(told), Some(known)) if self.is_same_state(told, known)? => Ok(()),
+            _ => {
+                self.buffer.amend(event, |meta| meta.grounds.told = known)?;
+                self.reauthorize_from_supplied(event)
+            }
+        }
+    }
+
+    /// Has all that rests on the state before `supplied_at` authorized again.
+    fn reauthorize_from_supplied(&mut self, supplied_at: EventIndex) -> Result<()> {
+        let meta = self.buffer.meta(supplied_at)?;
+        if meta.under_full_state.is_some() {
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
             // An event that was added to the graph again after a rejoin still has its first row.
@@ -298,7 +378,7 @@ impl Engine {
                 None => meta.log_index.filter(|_| !is_old).unwrap_or(self.log.start()),
             });
         }
-        Ok(true)
+        Ok(())
     }
 
     /// After re-authorization: the servers that a lie hid are owed what our users sent meanwhile.

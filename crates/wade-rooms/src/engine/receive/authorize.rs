@@ -118,6 +118,7 @@ impl Engine {
         if let Some((earlier, _)) = mode.auth_result(&meta)
             && (earlier.before, earlier.verdict) == (before, verdict)
         {
+            self.record_grounds(mode, event, earlier, log_index)?;
             return Ok(earlier);
         }
 
@@ -126,6 +127,7 @@ impl Engine {
             None => before,
         };
         let auth_result = AuthResult { verdict, before, after };
+        self.record_grounds(mode, event, auth_result, log_index)?;
         self.buffer.amend(event.index, |meta| match mode {
             AuthMode::Provisional { join } => {
                 meta.provisional =

@@ -10,6 +10,7 @@ pub(super) mod early_readers;
 pub(super) mod faults;
 pub(super) mod filled_gaps;
 mod full_pool;
+mod grounds;
 pub(super) mod heads;
 mod holes;
 pub(super) mod intake;

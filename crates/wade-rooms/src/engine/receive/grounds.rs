@@ -1,0 +1,164 @@
+//! Recording what the state before an event rests on (ruling 16, who reads follows from a state).
+//!
+//! Verdicts go by the best state that we have, even a guess. Who reads does not, so each event
+//! inherits from its parents whether its state is known (journal/told-states.md).
+
+use wade_graph::{Event, State};
+use wade_store::rooms::{AuthResult, FullGround, LogIndex, PartialGround, Verdict};
+
+use super::authorize::AuthMode;
+use crate::{Result, engine::Engine};
+
+/// What the parents of an event say of the state before it.
+enum Inherited {
+    /// Some parent has no full state.
+    Nothing,
+    /// A witness's word and our own state have been merged, and still differ.
+    Disputed,
+    Unknown {
+        since: LogIndex,
+    },
+    Known(State),
+}
+
+impl Engine {
+    /// `event` is about to get `result` in `mode`, at `row`.
+    pub(super) fn record_grounds(
+        &mut self,
+        mode: AuthMode,
+        event: &Event,
+        result: AuthResult,
+        row: LogIndex,
+    ) -> Result<()> {
+        let earlier = self.buffer.meta(event.index)?.grounds;
+        let mut grounds = earlier;
+        match mode {
+            AuthMode::Provisional { join } if join == event.index => {
+                grounds.partial = PartialGround::FollowsJoin;
+            }
+            AuthMode::Provisional { .. } => grounds.partial = self.partial_ground(mode, event)?,
+            AuthMode::Full => {
+                let inherited;
+                (inherited, grounds.settled_until) = self.inherited(event, result.before)?;
+                grounds.full = self.full_ground(event, inherited, result, row)?;
+            }
+        }
+        if grounds != earlier {
+            self.buffer.amend(event.index, |meta| meta.grounds = grounds)?;
+        }
+        Ok(())
+    }
+
+    fn partial_ground(&mut self, mode: AuthMode, event: &Event) -> Result<PartialGround> {
+        let mut ground = PartialGround::BesideJoin;
+        for parent in event.prev_events() {
+            match self.buffer.find_meta(parent)?.filter(|(_, it)| mode.auth_result(it).is_some()) {
+                Some((_, parent)) => ground = ground.max(parent.grounds.partial),
+                None if self.is_boundary_event(event) => return Ok(PartialGround::BesideJoin),
+                None => return Ok(PartialGround::AfterGap),
+            }
+        }
+        Ok(ground)
+    }
+
+    fn full_ground(
+        &mut self,
+        event: &Event,
+        inherited: Inherited,
+        result: AuthResult,
+        row: LogIndex,
+    ) -> Result<FullGround> {
+        let meta = self.buffer.meta(event.index)?;
+        let inherited = match meta.supplied_state {
+            Some(_) => Inherited::Unknown { since: row },
+            None => inherited,
+        };
+        let before = match (inherited, meta.grounds.told) {
+            (Inherited::Known(state), _) | (_, Some(state)) => state,
+            // Its parents have expired or are sealed, and it keeps the state that it had.
+            (Inherited::Nothing, None) if meta.under_full_state.is_some() => {
+                return Ok(meta.grounds.full);
+            }
+            (Inherited::Unknown { since }, None) => return Ok(FullGround::Unknown { since }),
+            (Inherited::Nothing | Inherited::Disputed, None) => {
+                return Ok(FullGround::Unknown { since: row });
+            }
+        };
+        if self.is_same_state(before, result.before)? {
+            return Ok(FullGround::Known);
+        }
+        let after = match event.entry().filter(|_| result.verdict == Verdict::Accepted) {
+            Some(entry) => before.with(&mut self.buffer, entry)?,
+            None => before,
+        };
+        Ok(FullGround::Edited { before, after })
+    }
+
+    /// The state that decides who reads `event`, if its parents give one. Their results resolve to
+    /// `derived`.
+    pub(crate) fn known_from_parents(
+        &mut self,
+        event: &Event,
+        derived: State,
+    ) -> Result<Option<State>> {
+        Ok(match self.inherited(event, derived)?.0 {
+            Inherited::Known(state) => Some(state),
+            _ => None,
+        })
+    }
+
+    /// With it comes the row before which guesses are settled for `event`.
+    fn inherited(
+        &mut self,
+        event: &Event,
+        derived: State,
+    ) -> Result<(Inherited, Option<LogIndex>)> {
+        let own = self.buffer.meta(event.index)?;
+        let (mut parents, mut settled_until) = (Vec::new(), own.grounds.settled_until);
+        for parent in event.prev_events() {
+            let parent = self.buffer.find_meta(parent)?;
+            let Some((parent, result)) = parent.and_then(|it| Some((it, it.1.under_full_state?)))
+            else {
+                return Ok((Inherited::Nothing, settled_until));
+            };
+            settled_until = settled_until.max(parent.1.grounds.settled_until);
+            parents.push((parent, result.after));
+        }
+
+        let (mut states, mut latest_guess) = (Vec::new(), None);
+        let (mut has_edited, mut has_ours) = (false, false);
+        for ((index, parent), mut state) in parents {
+            match parent.grounds.full {
+                FullGround::Known => has_ours = true,
+                FullGround::Edited { after, .. } => (state, has_edited) = (after, true),
+                FullGround::Unknown { since } => {
+                    // No head stood for such a parent, so its guess counts only from here.
+                    let is_new = parent.below_join
+                        || parent.is_rejected()
+                        || self.buffer.is_from_outside(index)?;
+                    let row = own.log_index.unwrap_or(self.log.end());
+                    latest_guess =
+                        latest_guess.max(Some(if is_new { since.max(row) } else { since }));
+                }
+            }
+            states.push(state);
+        }
+        let inherited = match latest_guess.filter(|&since| Some(since) >= settled_until) {
+            Some(since) => Inherited::Unknown { since },
+            None if !has_edited => Inherited::Known(derived),
+            // A witness's word holds on its own branch. If it still differs once that is merged with
+            // ours, it would decide who reads in the whole room, and for good.
+            None => match self.resolve_if_cheap(&self.merge_in(AuthMode::Full, states))? {
+                Some(state) if !has_ours || self.is_same_state(state, derived)? => {
+                    Inherited::Known(state)
+                }
+                _ => Inherited::Disputed,
+            },
+        };
+        Ok((inherited, settled_until))
+    }
+
+    pub(crate) fn is_same_state(&self, one: State, other: State) -> Result<bool> {
+        Ok(one == other || one.digest(&self.buffer)? == other.digest(&self.buffer)?)
+    }
+}

@@ -1,0 +1,116 @@
+//! Which states may decide who reads: derived, told and provisional ones, and no guess (ruling 16).
+
+use ruma::{EventId, OwnedEventId};
+use serde_json::json;
+use wade_store::Batch;
+
+use super::{
+    cases::Case,
+    latecomers::{ADA, MALLORY, room},
+    model::{FOUNDER, Model, draft, member, message},
+    oracle::WholeState,
+    server::Server,
+    visibility::{DEE, among_members},
+};
+use crate::StateBefore;
+
+impl Server {
+    pub(super) fn state_before(&self, id: &EventId) -> StateBefore {
+        let view = self.view();
+        view.state_before(view.find(id).unwrap().unwrap().index).unwrap()
+    }
+
+    pub(super) fn known_before(&self, model: &Model, id: &EventId) -> Option<WholeState> {
+        Some(self.whole(model, self.state_before(id).known()?.known()))
+    }
+}
+
+/// A message whose parent is missing, and an answer. `source` tells the true state before the first.
+pub(super) fn a_gap_told_by(source: &str) -> (Server, Model, [OwnedEventId; 2]) {
+    let (mut server, mut model) = among_members();
+    model.add(message(MALLORY, "Missing"));
+    let events = ["Across", "Answer"].map(|body| model.add(message(MALLORY, body)));
+    events.iter().for_each(|id| server.push(&model, id));
+    assert_eq!(server.state_before(&events[0]), StateBefore::Unknown);
+    assert!(server.is_told_state(&model, &events[0], &model[&events[0]].before, source));
+    server.restart();
+    (server, model, events)
+}
+
+#[test]
+fn a_witnesses_word_is_told_and_what_follows_it_is_derived() {
+    let (server, _, [across, answer]) = a_gap_told_by("hub");
+
+    assert!(matches!(server.state_before(&across), StateBefore::Told(_)));
+    assert!(matches!(server.state_before(&answer), StateBefore::Derived(_)));
+}
+
+#[test]
+fn a_members_word_is_unknown_with_all_that_follows_until_the_gap_is_filled() {
+    let (mut server, model, events) = a_gap_told_by("far");
+    assert!(events.iter().all(|id| server.state_before(id) == StateBefore::Unknown));
+
+    server.fetch_all(&model);
+
+    for id in &events {
+        assert_eq!(server.known_before(&model, id).as_ref(), Some(&model[id].before));
+    }
+}
+
+#[test]
+fn a_state_across_an_open_gap_is_unknown_in_a_database_that_does_not_say_who_told_it() {
+    let (mut server, _, events) = a_gap_told_by("hub");
+    let (view, mut batch) = (server.view(), Batch::default());
+    batch.remove_room_field(view.number(), "supplied states have grounds");
+    view.store().commit_blocking(batch).unwrap();
+
+    server.restart();
+
+    assert!(events.iter().all(|id| server.state_before(id) == StateBefore::Unknown));
+}
+
+#[test]
+fn a_witnesses_word_is_kept_unedited_on_its_branch() {
+    let (mut server, mut model) = among_members();
+    let fork = model.heads();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let ours = server.engine.status().state.known();
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "public" }));
+    let rule = model.add_after(rule, &fork, &[]);
+    let missing = model.add_after(message(MALLORY, "Missing"), &[rule], &[]);
+    let across = model.add_after(message(MALLORY, "Across"), &[missing], &[]);
+    let answer = model.add_after(message(MALLORY, "Answer"), std::slice::from_ref(&across), &[]);
+    let merge = model.add(message(MALLORY, "Merged"));
+    [&across, &answer, &merge].iter().for_each(|id| server.push(&model, id));
+
+    let told = server.make_state(&model, &model[&across].before);
+    server.engine.supply_believed(&across, ours, Some(told), ruma::server_name!("hub")).unwrap();
+    server.run();
+
+    for id in [&across, &answer] {
+        assert_eq!(server.known_before(&model, id).as_ref(), Some(&model[id].before));
+    }
+    assert_eq!(server.state_before(&merge), StateBefore::Unknown, "our state lacks the new rule");
+}
+
+#[test]
+fn under_partial_state_only_what_follows_our_join_without_a_gap_is_provisional() {
+    let mut model = room();
+    let fork = model.heads();
+    let beside = model.add(message(MALLORY, "Beside"));
+    let parent = model.add_after(message(FOUNDER, "Before"), &fork, &[]);
+    let join = model.add_after(member(ADA, ADA, "join"), &[parent], &[]);
+    let merge = model.add(message(FOUNDER, "Merged"));
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    server.join(&model, &join);
+    [&beside, &merge].iter().for_each(|id| server.push(&model, id));
+    model.add(message(FOUNDER, "Missing"));
+    let [across, answer] = ["Across", "Answer"].map(|body| model.add(message(MALLORY, body)));
+    [&across, &answer].iter().for_each(|id| server.push(&model, id));
+    server.supply_state(&model, &across);
+
+    assert_eq!(server.state_before(&beside), StateBefore::Unknown);
+    assert!(matches!(server.state_before(&merge), StateBefore::Provisional(_)));
+    assert!(matches!(server.state_before(&across), StateBefore::Told(_)));
+    assert_eq!(server.state_before(&answer), StateBefore::Unknown);
+}
