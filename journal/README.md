@@ -63,6 +63,7 @@ is the machine's load average.
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
+- [Which states may decide who reads](told-states.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 
