@@ -99,4 +99,5 @@ is the machine's load average.
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)
+- [What the simulator counts as a failure](simulator-sweeps.md)
 - [Checking from outside](checking-from-outside.md)

@@ -9,7 +9,7 @@ struct KnownFailure {
     seed: u64,
     /// Some of what follows "failed:" in the report.
     words: &'static str,
-    /// Some of the cause's sentence among the README's known issues.
+    /// Some of the cause's sentence in docs/known-issues.md.
     issue: &'static str,
 }
 
@@ -24,8 +24,8 @@ fn surprises(report: &str, known: &[KnownFailure]) -> Vec<String> {
         if !failures.remove(seed).is_some_and(|why| why.contains(words)) {
             surprises.push(format!("seed {seed} does not fail with '{words}'"));
         }
-        if !include_str!("../../../README.md").contains(issue) {
-            surprises.push(format!("the README does not say '{issue}'"));
+        if !include_str!("../../../docs/known-issues.md").contains(issue) {
+            surprises.push(format!("the known issues do not say '{issue}'"));
         }
     }
     surprises.extend(failures.keys().map(|seed| format!("seed {seed} fails")));

@@ -1,0 +1,159 @@
+# What the simulator counts as a failure
+
+## The problem
+
+Sweep after sweep failed at about one seed in 400, whatever was mended. The tables at the end of this page say why: about half of those failures were no fault of the server, and the commonest real leak was never looked for.
+
+- A sync was never held to history visibility. Only `/messages` was, an hour after the faults, when every state was known. The audit, which does look, showed users forbidden messages in five of twenty stories.
+- A removed server's disk was searched only with `--strict`, which hid 16 leaks in 3,800 seeds.
+- 15 of the last sweep's 39 failures had an event's only copy on a passive server, and 3 lacked a dead server's key. Each was sorted by hand, by signs in its log.
+- Simulated rooms were small and shallow, nobody redacted, and every cited parent had existed.
+
+## The options
+
+| For what no server can avoid | Verdict |
+|---|---|
+| Sort failed seeds afterwards, by their message | The first failure ends a seed, so a leak behind a lost key stays unseen. |
+| Give up every event that only passive servers hold | Too kind. Wade asks such servers for their heads, and nothing would notice if it stopped. |
+| Ask each passive holder for its heads, as Wade would, and give up only what neither those nor any other event lead to | Chosen. The seed goes on, and everything else is checked. |
+
+A lost key is read from the disks in the same way: the event's server is dead, some member lacks the event, and neither that member, its resident nor any moderator's server has the key first-hand.
+
+A leak is excused only by what its giver's disk held at the time, which the simulator can replay. The giver itself is not known, since answers are compressed. So every server that had the message earlier is a
+candidate, and is judged as of when it got the message. That errs towards excusing. The requests at the end of a seed, when the giver is known, have no excuse.
+
+For the large room we did not add a setting that lowers the server's bounds. The twist makes the room large instead: 200 more entries of state, and a depth of 5,000. That leaves the server alone, but does not pass
+the bounds of 1,000 members.
+
+The check of 741327 was wrong: a repeated setting is answered with the old event's ID. Each setting now has a field of its own, so it is always a new event.
+
+## Earlier sweeps
+
+At `e710f4e0`, 39 of 16,300 seeds from 740000 failed, nine of them with leaks. Those with a * also fail at `12ef8530`. The causes come from logs and code, and "probably" marks a mere sign in the log.
+
+| seeds | cause | since then |
+|---|---|---|
+| 744812 | A liar hid a ban from a newcomer, whose user banned the same user again. The newcomer then backfilled a message from between the two bans, and gave it to the banned server. | [known issue](../README.md#known-issues) |
+| 743420* | After an empty disk a server got its own messages back without their state. A later but shallower setting shared history, so it gave them at once to a later server. | [known issue](bugs/a-later-setting-on-a-short-branch-opened-history.md) |
+| 741834, 742678, 746233* | A server lacked a removal, or the state under a stricter setting, and gave a message on a guess. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 744764, 749378 | A server that had joined through a liar lacked a kick or a leave, and pushed its user's message to that server before a witness was heard. | the same |
+| 744559, and probably 744174*, 752662 | An event's parent was lost, and history was not shared. It was withheld from a server that had joined later. | the same |
+| 740766 | A user changed the power levels on a liar's stale state, and left. The room rejected both. After their return we signed a second join that cited the leave, so the room rejected that, and their next message. | [known issue](../README.md#known-issues) |
+| 749901 | A forged ban put a user out under partial state, and they came back through a liar. A message of the earlier stay stayed hidden after the history had corrected the states. Why is not known. | [known issue](../README.md#known-issues) |
+| 749174*, 750500, 754229, 754819, and probably 742352*, 742489, 747031, 747685*, 752285*, 752332*, 752937, 753134*, 754138, 754202*, 755704 | The only copy of an event is on a passive server. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 754575*, and probably 745035*, 747907* | A server lacks a dead server's key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 741327* | A lagging server answered a repeated setting with the ID of the old event. The check took that for a new one, and demanded it of a server that had joined in between. | the check assumes too much, and is unchanged |
+| 753611* | A leak with no liar. | not traced |
+| 753576* | A message is not shown. | not traced |
+| 752951*, 755015* | The room counts a user in, and their own server does not. | not traced |
+| 752046 | A server that had rejoined probably took an old topic for a head. Merging it would have put its only user out, so it could send no merge, and counted the branch at home alone. | [known issue](bugs/a-shallow-branch-never-counts-where-we-may-not-send.md) |
+| 752582 | A newcomer held an old message without its state. A setting that shared history, made earlier across a partition, stood in and opened it to a later server. | [known issue](bugs/a-later-setting-on-a-short-branch-opened-history.md) |
+| 753379 | A change of name crossed its user's kick and undid it. Servers that had joined since took it for a shallow branch, and set aside the merge, which came from that user's server. | as 613184 below |
+| 754868 | A late merge put a user back in, after the check had looked at their rooms. | the check assumes too much, and is unchanged |
+
+At `3bb84835`, 59 of 28,161 seeds from 700000 failed. This table has the first 17,000, and all the leaks. Those with a * fail likewise at `03458dc5`. The first three rows were sorted by signs in their logs.
+A seed normally runs on one core, but those from about 718300 on were given more, which changes the trace: replay one with `taskset -c 0-3 wade-sim SEED --play-in EMPTY_FOLDER --twists any --log debug`.
+
+| seeds | cause | since then |
+|---|---|---|
+| 704455, 708894, 715931, 716985, and probably 700354, 701823, 703318, 703843, 704822, 706130, 706793, 708937, 710340, 711377, 714784 | The only copy of an event is on a passive server. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 700638, 704203, 704464, 712763, 715959 | Nobody has a dead server's key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 702721 | A server that knows it is behind probably has no peer left. | as 502420 below |
+| 716219 | A newcomer held an old message without its state. A later setting from a short branch stood in, and opened it to a later server. | [mended](bugs/a-later-setting-on-a-short-branch-opened-history.md) |
+| 709392*, 711513* | After an empty disk a dead server's message never came, probably for want of its key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 701034*, 703972*, 707385, 710031*, 710898, 717027, 719734, 720736, 724815 | A server that had joined through a liar lacked or rejected a removal, and served the removed server before a witness was heard. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 710395* | A newcomer whose partial state seems to have lacked a ban pushed a message to the banned server. | probably the same |
+| 721180 | A newcomer under partial state lacked the key of a kick. A further user's join cited that kick, and the message that followed was pushed to the kicked server. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 727215 | Resolution had left the room with no history visibility. A newcomer took that for shared, and gave the latecomer an old message whose state it lacked. There was no liar. | [mended](bugs/a-room-without-a-setting-opened-its-history.md) in a test of the engine |
+| 717242 | A server that was catching up held a ban and a later message, and lacked the event between them. It took the room for public, and served the banned server. Its disk was failing. | [known issue](bugs/a-waiting-ban-closed-nothing-beyond-a-missing-event.md#what-is-left) |
+| 712267 | A message merged a fork that erased a server's membership, and a later merge brought back an old ban. The join before that ban passed for one since the message. | [mended](bugs/an-erased-member-passed-for-a-later-one.md) |
+| 700884* | A kick that withdrew an invite was shown while it awaited its parents, and again once the invite had entered the graph. | [mended](bugs/a-late-invite-replaced-its-withdrawal.md), unless an earlier member event of that user comes late too |
+| 701847*, 709575 | A message soft-failed because of its sender's own leave, and stayed hidden. | [mended](bugs/a-senders-own-leave-hid-a-message.md) |
+| 702258, 703403 | A server that had joined through a liar does not serve an event. | not traced |
+| 701891* | A hostile member gave a message on old parents only to a passive server. The oracle counts it, which is probably why it has a join that lost on the user's own server. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 706788* | Three events were lost, and a user joined again after an empty disk, with a clock that had gone back. The servers guessed the state behind the loss, and have the new join where the dates give the oracle the old one. That is probably why none of its states fits theirs. It then names a user whom the servers do count. | open |
+| 709917* | A hostile member's message on old parents had the last Wade user's join lose to a later join rule, as resolution demands. The founder had died, so the audit had nobody to speak. | the check assumes too much, and is unchanged |
+
+At `12ef8530`, the other later seeds were played again. The first row was sorted by the graph, and the oracle was not asked again without those messages. The last two were only sorted by signs in their logs.
+
+| seeds | cause | since then |
+|---|---|---|
+| 724422, 727026 | A hostile member gave messages on old parents only to a passive server. The oracle counts them, which is probably why it has a join lose to a later join rule. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 721014 | The resident lost its disk and the only other witness died. A member's list had that server's events, which no key proved, so the state stayed partial. | [known issue](keys-of-dead-servers.md#a-keyless-event-and-no-witness) |
+| 719956 | A liar's state had true events rejected. After a rejoin a witness corrected it, and they were rejected again. 611253 and 620341 below look alike. | [open](bugs/a-seal-kept-a-correction-from-its-own-stay.md), and shown by a test of the engine |
+| 719294 | It ended with signal 9 in the sweep. By itself it passes, in half of its 20 s of CPU, and no server spins. | no defect found |
+| 726267 | A user's join lost to a change of the join rule, and their later messages stayed hidden. | [known issue](bugs/a-senders-own-leave-hid-a-message.md#what-is-left) |
+| 719936 | A user who had joined again was not shown a message from their earlier stay, which had ended under partial state. It had crossed their join, and a seal probably kept its state from being derived. | [known issue](bugs/a-seal-kept-a-correction-from-its-own-stay.md#it-also-needs-no-liar) |
+| 717038, 722765, and probably 724374, 724898, 727130 | Nobody has a dead server's key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| probably 722579 | The only copy of an event is on a passive server. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+
+At `522e0435`, 18 of 6,000 seeds from 610000 failed. Seeds may go another way on any other build, so the counts are not of this one. Those with a * fail the same check at `03458dc5`.
+The first ten in the table were sorted by signs in their logs, and not traced.
+
+| seeds | cause | since then |
+|---|---|---|
+| 610260, 610589, 610842, 610847, 610947, 612986*, 614178, 615208 | The only copy of an event is on a passive server. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 610514 | Nobody has a dead server's key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 613382* | A confirmed join to a restricted room was probably set aside. | [known issue](bugs/a-join-that-was-set-aside-was-confirmed-by-a-welcome.md) |
+| 615887* | A newcomer that had joined through a liar wrote to a server that had left. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 610049 | A banned server asked for states and history without a pause, until the seed ran out of CPU. | [mended](bugs/two-unchecked-states-ended-each-others-pauses.md) |
+| 610505* | A message's own server lost its disk, and the only other intact copy was on a passive server that had been banned. Content is sought only from the author and from members. | [known issue](../README.md#known-issues) |
+| 611605* | A member's messages on old parents undo a kick in resolution. The servers that had them as heads were dead or banned, and they are shallower than the others' joins. | [known issue](merging-forks.md#what-no-rule-can-tell) |
+| 611253* | A liar's state had our user's join rejected. In the next stay the history corrected two states, and the join was rejected again. Why is not known: the plain case is put right. | [known issue](bugs/no-witness-could-undo-a-later-leave.md#what-is-left) |
+| 613616* | A change of name crossed its user's ban and unban. Their own server counts it, as resolution does. The others set it aside, and the dummy event that cites it too. | [known issue](../README.md#known-issues) |
+| 613184 | A late branch undid a ban, and its user joined on top of it. Servers that had joined since set that join aside, and did not merge the branch, whose last event is from a server that has left. | [known issue](../README.md#known-issues) |
+| 615142 | The first peer refused a page, so history went on from the store, which lacked four messages. A later scroll placed one of them before its ancestor. | [known issue](../README.md#known-issues) |
+
+With the mend of 610049, one of the 400 seeds from 620000 failed, as it does without it. In 620341, as in 611253, events that a liar's state had rejected in an earlier stay were rejected again after a correction
+by the history, and a user was not shown a message from that stay. It is not traced further.
+
+At `03458dc5`, 5 of 2,845 seeds from 600000 failed.
+
+| seeds | cause | since then |
+|---|---|---|
+| 600957, 602025 | A hostile member gave messages on old parents only to a passive server. The oracle counts them, and so has a join or a knock lose that the servers keep. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 602569 | A member's server died, and another had no key for its join. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 602145 | A server that had left was given a message, and nobody would give it the kick before that. After two minutes it served the kicked server. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 601515 | Forged power levels had partial state reject a ban and the next message, which the banned server was then given. | [mended](bugs/a-forgery-had-a-ban-rejected-and-its-target-served.md), unless the message is accepted |
+
+At `e817ffb6`, 19 of 7,803 seeds from 500000 failed.
+
+| seeds | cause | since then |
+|---|---|---|
+| 500059, 505099, 506765 | A hostile member gave an event on old parents only to a passive server, which did not name it. The oracle counts it in the state, and no server does. | [known issue](bugs/the-only-copy-was-on-a-server-that-was-out.md#what-the-requests-reveal) |
+| 504091, 506894 | A message's own server died or lost its disk. The only other copy was on a passive server that had been banned, or that did not name it. | the same |
+| 504220, 506880 | A member's server died just after joining, and no witness had its key. | [known issue](whose-word-counts-for-a-key.md#a-witnesss-word-that-outlives-it) |
+| 500355 | A liar listed a server that had left, and the newcomer gave that a message. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 501310 | A newcomer's message followed a kick that still waited for a key, by way of a state that it only assumed. It went to the kicked server. | [mended](bugs/a-further-join-led-our-messages-past-a-kick.md), if we have the kick |
+| 505116 | A message's parent was lost, and it was withheld from a server that had joined beside it. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
+| 506235 | A join to a restricted room was set aside when its authorizer's join lost. The others offered the user a new template and told the state at the join, which passed for a confirmation. The user stayed joined at home. | [mended](bugs/a-join-that-was-set-aside-was-confirmed-by-a-welcome.md), unless the join had been confirmed |
+| 506927 | A liar gave a stale state, and the honest witnesses were out of reach. Our user changed the power levels on that state, left and came back, and their next message cited those, which the room rejects. | [mended](bugs/after-a-rejoin-a-message-cited-levels-that-rested-on-a-lie.md) |
+| 507226 | A missing parent came without its content, in a page of history that was fetched to check a state. It was then added from the store, and nothing sought the content. | [mended](bugs/a-parent-that-came-with-history-stayed-blank.md) |
+| 507547 | A forged ban put a user out under partial state, and she joined again. She was not shown a message from between the two, which followed history that had been cited newest first. | [mended](bugs/a-returning-user-lacked-a-message-behind-cited-history.md) |
+| 503921 | A clock was set back, and later servers passed for earlier ones. | [mended](bugs/a-clock-that-was-set-back-gave-a-later-server-a-secret.md) |
+| 504266 | A server that had left never counted a kick, and served the kicked server. | [mended](bugs/a-server-that-had-left-served-a-kicked-one.md) |
+| 500641 | A kick's parent was lost, and its target's later topic outlasted it. | [mended](bugs/a-kicked-users-later-topic-outlasted-the-kick.md) |
+| 503512 | A message that history took from the store stayed without its content. | [mended](bugs/history-from-the-store-stayed-without-its-content.md) |
+| 502420 | A server knew that it had lost events, and its only peer died. It kept the room from a client whose token was lost, [until the operator should overrule it](../docs/disks.md). | rulings 13 and 15 demand that, and the check is unchanged |
+
+At `a9e44723`, 35 of the 10,000 from 400000 failed. These of their causes are not in that table, and are not mended:
+
+| seeds | such as | cause |
+|---|---|---|
+| 6 | 400331 | After a lost token a wrong clock had an event shown twice. That is mended but for a [known issue](../README.md#known-issues). |
+| 4 | 402915 | A server gave out a message whose state it lacked, and lacked the ban or the setting that closed it. It now waits two minutes first. |
+| 1 | 406861 | A server that had joined through a liar rejected a kick, and gave the kicked server a message before a witness was heard. |
+| 1 | 401889 | All servers set a join aside, and its user was then invited again. The check demands that what the final state allows counts. Ruling 3 counts it only once it is cited, and [so does the server](which-heads-count.md#the-choice). |
+| 1 | 409593 | The seed used up its 20 s of CPU during the audit. Its servers had asked for lost states and history all hour. It has not been traced, and may have had the cause of 610049. A lost parent is sought for ever, ever more slowly: in 500641 six servers made about 140 requests for it in 46 minutes. |
+
+With `--strict`, 43 more of the 9,000 from 401000 failed, since a removed server had a later message of shared history. Twelve were looked into. As far as the logs show, each
+message came from a server that had not heard of the removal, or that had joined since and still listed the removed one. No answer in the audit gave one away.
+At `e817ffb6` it was 9 of the 1,500 from 520000. One of them, 521287, led to [a giver that could have known](bugs/a-full-state-opened-what-a-partial-one-had-closed.md). The givers in the others are not traced.
+
+Earlier sweeps found these, which did not recur, and which may or may not have been cured:
+
+- A server that joined through a liar after an empty disk lacked a ban for good (312594 at `de1d7fa`). It is not traced.
+- A lie in one participation had true events rejected, and the next was left without them (21501366). A lie also stands if the only honest witness dies before it is heard.
+- The founder died with an event on which every other join rested, and those users stayed joined on branches that never met (20501800 with `deaths`).
+- Most witnesses denied the state at a boundary event, and the one that knew it was asked only after ten minutes (21500704).
+- A server that had lost its disk was not brought back, and a dead server's rejected event reached only one member. Neither is traced.
