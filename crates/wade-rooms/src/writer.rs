@@ -1,4 +1,7 @@
 //! The one task that changes a room: it runs whatever has queued up, commits, and then answers.
+//!
+//! However much peers send, our own users, the resync and a re-authorization each keep a share of its
+//! time (ruling 22, falling behind makes a server cheaper).
 
 mod queue;
 
@@ -10,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use ruma::MilliSecondsSinceUnixEpoch;
 use tokio::{
     sync::{mpsc, watch},
@@ -28,13 +32,15 @@ use crate::{
     notifier::Notifier,
 };
 
-/// For how long a turn may re-authorize, and then move pending events on, before it commits. What an
-/// event costs varies a hundredfold with its merge, so no count of events would do.
+/// For how long a turn may re-authorize, and then move pending events on, however little it owes. What
+/// an event costs varies a hundredfold with its merge, so no count of events would do.
 const SLICE: Duration = Duration::from_millis(25);
+/// Peers' events have no more of a turn than this while one of our users or the resync is waiting.
+const PEERS_SHARE: Duration = Duration::from_millis(60);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
-fn slice() -> impl Fn() -> bool {
-    let end = Instant::now() + SLICE;
+fn lasting(time: Duration) -> impl Fn() -> bool {
+    let end = Instant::now() + time;
     move || Instant::now() < end
 }
 
@@ -47,6 +53,9 @@ pub(crate) struct Writer {
     news: Arc<Notifier>,
     status: watch::Sender<Status>,
     is_status_behind: Arc<AtomicBool>,
+    favoured: watch::Sender<()>,
+    /// How long the last turn took, but for its re-authorization.
+    last_turn: Mutex<Duration>,
     lag: Lag,
     faults: Faults,
     /// For handing back what was worked out elsewhere.
@@ -67,6 +76,8 @@ impl Writer {
             news,
             status,
             is_status_behind: queue.is_status_behind.clone(),
+            favoured: queue.favoured.clone(),
+            last_turn: Mutex::default(),
             lag,
             faults: engine.faults.clone(),
             jobs: queue.jobs.downgrade(),
@@ -104,18 +115,23 @@ impl Writer {
         let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
         engine.expect_more_of_any_fork(self.lag.is_taking_a_backlog(Instant::now()));
         group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
-        engine.reauthorize_while(slice())?;
+        // It must gain on the events that are added behind it, so it has as much time as they had.
+        let (has_time, may_go_on) = (lasting(SLICE.max(*self.last_turn.lock())), self.share());
+        engine.reauthorize_while(|| has_time() && may_go_on())?;
+        let began = Instant::now();
         group
             .iter_mut()
             .filter(|job| !job.goes_first())
             .try_for_each(|job| job.run(&mut engine))?;
-        engine.advance_while(slice())?;
+        engine.advance_within(lasting(SLICE), self.share())?;
         engine.pass_nothing_before(self.lag.lasts_until());
         engine.show_overdue_messages(Instant::now())?;
         engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
         engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
+        *self.last_turn.lock() = began.elapsed();
+        engine.fit_caches_to_pending();
 
         let mut before = engine.status();
         self.status.send_modify(|status| {
@@ -127,6 +143,12 @@ impl Writer {
         engine.merges_to_start(now).into_iter().for_each(|merge| self.start(merge));
         let due = engine.next_due(now);
         Ok((engine, due))
+    }
+
+    /// Whether work that begins now may go on.
+    fn share(&self) -> impl Fn() -> bool {
+        let has_time = lasting(PEERS_SHARE);
+        move || self.favoured.is_closed() || has_time()
     }
 
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
@@ -143,7 +165,8 @@ impl Writer {
 
     fn start(&self, merge: MergeJob) {
         let (cache, Some(jobs)) = (self.cache.clone(), self.jobs.upgrade()) else { return };
-        let queue = Queue { jobs, is_status_behind: self.is_status_behind.clone() };
+        let (is_status_behind, favoured) = (self.is_status_behind.clone(), self.favoured.clone());
+        let queue = Queue { jobs, is_status_behind, favoured };
         spawn(async move {
             let (store, caches, job) = (cache.store.clone(), cache.caches.clone(), merge.clone());
             let permit = caches.resolving.acquire().await;

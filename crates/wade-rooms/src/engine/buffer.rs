@@ -19,6 +19,7 @@ use wade_store::{
 };
 
 use super::{
+    Engine,
     flags::{Flags, OUTSIDE},
     saved::{Part, Saved},
 };
@@ -27,8 +28,6 @@ use crate::{
     cache::{LATE_AUTH_FIELD, ReadCache, stripped_field},
 };
 
-/// A pending event is compared with the stored copy each time that it is looked at.
-const RECENT_BODIES: usize = 1024;
 const RECENT_SENDERS: usize = 4096;
 const RECENT_NODES: usize = 8192;
 
@@ -43,8 +42,10 @@ pub(crate) struct WriteBuffer {
     outside: Flags,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
+    /// A pending event is compared with the stored copy each time that it is looked at.
     recent_bodies: Cache<EventIndex, Body>,
     recent_metas: Cache<EventIndex, EventMeta>,
+    recent_rows: Cache<LogIndex, LogRow>,
     /// The merges of a wide graph make the same subtrees again and again.
     recent_nodes: Cache<Digest, NodeId>,
 }
@@ -94,7 +95,8 @@ impl WriteBuffer {
             outside: Flags::named(OUTSIDE),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
-            recent_bodies: Cache::new(RECENT_BODIES),
+            recent_bodies: Cache::new(recent),
+            recent_rows: Cache::new(recent),
             recent_metas: Cache::new(recent),
             recent_nodes: Cache::new(RECENT_NODES),
         })
@@ -260,7 +262,7 @@ impl WriteBuffer {
     }
 
     pub(super) fn log_row(&self, log_index: LogIndex) -> Result<Option<LogRow>> {
-        match self.draft.log.get(&log_index) {
+        match self.draft.log.get(&log_index).or_else(|| self.recent_rows.get(&log_index)) {
             Some(&row) => Ok(Some(row)),
             None => Ok(self.cache.store.log_row(self.cache.number, log_index)?),
         }
@@ -271,6 +273,7 @@ impl WriteBuffer {
     }
 
     pub(super) fn remove_log_row(&mut self, log_index: LogIndex) {
+        self.recent_rows.remove(&log_index);
         self.batch.remove_log_row(self.cache.number, log_index);
     }
 
@@ -328,6 +331,7 @@ impl WriteBuffer {
         let position = self.cache.store.commit_blocking(batch).inspect_err(forget)?;
 
         draft.metas.into_iter().for_each(|(at, new)| self.recent_metas.insert(at, new));
+        draft.log.into_iter().for_each(|(at, row)| self.recent_rows.insert(at, row));
         draft.seldom_read.iter().for_each(|index| drop(draft.events.remove(index)));
         for (event, body) in draft.events.into_values() {
             self.recent_ids.insert(event.hash(), event.index);
@@ -347,6 +351,22 @@ impl WriteBuffer {
             }
         }
         Ok(())
+    }
+}
+
+impl Engine {
+    /// Pending events are looked at again and again, and a backlog must not make each look a read from disk.
+    pub(crate) fn fit_caches_to_pending(&mut self) {
+        let WriteBuffer { cache, recent_ids, recent_bodies, recent_metas, recent_rows, .. } =
+            &mut self.buffer;
+        let wanted = (2 * self.pending.len()).next_power_of_two();
+        let capacity = wanted.max(cache.caches.recent_events()) as u64;
+        if capacity != recent_ids.capacity() {
+            recent_ids.set_capacity(capacity);
+            recent_bodies.set_capacity(capacity);
+            recent_metas.set_capacity(capacity);
+            recent_rows.set_capacity(capacity);
+        }
     }
 }
 

@@ -71,7 +71,7 @@ impl Room {
     /// Stores events as outliers, in any order, and gives back those whose auth events are neither
     /// stored nor among them. Live events wait meanwhile, so give about a thousand at most.
     pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
-        self.writer.call(move |engine| engine.store_outliers(events, Demand::Soon)).await
+        self.writer.call_favoured(move |engine| engine.store_outliers(events, Demand::Soon)).await
     }
 
     /// Takes a finding on a stored event whose key was contradicted. A later one may overturn it.

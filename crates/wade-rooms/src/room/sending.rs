@@ -49,7 +49,10 @@ impl Room {
         }
         let now = self.clock();
         let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
-            return self.writer.call(move |engine| engine.send(&draft, transaction, now())).await;
+            return self
+                .writer
+                .call_favoured(move |engine| engine.send(&draft, transaction, now()))
+                .await;
         };
         let (claim, room) = (self.in_flight.claim(transaction).await, self.cache.number);
         let look_up = move |store: &Store| {
@@ -60,7 +63,7 @@ impl Room {
         let send = move |engine: &mut Engine| {
             Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
         };
-        Ok(self.writer.call(send).await?.0)
+        Ok(self.writer.call_favoured(send).await?.0)
     }
 
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
@@ -70,7 +73,7 @@ impl Room {
             return self.replace_under_policy(old, draft).await;
         }
         let now = MilliSecondsSinceUnixEpoch::now;
-        self.writer.call(move |engine| engine.replace(old, &draft, now())).await
+        self.writer.call_favoured(move |engine| engine.replace(old, &draft, now())).await
     }
 
     /// Makes an authorized event and does not save it: a template for a peer, or an invite that
@@ -79,7 +82,7 @@ impl Room {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
         let now = self.clock();
-        self.writer.call(move |engine| engine.build(&draft, now())).await
+        self.writer.call_favoured(move |engine| engine.build(&draft, now())).await
     }
 
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
@@ -88,7 +91,7 @@ impl Room {
         let event = self.with_policy_signature(event).await?;
         loop {
             let event = event.clone();
-            match self.writer.call(move |engine| engine.admit_if_cheap(event)).await? {
+            match self.writer.call_favoured(move |engine| engine.admit_if_cheap(event)).await? {
                 Ok(admitted) => return Ok(admitted),
                 // It fails only if the engine is reloaded, and then the merge is asked for again.
                 Err(resolved) => resolved.await.unwrap_or_default(),

@@ -47,14 +47,16 @@ impl Room {
         mut members: MemberBatch,
     ) -> Result<(Vec<Verified>, MemberBatch)> {
         self.writer
-            .call(|engine| Ok((engine.store_listed(events, listed, &mut members)?, members)))
+            .call_favoured(|engine| {
+                Ok((engine.store_listed(events, listed, &mut members)?, members))
+            })
             .await
     }
 
     /// Replaces the [gathered](Self::gathered) members under `within` with `members`. Gives back
     /// those that are not stored.
     pub async fn gather(&self, within: Prefix, members: MemberBatch) -> Result<Vec<EventHash>> {
-        self.writer.call(move |engine| engine.gather(within, members)).await
+        self.writer.call_favoured(move |engine| engine.gather(within, members)).await
     }
 
     /// The members that the present resync has gathered, before and after any restart.
@@ -231,7 +233,7 @@ impl Room {
         let mut edits = edits.into_iter();
         while edits.len() > 0 {
             let some: Edits = edits.by_ref().take(ENTRIES_PER_TURN).collect();
-            state = self.writer.call(move |engine| engine.edit_state(state, some)).await?;
+            state = self.writer.call_favoured(move |engine| engine.edit_state(state, some)).await?;
         }
         Ok(state)
     }

@@ -11,7 +11,7 @@ use std::{
 
 use ruma::OwnedServerName;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time,
 };
 use wade_store::{Store, StreamPosition};
@@ -28,6 +28,9 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 #[derive(PartialEq, Eq)]
 pub(crate) enum Urgency {
     AtOnce,
+    /// At once, and peers' events give way to it when they have had their share of a turn. It is for
+    /// our own users and for the resync.
+    Favoured,
     /// At once, and before anything else in its turn.
     First,
     /// For a small transaction from this server. In a busy room it waits to share a commit.
@@ -83,13 +86,16 @@ pub(crate) struct Queue {
     pub(super) jobs: mpsc::Sender<Queued>,
     /// From the start of a commit until the status shows it.
     pub(super) is_status_behind: Arc<AtomicBool>,
+    /// Each [favoured](Urgency::Favoured) caller subscribes until it is answered.
+    pub(super) favoured: watch::Sender<()>,
 }
 
 impl Queue {
     pub(super) fn new() -> (Self, Arrivals) {
         let (sender, jobs) = mpsc::channel(QUEUE_LIMIT);
         let arrivals = Arrivals { jobs, last_turn: Instant::now(), traffic: Traffic::default() };
-        (Self { jobs: sender, is_status_behind: Arc::default() }, arrivals)
+        let (is_status_behind, favoured) = Default::default();
+        (Self { jobs: sender, is_status_behind, favoured }, arrivals)
     }
 
     /// Runs `change` and returns once it is on disk.
@@ -98,6 +104,13 @@ impl Queue {
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.call_with(Urgency::AtOnce, change).await
+    }
+
+    pub(crate) async fn call_favoured<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.call_with(Urgency::Favoured, change).await
     }
 
     pub(crate) async fn call_first<T: Send + 'static>(
@@ -112,6 +125,7 @@ impl Queue {
         urgency: Urgency,
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let _waiting = (urgency == Urgency::Favoured).then(|| self.favoured.subscribe());
         let (reply, outcome) = oneshot::channel();
         let call = Call {
             change: Some(change),

@@ -233,13 +233,17 @@ impl Engine {
 
     /// Looks at the events that are ready and at those that they set free. A long cascade must be no
     /// stall, so it stops when time is up, but not before it has done enough that senders, who wait
-    /// for the turn's end, cannot outrun us.
-    pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+    /// for the turn's end, cannot outrun us. Nothing is owed unless it `may_go_on`.
+    pub(crate) fn advance_within(
+        &mut self,
+        has_time: impl Fn() -> bool,
+        may_go_on: impl Fn() -> bool,
+    ) -> Result<()> {
         for bound in Bound::BOTH {
             self.pending.resume_deferred(bound, self.heads.room_below(bound));
         }
         let mut owed = 0..(STEPS_FOR_EACH_READY * self.pending.ready()).min(MOST_OWED_STEPS);
-        while owed.next().is_some() || has_time() {
+        while owed.next().is_some() && may_go_on() || has_time() {
             if let Some(id) = self.pending.next_ready() {
                 self.advance(&id)?;
             } else if !self.resume_postponed()? {
@@ -249,6 +253,12 @@ impl Engine {
         self.reconsider_filled_gaps()?;
         self.make_room()?;
         self.refresh_current()
+    }
+
+    /// A turn for which nobody else is waiting.
+    #[cfg(test)]
+    pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+        self.advance_within(has_time, || true)
     }
 
     pub(super) fn advance(&mut self, id: &EventId) -> Result<()> {

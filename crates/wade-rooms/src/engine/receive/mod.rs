@@ -23,6 +23,7 @@ pub(super) mod pending;
 pub(super) mod policy;
 pub(super) mod quotas;
 pub(super) mod raced_heads;
+mod ready;
 pub(super) mod redacted_levels;
 pub(super) mod resolve;
 pub(super) mod sender_order;

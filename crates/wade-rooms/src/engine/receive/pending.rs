@@ -14,6 +14,7 @@ use super::{
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
+    ready::Ready,
     unjudged::Unjudged,
 };
 use crate::{MissingEvent, NeededAs, cache::ReadCache, closers::Closers, engine::saved::Part};
@@ -26,7 +27,7 @@ pub(crate) struct Pending {
     pub(super) quotas: Quotas,
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
-    ready: VecDeque<OwnedEventId>,
+    ready: Ready,
     /// Those that wait for the heads to be fewer, by [`Bound`].
     deferred: [BTreeSet<OwnedEventId>; 2],
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
@@ -286,6 +287,12 @@ impl Pending {
         }
         let growth = weight(&waiting.event).saturating_sub(old);
         self.quotas.add(&mut waiting.charge, growth);
+        if arrival == Arrival::Pushed && !std::mem::replace(&mut waiting.is_ready, true) {
+            match self.waiters.contains_key(&id) {
+                true => self.ready.push_woken(id.clone()),
+                false => self.ready.push_new(id.clone()),
+            }
+        }
         self.stop_seeking(&id);
         self.look_again(&id);
     }
@@ -465,7 +472,7 @@ impl Pending {
     pub(crate) fn look_again(&mut self, id: &EventId) {
         if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
             waiting.is_ready = true;
-            self.ready.push_back(id.to_owned());
+            self.ready.push_woken(id.to_owned());
         }
     }
 
@@ -625,7 +632,7 @@ impl Pending {
     }
 
     pub(crate) fn next_ready(&mut self) -> Option<OwnedEventId> {
-        let id = self.ready.pop_front()?;
+        let id = self.ready.pop()?;
         if let Some(waiting) = self.events.get_mut(&id) {
             waiting.is_ready = false;
         }
