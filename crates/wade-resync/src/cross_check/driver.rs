@@ -139,7 +139,13 @@ impl Driver {
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
             let is_member = status.destinations.contains(&server);
-            let member = Candidate { server, role: Role::Sender, has_digests: true };
+            let member = Candidate {
+                server,
+                role: Role::Sender,
+                has_digests: true,
+                is_costly: false,
+                is_via: false,
+            };
             known
                 .or(is_member.then_some(member))
                 .into_iter()
