@@ -7,6 +7,7 @@
 //! The [`Engine`] is made of parts. Each part's fields are private to its file, which also has the
 //! engine's methods that change them. So to see how something can change, read that one file.
 
+mod ancestry;
 mod backfill;
 mod buffer;
 mod copying;

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
 mod after_an_absence;
+mod ancestry;
 mod arrival;
 mod assumed_members;
 mod backdated;

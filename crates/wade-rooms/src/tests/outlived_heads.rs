@@ -118,7 +118,8 @@ fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() 
     follow(&mut server, &model, start);
     let second = model.sign_after(member(BOB, BOB, "join"), &fork, &[]);
     let second = model.adopt(reissued(model.oracle.version, &second, "depth", json!(1000)));
-    let opening = model.add_after(rule("public"), std::slice::from_ref(&second), &[]);
+    let withheld = model.add_after(message(BOB, "Withheld"), std::slice::from_ref(&second), &[]);
+    let opening = model.add_after(rule("public"), std::slice::from_ref(&withheld), &[]);
     let lost = model.add_after(message(BOB, "Lost"), std::slice::from_ref(&opening), &[]);
     let after = model.add_after(message(BOB, "After"), std::slice::from_ref(&lost), &[]);
     let is_banned = |server: &Server| {
@@ -130,7 +131,7 @@ fn a_ban_that_a_member_has_had_outlived_stands_when_the_gap_proves_to_lack_it() 
     assert_eq!(server.view().head_ids(10).unwrap(), [after]);
     server.restart();
     assert!(is_banned(&server));
-    for id in [lost, opening, second] {
+    for id in [lost, opening, withheld, second] {
         server.push(&model, &id);
         assert!(is_banned(&server));
     }

@@ -2,6 +2,7 @@
 
 mod across_a_gap;
 mod anachronisms;
+mod ancestry;
 mod chains;
 mod disclosure;
 mod heads;

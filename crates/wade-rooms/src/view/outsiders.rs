@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use ruma::OwnedEventId;
 use wade_graph::{Event, EventIndex};
 
-use crate::{Result, View, engine::outside_field};
-
-/// How many events behind one of a peer's heads are looked through.
-const MOST_TRACED: usize = 256;
+use crate::{
+    Result, View,
+    ancestry::{Next, parents, walk},
+    engine::outside_field,
+};
 
 impl View {
     /// A peer's `heads`, with each that we have set aside and that goes on from a head of ours replaced
@@ -28,17 +29,16 @@ impl View {
 
     /// The events before `outsider` and the others that were set aside with it, if one is a head.
     fn merged_by(&self, outsider: &Event) -> Result<Option<Vec<OwnedEventId>>> {
-        let (mut unvisited, mut seen) = (outsider.prev_events().to_vec(), BTreeSet::new());
         let (mut merged, mut follows_a_head) = (Vec::new(), false);
-        while let Some(id) = unvisited.pop().filter(|_| seen.len() < MOST_TRACED) {
-            let Some(event) = self.find(&id)?.filter(|it| seen.insert(it.index)) else { continue };
+        walk(self, parents(outsider), |_, event, _| {
             let is_head = self.status.heads.contains(&event.index);
             follows_a_head |= is_head;
-            match !is_head && self.is_from_outside(event.index)? {
-                true => unvisited.extend_from_slice(event.prev_events()),
-                false => merged.push(id),
+            if !is_head && self.is_from_outside(event.index)? {
+                return Ok(Next::Parents);
             }
-        }
+            merged.push(event.id().to_owned());
+            Ok(Next::NoFurther)
+        })?;
         Ok(follows_a_head.then_some(merged))
     }
 

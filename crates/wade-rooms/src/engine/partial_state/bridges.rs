@@ -11,6 +11,7 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     NeededAs, Result,
+    ancestry::{Descent, any_descends, parents},
     engine::{Engine, receive::authorize::AuthMode},
 };
 
@@ -27,8 +28,7 @@ impl Engine {
     pub(crate) fn bridge(&mut self, event: &Event) {
         self.record_skip(event);
         if !self.is_boundary_event(event) {
-            let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
-            self.bridges.0.extend(parents.map(|parent| (parent, event.index)));
+            self.bridges.0.extend(parents(event).map(|parent| (parent, event.index)));
         }
     }
 
@@ -139,9 +139,9 @@ impl Engine {
             let row = self.buffer.meta(other)?.log_index.filter(|&row| row < own);
             earlier.extend(row.map(|row| (row, other)));
         }
+        let bridge = self.buffer.event(bridge)?;
         for &(row, other) in earlier.iter().skip(earlier.len().saturating_sub(MAX_TRACED)) {
-            let ancestors = self.trace(&*self.buffer.event(other)?, row)?.unwrap_or_default();
-            if ancestors.in_graph.iter().any(|(_, ancestor)| ancestor.index == bridge) {
+            if any_descends(&mut self.buffer, [other], &bridge)? == Descent::Yes {
                 return Ok(Some(row));
             }
         }

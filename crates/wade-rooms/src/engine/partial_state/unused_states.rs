@@ -6,17 +6,17 @@
 //! is checked only if it has other settings than ours, rejects an event, decides who reads one, or can change
 //! the room's state (journal/cross-checking-state.md).
 
-use std::collections::HashSet;
-
 use ruma::{ServerName, events::StateEventType};
 use wade_graph::{
     Event, EventIndex, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot, State,
 };
 
-use crate::{Result, engine::Engine, tuning::SMALL_STATE};
-
-/// How many events from before our join are traced to find the supplied states behind them.
-const MAX_TRACED: usize = 256;
+use crate::{
+    Result,
+    ancestry::{Next, walk},
+    engine::Engine,
+    tuning::SMALL_STATE,
+};
 
 impl Engine {
     /// Has the `state` that `source` has supplied before `event` checked, now or when it is used.
@@ -53,20 +53,18 @@ impl Engine {
         if meta.below_join && !meta.is_rejected() && !self.has_decisive_members(event)? {
             return Ok(());
         }
-        let (mut unvisited, mut seen) = (vec![(event.index, meta)], HashSet::new());
-        while let Some((index, meta)) = unvisited.pop() {
-            if meta.supplied_state.is_some() {
-                self.supplied.mark_used(index);
-                continue;
-            } else if seen.len() > MAX_TRACED {
-                self.supplied.mark_all_used();
-                break;
+        let unvisited = walk(&mut self.buffer, [event.hash()], |_, ancestor, meta| {
+            // Any other ancestor has had its own turn here.
+            if !meta.below_join && ancestor.index != event.index {
+                return Ok(Next::NoFurther);
+            } else if meta.supplied_state.is_none() {
+                return Ok(Next::Parents);
             }
-            for parent in self.buffer.event(index)?.prev_events() {
-                // Any other parent has had its own turn here.
-                let parent = self.buffer.find_meta(parent)?.filter(|(_, meta)| meta.below_join);
-                unvisited.extend(parent.filter(|&(index, _)| seen.insert(index)));
-            }
+            self.supplied.mark_used(ancestor.index);
+            Ok(Next::NoFurther)
+        })?;
+        if unvisited.is_cut_short {
+            self.supplied.mark_all_used();
         }
         Ok(())
     }

@@ -17,7 +17,12 @@ use wade_graph::{
 use wade_store::rooms::LogIndex;
 
 use super::{authorize::AuthMode, heads::Heads, resolve::Merge};
-use crate::{Result, engine::Engine, join_boundary::seems_newer};
+use crate::{
+    Result,
+    ancestry::{Descent, any_descends},
+    engine::Engine,
+    join_boundary::seems_newer,
+};
 
 /// The changes are read and resolved on the room's writer.
 const MOST_CHANGES: usize = 4096;
@@ -135,13 +140,8 @@ impl Engine {
         Ok(Some(power_events).filter(|found| !found.is_empty()))
     }
 
-    /// Whether `event` is in the graph with its ancestors, and `head` is none of them.
     fn is_seen_to_cross(&mut self, event: EventIndex, head: &Event) -> Result<bool> {
-        let (meta, since) = (self.buffer.meta(event)?, self.buffer.meta(head.index)?.log_index);
-        let is_in_graph = meta.under_full_state.is_some() && meta.log_index.is_some();
-        let Some(since) = since.filter(|_| is_in_graph) else { return Ok(false) };
-        let trace = self.trace(&*self.buffer.event(event)?, since)?.filter(|it| !it.is_broken);
-        Ok(trace.is_some_and(|it| it.in_graph.iter().all(|(_, its)| its.index != head.index)))
+        Ok(any_descends(&mut self.buffer, [event], head)? == Descent::No)
     }
 
     /// `event` has been added to the graph. If heads gave way to it that it has crossed, they count again.

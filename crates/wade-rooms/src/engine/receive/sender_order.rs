@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, Membership, Pdu};
+use wade_graph::{EventHash, Graph, Membership, Pdu};
 use wade_store::{
     Batch,
     rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
@@ -17,6 +17,7 @@ use wade_store::{
 
 use crate::{
     Result,
+    ancestry::{Descent, descends},
     cache::ReadCache,
     engine::{
         Engine,
@@ -114,9 +115,8 @@ impl Engine {
         let Some(row) = row.filter(|row| row.log_index >= self.log.start()) else {
             return Ok(false);
         };
-        Ok(self.trace(event, row.log_index)?.is_some_and(|trace| {
-            !trace.is_broken && trace.in_graph.iter().all(|(_, it)| it.index != row.event)
-        }))
+        let shown = self.buffer.event(row.event)?;
+        Ok(descends(&mut self.buffer, event, &shown)? == Descent::No)
     }
 
     /// The last event of the same sender that was shown, if it is deeper than `event`.
