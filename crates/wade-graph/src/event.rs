@@ -1,5 +1,6 @@
 //! One event by itself: its format, its signatures, its redaction, and how the rules are to read it.
 
+mod depth;
 pub(crate) mod excerpt;
 pub(crate) mod level_values;
 mod pdu;
@@ -9,6 +10,7 @@ pub(crate) mod restated;
 pub(crate) mod storable;
 
 pub use self::{
+    depth::{GREATEST_DEPTH, extended_depth},
     level_values::spell_levels_as_integers,
     pdu::Pdu,
     receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},

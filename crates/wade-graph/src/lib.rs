@@ -30,7 +30,8 @@ pub use self::{
     draft::{Citations, Draft},
     ed25519::VerifyKey,
     event::{
-        Body, Listed, MAX_PDU_BYTES, Malformed, Pdu, Unverified, Verified, spell_levels_as_integers,
+        Body, GREATEST_DEPTH, Listed, MAX_PDU_BYTES, Malformed, Pdu, Unverified, Verified,
+        extended_depth, spell_levels_as_integers,
     },
     hash::EventHash,
     keys::{Identity, SignatureError, Signatures, verify_json},

@@ -102,7 +102,7 @@ impl PackedPdu {
                 Some(key) => StateKey::Other(key),
             },
             content: &content,
-            depth: pdu.depth(),
+            depth: pdu.stated_depth(),
             time: pdu.origin_server_ts().0.into(),
             hashes: None,
             has_origin: after_hashes.starts_with(r#","origin":"#),

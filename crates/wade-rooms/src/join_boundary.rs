@@ -1,16 +1,40 @@
 //! The join boundary, which decides how far back we follow parents and what a sync shows.
 
-use ruma::{MilliSecondsSinceUnixEpoch, uint};
+use ruma::{MilliSecondsSinceUnixEpoch, UInt, uint};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Pdu, State};
+use wade_graph::{GREATEST_DEPTH, Pdu, State, extended_depth};
 use wade_store::rooms::{EventMeta, LogIndex};
 
 /// The depth and time of our join. The default is before everything. Both are only claims, so they
 /// must never decide a verdict or a head.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Stated", into = "Stated")]
 pub struct JoinBoundary {
+    /// As [`Pdu::depth`] gives it.
     pub depth: u64,
     time: Option<MilliSecondsSinceUnixEpoch>,
+}
+
+/// A boundary on disk and on the wire, where no number may exceed the greatest depth.
+#[derive(Serialize, Deserialize)]
+struct Stated {
+    depth: u64,
+    time: Option<MilliSecondsSinceUnixEpoch>,
+}
+
+impl From<JoinBoundary> for Stated {
+    fn from(JoinBoundary { depth, time }: JoinBoundary) -> Self {
+        // Past the greatest depth both fields are times, and an old event is before both.
+        let excess = depth.checked_sub(GREATEST_DEPTH).map_or(UInt::MAX, UInt::new_saturating);
+        let time = time.min(Some(MilliSecondsSinceUnixEpoch(excess)));
+        Self { depth: depth.min(GREATEST_DEPTH), time }
+    }
+}
+
+impl From<Stated> for JoinBoundary {
+    fn from(Stated { depth, time }: Stated) -> Self {
+        Self { depth: extended_depth(depth, time.map_or(0, |time| time.0.into())), time }
+    }
 }
 
 impl JoinBoundary {

@@ -36,7 +36,7 @@ impl Seals {
     pub(crate) fn on(&self, event: &Event) -> Option<&Seal> {
         self.0.iter().find(|seal| {
             event.index < seal.until
-                || event.depth() <= seal.depth && event.origin_server_ts() <= seal.time
+                || event.stated_depth() <= seal.depth && event.origin_server_ts() <= seal.time
         })
     }
 

@@ -20,6 +20,7 @@ use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
     canonical::{self, Object},
     escaping::unescape,
+    extended_depth,
 };
 
 /// A well-formed event.
@@ -151,9 +152,19 @@ impl Pdu {
         &self.0.fields.auth_events
     }
 
-    /// The sender's claim: good for ordering work, never for a verdict.
+    /// The sender's claim: good for ordering work, never for a verdict. It is
+    /// [extended](extended_depth) past the greatest depth, so it is not for the wire.
     pub fn depth(&self) -> u64 {
+        extended_depth(self.stated_depth(), self.origin_server_ts().0.into())
+    }
+
+    pub fn stated_depth(&self) -> u64 {
         self.0.fields.depth.into()
+    }
+
+    /// The most that [`Self::depth`] is so many `generations` on. At the greatest they cannot be counted.
+    pub fn depth_after(&self, generations: u64) -> u64 {
+        extended_depth(self.stated_depth() + generations, u64::MAX)
     }
 
     /// A time before 1970 counts as its start.

@@ -25,6 +25,7 @@ mod forged_gaps;
 mod forks;
 mod full_pool;
 mod gaps;
+mod greatest_depth;
 mod hearsay;
 mod hidden_while_out;
 mod history_order;

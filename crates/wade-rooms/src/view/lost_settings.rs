@@ -87,7 +87,7 @@ impl View {
     fn stay_until(&self, last: Arc<Event>) -> Result<Range<u64>> {
         let end = match last.membership() {
             Some(Membership::Join | Membership::Invite) => u64::MAX,
-            _ => last.depth().saturating_add(LONGEST_FORK),
+            _ => last.depth_after(LONGEST_FORK),
         };
         let line = self.member_line(last, MAX_PROFILE_CHANGES)?;
         let first = line.last().filter(|_| line.len() < MAX_PROFILE_CHANGES);

@@ -247,8 +247,9 @@ impl Batch {
         let sql = "DELETE FROM early_invites WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room]);
         if matches!(membership, Membership::Invite | Membership::Knock) {
-            let depth = Raw::<()>::from_json(outside.pdu.clone()).get_field::<u64>("depth");
-            let depth = depth.ok().flatten().unwrap_or_default();
+            let pdu = Raw::<()>::from_json(outside.pdu.clone());
+            let number = |field| pdu.get_field(field).ok().flatten().unwrap_or_default();
+            let depth = wade_graph::extended_depth(number("depth"), number("origin_server_ts"));
             self.push(
                 "INSERT INTO early_invites VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
                 params![user, room, Packed(membership), event, outside.clone(), depth],

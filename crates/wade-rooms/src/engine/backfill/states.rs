@@ -172,7 +172,7 @@ impl Engine {
         }
         let mut below = 0;
         for setting in settings {
-            let forks_until = setting.depth().saturating_add(LONGEST_FORK);
+            let forks_until = setting.depth_after(LONGEST_FORK);
             let is_original = self.cites_first_levels(&setting)?;
             below = below.max(may_be_secret_below(&setting));
             below = below.max(if is_original { 0 } else { forks_until });
@@ -247,7 +247,7 @@ fn parents_first(events: &[Arc<Event>]) -> Vec<Arc<Event>> {
 pub(crate) fn may_be_secret_below(setting: &Event) -> u64 {
     match HistoryVisibility::set_by(setting) {
         HistoryVisibility::Joined | HistoryVisibility::Invited => u64::MAX,
-        _ if setting.depth() > CREATION_DEPTH => setting.depth() + LONGEST_FORK,
+        _ if setting.depth() > CREATION_DEPTH => setting.depth_after(LONGEST_FORK),
         _ => 0,
     }
 }

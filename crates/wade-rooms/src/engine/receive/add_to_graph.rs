@@ -219,13 +219,12 @@ impl Engine {
         {
             return Ok(Display::Hidden);
         }
-        let is_old = self.log.join_boundary().is_after(event);
+        // What follows our join is news whatever it claims. At the greatest depth one wrong clock
+        // makes an honest event seem old.
+        let is_old = self.log.join_boundary().is_after(event) && self.is_below_join(event)?;
         let is_history = is_old && arrival == Arrival::Fetched;
         // A client takes a change of state in its timeline for state, and this one may prove to be backdated.
-        let is_doubtful = is_old
-            && event.state_key().is_some()
-            && self.join.is_partial()
-            && self.is_below_join(event)?;
+        let is_doubtful = is_old && event.state_key().is_some() && self.join.is_partial();
         // Our own join is always shown, even if it is shallower than the user's earlier events.
         let is_late = is_history
             || is_doubtful

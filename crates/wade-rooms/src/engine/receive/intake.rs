@@ -313,7 +313,7 @@ impl Engine {
     /// matters to the state, a server that was there will merge it.
     pub(crate) fn keep_as_history(&mut self, event: &Event) -> Result<()> {
         self.add_lasting_tip(event)?;
-        if event.depth() + MOST_UNASKED >= self.log.join_boundary().depth {
+        if event.depth_after(MOST_UNASKED) >= self.log.join_boundary().depth {
             self.widen_gap(event)?;
             if !self.anchors.awaits(event.id()) {
                 self.settle_anchors(event)?;

@@ -198,7 +198,7 @@ impl Engine {
     /// See [`crate::Room::turn_to_former_members`]. They are shown no more than if we had seen them go.
     pub(crate) fn turn_to_former_members(&mut self) -> Result<()> {
         let rows = self.log.end().0 - self.log.start().0;
-        let horizon = (self.log.join_boundary().depth + rows).saturating_sub(MAX_WAIT_IN_ROWS);
+        let present = self.log.join_boundary().depth + rows;
         let mut servers = BTreeSet::new();
         for entry in self.current.state().entries(&self.buffer, Prefix::MEMBERS).take(MAX_SEARCHED)
         {
@@ -206,7 +206,9 @@ impl Engine {
             if matches!(entry.membership, Some(Membership::Leave | Membership::Ban)) {
                 let exit = self.buffer.event(entry.event)?;
                 let cited = AuthEvents::load(&self.buffer, &exit.auth)?;
-                let join = cited.in_slot(entry.slot).filter(|_| exit.depth() > horizon);
+                let join = cited
+                    .in_slot(entry.slot)
+                    .filter(|_| exit.depth_after(MAX_WAIT_IN_ROWS) > present);
                 let join = join.filter(|it| it.membership() == Some(Membership::Join));
                 servers.extend(join.map(|join| join.sender().server_name().to_owned()));
             }
