@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, Graph, Membership, Pdu};
+use wade_graph::{Event, EventHash, Graph, Membership, Pdu};
 use wade_store::{
     Batch,
     rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
@@ -17,7 +17,7 @@ use wade_store::{
 
 use crate::{
     Result,
-    ancestry::{Descent, descends},
+    ancestry::{Descent, any_descends_through},
     cache::ReadCache,
     engine::{
         Engine,
@@ -103,7 +103,7 @@ impl Engine {
 
     /// Whether a later event of the same sender has been shown. Depth alone would not say: honest
     /// servers count on from their parents' depths, so one liar can pull everyone's down.
-    pub(crate) fn is_overtaken(&mut self, event: &Pdu) -> Result<bool> {
+    pub(crate) fn is_overtaken(&mut self, event: &Event) -> Result<bool> {
         let Some(shown) = self.deeper_one_shown(event)? else { return Ok(false) };
         let time = last_shown(event, self.log.end()).time;
         if shown.time >= time {
@@ -116,7 +116,9 @@ impl Engine {
             return Ok(false);
         };
         let shown = self.buffer.event(row.event)?;
-        Ok(descends(&mut self.buffer, event, &shown)? == Descent::No)
+        let boundary = self.log.join_boundary();
+        let is_news = |it: &Event, _: &_| !boundary.is_after(it);
+        Ok(any_descends_through(&mut self.buffer, [event.index], &shown, is_news)? == Descent::No)
     }
 
     /// The last event of the same sender that was shown, if it is deeper than `event`.
