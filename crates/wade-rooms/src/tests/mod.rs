@@ -26,6 +26,7 @@ mod forks;
 mod full_pool;
 mod gaps;
 mod greatest_depth;
+mod grounds;
 mod hearsay;
 mod hidden_while_out;
 mod history_order;
