@@ -133,7 +133,11 @@ pub fn allowed_on<G: Graph>(
         let Some(entry) = event.entry() else { continue };
         let is_new = match state.get(graph, entry.slot)? {
             Some(held) if held == entry => false,
-            Some(held) => is_addition(entry) || replaces(graph, entry, held, Trust::Stranger)?,
+            Some(held) => {
+                is_addition(entry)
+                    || replaces(graph, entry, held, Trust::Stranger)?
+                    || is_as_deep_and_later(&event, &*graph.event(held.event)?)
+            }
             None => true,
         };
         if is_new {
@@ -142,7 +146,7 @@ pub fn allowed_on<G: Graph>(
         }
     }
 
-    // Depths may have begun again, and clocks may be wrong. Either order will do.
+    // Depths may have reached their limit or begun again, and clocks may be wrong. Either order will do.
     let claims: [fn(&Event) -> u64; 2] = [|it| it.depth(), |it| it.origin_server_ts().0.into()];
     for claim in claims {
         let passed = replay(graph, version, state, in_order_of_sending(&events, claim))?;
@@ -220,6 +224,13 @@ fn replaces<G: Graph>(
     let earlier = graph.event(earlier.event)?;
     Ok(event.depth() > earlier.depth()
         && (trust == Trust::Vouched || event.origin_server_ts() >= earlier.origin_server_ts()))
+}
+
+/// Where the depths have reached their limit, only the time tells which of two join rules is newer.
+fn is_as_deep_and_later(event: &Event, held: &Event) -> bool {
+    !cites_what_it_replaces(event)
+        && event.depth() == held.depth()
+        && event.origin_server_ts() > held.origin_server_ts()
 }
 
 fn cites_what_it_replaces(event: &Event) -> bool {
