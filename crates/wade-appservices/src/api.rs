@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 use wade_graph::escaping::{escape, unescape};
 use wade_http::MatrixError;
-use wade_net::{Limits, Url};
+use wade_net::{Limits, Url, check_receipt};
 use wade_store::Store;
 
 use crate::Appservice;
@@ -44,7 +44,8 @@ impl Appservice {
     pub async fn ping(&self, id: Option<&TransactionId>) -> Result<Duration, MatrixError> {
         let body = Value::from_iter(id.map(|id| ("transaction_id", json!(id)))).to_string();
         let started = Instant::now();
-        let answer = async { self.request(Method::POST, self.url(&["ping"])?, &body).await };
+        let answer =
+            async { self.request_receipt(Method::POST, self.url(&["ping"])?, &body).await };
         answer.await.map_err(ping_error)?;
         self.is_back.notify_one();
         Ok(started.elapsed())
@@ -61,7 +62,7 @@ impl Appservice {
 
     pub(crate) async fn send_transaction(&self, id: &str, body: &str) -> Result<(), Failure> {
         let url = self.url(&["transactions", id])?;
-        self.request(Method::PUT, url, body).await.map(drop)
+        self.request_receipt(Method::PUT, url, body).await
     }
 
     /// `None` if it knows of no such thing, or cannot say. Whoever asked is served without it.
@@ -73,7 +74,7 @@ impl Appservice {
         match self.request(Method::GET, url, "").await {
             Ok(body) => {
                 let json = escape(&String::from_utf8_lossy(&body)).into_owned();
-                Some(serde_json::from_str(&json).unwrap_or_default())
+                serde_json::from_str(&json).ok()
             }
             Err(Failure::Refused(answer)) if answer.status() == StatusCode::NOT_FOUND => None,
             Err(failure) => {
@@ -85,6 +86,10 @@ impl Appservice {
 
     fn url(&self, path: &[&str]) -> Result<Url, Failure> {
         Ok(self.registration.url.as_ref().ok_or(Failure::NoUrl)?.of(path))
+    }
+
+    async fn request_receipt(&self, method: Method, url: Url, body: &str) -> Result<(), Failure> {
+        Ok(check_receipt(&self.request(method, url, body).await?)?)
     }
 
     async fn request(&self, method: Method, url: Url, body: &str) -> Result<Bytes, Failure> {

@@ -171,16 +171,13 @@ impl Peers {
     ) -> Result<Box<RawValue>, Error> {
         let size = Limits::up_to(sizes::DEVICE_KEYS);
         let answer = self.transport.send_raw(server, request, size).await?;
-        let json: Box<RawValue> =
-            serde_json::from_slice(answer.body()).map_err(Error::bad_answer)?;
-        if !json.get().starts_with('{') {
-            return Err(Error::bad_answer("it is not an object"));
-        }
-        Ok(json)
+        serde_json::from_slice(answer.body()).map_err(Error::bad_answer)
     }
 }
 
 fn may_be_too_large(error: &Error) -> bool {
     matches!(error, Error::BadAnswer(_))
-        || error.refusal().is_some_and(|refusal| refusal.status == StatusCode::PAYLOAD_TOO_LARGE)
+        || error
+            .anybodys_refusal()
+            .is_some_and(|refusal| refusal.status == StatusCode::PAYLOAD_TOO_LARGE)
 }

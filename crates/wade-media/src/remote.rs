@@ -112,7 +112,9 @@ impl Fetcher {
         let target = format!("/_matrix/federation/v1/media/download/{id}?timeout_ms={timeout_ms}");
         let download = match self.transport.download(server, &target).await {
             Ok(download) => download,
-            Err(Error::Refused(refusal)) if is_unknown_endpoint(&refusal) => {
+            Err(Error::Refused(refusal) | Error::Bare(refusal))
+                if is_unknown_endpoint(&refusal) =>
+            {
                 let query = format!("allow_remote=false&timeout_ms={timeout_ms}");
                 let target = format!("/_matrix/media/v3/download/{server}/{id}?{query}");
                 return whole(self.transport.download_unsigned(server, &target).await);

@@ -75,6 +75,23 @@ pub(crate) async fn read_start(
     Ok(Response::from_parts(head, start))
 }
 
+/// The first few bytes of a body, or none if it is empty.
+pub(crate) async fn first_bytes(
+    response: Response<Incoming>,
+    max_bytes: u64,
+) -> Result<Vec<u8>, Error> {
+    let (head, mut body) = response.into_parts();
+    let mut decoder = Decoder::new(&head.headers, Vec::new(), max_bytes)?;
+    while let Some(chunk) = next_chunk(&mut body).await? {
+        let written = decoder.write(&chunk);
+        if !decoder.sink().trim_ascii_start().is_empty() {
+            return Ok(decoder.sink().clone());
+        }
+        written?;
+    }
+    decoder.finish()
+}
+
 /// Writes a JSON body to `sink`, on threads that may block.
 pub(crate) async fn pour<W: Write + Send + 'static>(
     response: Response<Incoming>,

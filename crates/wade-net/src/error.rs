@@ -12,15 +12,19 @@ pub(crate) const TOO_LARGE: &str = "the body is too large";
 /// Why a request brought no usable answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// No connection could be made, or it broke.
+    /// No connection could be made, or it broke, or a proxy claimed success in the server's place.
     #[error("unreachable: {0}")]
     Unreachable(String),
     /// The server may or may not have acted on the request.
     #[error("timed out")]
     TimedOut,
-    /// The server answered with a status other than success.
+    /// The server itself answered with a status other than success.
     #[error("{0}")]
     Refused(Refusal),
+    /// Such a status came without a Matrix error, so a proxy may have given it. The server counts as
+    /// out of reach.
+    #[error("{0}, perhaps by a proxy")]
+    Bare(Refusal),
     /// The server claimed success, but its answer is malformed or too large.
     #[error("bad answer: {0}")]
     BadAnswer(String),
@@ -38,6 +42,21 @@ impl Error {
         }
     }
 
+    /// The status of the server's own refusal, unless that only means "not now". Whatever is given
+    /// up, deleted or concluded for good must go by this.
+    pub fn denial(&self) -> Option<StatusCode> {
+        self.refusal().filter(|refusal| refusal.is_final()).map(|refusal| refusal.status)
+    }
+
+    /// The refusal, whether the server or a proxy gave it. It may decide how to ask again (later,
+    /// for less, or at an older endpoint), and nothing else.
+    pub fn anybodys_refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Refused(refusal) | Self::Bare(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+
     /// Whether the answer was larger than the caller allowed.
     pub fn is_too_large(&self) -> bool {
         matches!(self, Self::BadAnswer(why) if why == TOO_LARGE)
@@ -47,7 +66,7 @@ impl Error {
     /// alone, since it would tell them what the name resolves to and which ports are open there.
     pub fn for_caller(&self, server: &ServerName) -> String {
         match self {
-            Self::Refused(_) | Self::BadAnswer(_) => format!("{server}: {self}"),
+            Self::Refused(_) | Self::Bare(_) | Self::BadAnswer(_) => format!("{server}: {self}"),
             Self::Unreachable(_) | Self::TimedOut | Self::Local(_) => {
                 tracing::debug!("{server} could not be reached: {self}");
                 format!("{server} could not be reached")
@@ -101,6 +120,14 @@ impl Refusal {
 
     pub fn is(&self, errcode: &str) -> bool {
         self.errcode.as_deref() == Some(errcode)
+    }
+
+    /// A 401 means that the server could not fetch our key.
+    fn is_final(&self) -> bool {
+        let is_partial = self.errcode.as_ref().is_some_and(|it| it.ends_with("PARTIAL_STATE"));
+        self.status.is_client_error()
+            && !matches!(self.status.as_u16(), 401 | 408 | 429)
+            && !is_partial
     }
 }
 

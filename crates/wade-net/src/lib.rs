@@ -1,8 +1,9 @@
 //! Finds other homeservers and makes signed requests of them.
 //!
 //! This crate owns the way from a server name to an answer: discovery, the refusal of private
-//! addresses, TLS, the pool of connections, and the bounds on how long an answer may take and how
-//! large it may be. It never knows what a request means, and never decides when to try again.
+//! addresses, TLS, the pool of connections, the bounds on how long an answer may take and how large
+//! it may be, and whether it is the server's own or a proxy's. It never knows what a request means,
+//! and never decides when to try again.
 //!
 //! A [`Transport`] that has not been used costs nothing: the DNS resolver, the system's
 //! certificates and the task that closes idle connections all appear on first need.
@@ -17,6 +18,7 @@ mod error;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod network;
+mod own_answer;
 mod pool;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
@@ -45,6 +47,7 @@ pub use self::{
     body::BodyStart,
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
+    own_answer::check_receipt,
     transport::{
         Begun, Download, FederationRequest, Limits, Listening, Location, SpoolLimits, Transport,
     },

@@ -35,6 +35,7 @@ use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},
     discovery::{DefaultPorts, Discovery},
+    own_answer::{self, LastAnswers},
     pool::{Length, Pool, Turn},
     x_matrix,
 };
@@ -122,6 +123,7 @@ struct Shared {
     network: Option<Arc<dyn Network>>,
     pool: Pool,
     arriving: Leases<OwnedServerName>,
+    last_answers: LastAnswers,
     on_answer: OnceLock<Listener>,
 }
 
@@ -146,6 +148,14 @@ impl Begun {
     /// Has `on_bytes` told the size of each piece of the body as it comes.
     pub fn reporting_to(self, on_bytes: impl Fn(usize) + Send + Sync + 'static) -> Self {
         Self { on_bytes: Box::new(on_bytes), ..self }
+    }
+
+    /// Reads just enough to see that the answer is the server's own, and hangs up.
+    pub async fn check(self) -> Result<(), Error> {
+        let start = body::first_bytes(self.exchange.response, sizes::EVENT_ANSWER as u64);
+        own_answer::check_start(
+            &time::timeout(self.limits.stall, start).await.or(Err(Error::TimedOut))??,
+        )
     }
 
     /// Writes the body into the empty `file`, and returns that rewound.
@@ -214,6 +224,7 @@ impl Transport {
                 network,
                 pool,
                 arriving,
+                last_answers: LastAnswers::new(),
                 on_answer: OnceLock::new(),
             }),
             Afterwards::Keep,
@@ -270,19 +281,31 @@ impl Transport {
         if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
     }
 
-    /// Sends `request` and leaves a successful answer unparsed.
+    /// Sends `request` and leaves the JSON of a successful answer unparsed.
     pub async fn send_raw(
         &self,
         server: &ServerName,
         request: impl FederationRequest,
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
-        let answer = self.ask(server, self.encode(server, request)?, limits).await;
-        answer.inspect(|_| self.has_answered(server))
+        let answer =
+            self.ask(server, self.encode(server, request)?, limits, own_answer::check_start);
+        answer.await.inspect(|_| self.has_answered(server))
+    }
+
+    /// For an answer that is not JSON, and whose form the caller checks.
+    pub async fn send_for_bytes(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        limits: Limits,
+    ) -> Result<Response<Bytes>, Error> {
+        let answer = self.ask(server, self.encode(server, request)?, limits, |_| Ok(()));
+        answer.await.inspect(|_| self.has_answered(server))
     }
 
     /// A signed `PUT` of a body that is canonical JSON already, which spares parsing it for each
-    /// of a room's servers.
+    /// of a room's servers. Only a [receipt](crate::check_receipt) is a success.
     pub async fn put_canonical(
         &self,
         server: &ServerName,
@@ -293,7 +316,7 @@ impl Transport {
         let request = Request::put(target).header(CONTENT_TYPE, "application/json");
         let mut request = request.body(body).map_err(Error::local)?;
         x_matrix::sign_canonical(&mut request, &self.0.identity, server)?;
-        self.ask(server, request, limits).await
+        self.ask(server, request, limits, own_answer::check_receipt).await
     }
 
     /// Boxed, so that it is not compiled again, and its state not held, by each of its many callers.
@@ -302,11 +325,13 @@ impl Transport {
         server: &'a ServerName,
         request: Request<Bytes>,
         limits: Limits,
+        check_form: fn(&[u8]) -> Result<(), Error>,
     ) -> BoxFuture<'a, Result<Response<Bytes>, Error>> {
         let answer = async move {
             let Exchange { response, connection, turn } =
                 self.exchange(server, request, Length::Short).await?;
             let response = self.read_charged(server, response, limits.max_bytes).await?;
+            self.0.last_answers.note(server, check_form(response.body()))?;
             self.keep(turn, connection);
             Ok(response)
         };
@@ -398,7 +423,7 @@ impl Transport {
         request: Request<Bytes>,
         length: Length,
     ) -> Result<Exchange, Error> {
-        let turn = self.0.pool.turn(server, length).await?;
+        let (turn, target) = (self.0.pool.turn(server, length).await?, request.uri().clone());
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
         let (response, connection) = if let Some(mut connection) = self.idle_connection(&turn)
@@ -413,7 +438,12 @@ impl Transport {
         };
 
         let status = response.status();
+        let last_answers = &self.0.last_answers;
         if status.is_success() {
+            // A file may be anything.
+            if !matches!(length, Length::Download) {
+                last_answers.note(server, own_answer::check_head(&response))?;
+            }
             return Ok(Exchange { response, connection, turn });
         }
         // The status is worth having even if the body cannot be read.
@@ -422,7 +452,8 @@ impl Transport {
             self.keep(turn, connection);
         }
         let (head, body) = answer.unwrap_or_default().into_parts();
-        Err(Error::Refused(Refusal::new(status, &head.headers, body)))
+        let refusal = Refusal::new(status, &head.headers, body);
+        last_answers.note(server, Err(last_answers.judge(server, target.path(), refusal)))
     }
 
     fn idle_connection(&self, turn: &Turn) -> Option<Connection> {

@@ -14,7 +14,7 @@ use url::{Origin, Position, Url};
 use wade_graph::escaping::unescape;
 
 use crate::{
-    BodyStart, Error, Limits, Refusal, Settings, SetupError, body,
+    BodyStart, Error, Limits, Refusal, Settings, SetupError, body, check_receipt,
     connect::{Connection, Connector, Route},
 };
 
@@ -37,15 +37,15 @@ impl WebClient {
         Ok(Self(Arc::new(Shared { connector: Connector::new(settings)?, idle: Mutex::default() })))
     }
 
-    /// Returns the body of a successful answer. The request may arrive twice.
+    /// Returns the [receipt](check_receipt). The request may arrive twice.
     pub async fn post_json(&self, url: &Url, json: &Value, limits: Limits) -> Result<Bytes, Error> {
         let request = Request::post(url.as_str()).header(CONTENT_TYPE, "application/json");
         let request =
             request.body(unescape(&json.to_string()).into_owned().into()).map_err(Error::local)?;
         let (head, body) = self.send(request, limits).await?.into_parts();
         match head.status.is_success() {
-            true => Ok(body),
-            false => Err(Error::Refused(Refusal::new(head.status, &head.headers, body))),
+            true => check_receipt(&body).map(|()| body),
+            false => Err(Refusal::new(head.status, &head.headers, body).into()),
         }
     }
 

@@ -33,13 +33,29 @@ impl Failure {
         Self::at(server)(wade_net::Error::BadAnswer(why.to_string()))
     }
 
+    /// The status of the peer's own refusal, which may only mean "not now".
     pub fn status(&self) -> Option<StatusCode> {
         self.refusal().map(|refusal| refusal.status)
     }
 
+    /// See [`wade_net::Error::denial`].
+    pub fn denial(&self) -> Option<StatusCode> {
+        self.of_peer()?.denial()
+    }
+
+    /// See [`wade_net::Error::refusal`].
     pub fn refusal(&self) -> Option<&Refusal> {
+        self.of_peer()?.refusal()
+    }
+
+    /// See [`wade_net::Error::anybodys_refusal`].
+    pub fn anybodys_refusal(&self) -> Option<&Refusal> {
+        self.of_peer()?.anybodys_refusal()
+    }
+
+    fn of_peer(&self) -> Option<&wade_net::Error> {
         match self {
-            Self::Peer(_, error) => error.refusal(),
+            Self::Peer(_, error) => Some(error),
             _ => None,
         }
     }

@@ -150,7 +150,8 @@ impl Sender {
         match Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await {
             Ok(_) => shares.into_iter().for_each(Share::was_taken),
             // Another server's event must not earn the peer a rest that our own would share.
-            Err(Error::Refused(it)) if !says_busy(&it) && self.probe(peer).await.is_ok() => {}
+            Err(Error::Refused(it) | Error::Bare(it))
+                if !says_busy(&it) && self.probe(peer).await.is_ok() => {}
             Err(error) => return failure(peer, &error),
         }
         Outcome::Taken
@@ -208,7 +209,7 @@ impl Sender {
                 Ok(answer) => return Ok(Ok(answer)),
                 Err(error) => error,
             };
-            match (caution, error.refusal().filter(|refusal| says_busy(refusal))) {
+            match (caution, error.anybodys_refusal().filter(|refusal| says_busy(refusal))) {
                 (None, _) => Err(failure(peer, &error)),
                 (Some(caution), Some(busy)) if caution.waits_for(busy.status) => {
                     Err(Outcome::Deferred { retry_after: busy.retry_after.unwrap_or(DEFERRAL) })
@@ -257,5 +258,7 @@ fn bytes_of<'a>(pdus: impl Iterator<Item = &'a RawValue>) -> usize {
 
 fn failure(peer: &ServerName, error: &Error) -> Outcome {
     tracing::debug!(%peer, %error, "a transaction failed");
-    Outcome::Failed { retry_after: error.refusal().and_then(|refusal| refusal.retry_after) }
+    Outcome::Failed {
+        retry_after: error.anybodys_refusal().and_then(|refusal| refusal.retry_after),
+    }
 }

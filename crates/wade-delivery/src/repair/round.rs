@@ -71,11 +71,11 @@ impl Round {
         }
         let outcome = self.compare(kind).await;
         let is_refused =
-            |failure: &Failure| matches!(failure.status().map(u16::from), Some(403 | 404));
+            |failure: &Failure| matches!(failure.denial().map(u16::from), Some(403 | 404));
         if let Some(failure) = outcome.as_ref().err().filter(|failure| is_refused(failure)) {
             // A peer that takes our transactions does not shun us. It may have put our users out.
             let is_taken = self.introduce().await.is_ok();
-            if is_taken && failure.status().is_some_and(|status| status == 403) {
+            if is_taken && failure.denial().is_some_and(|status| status == 403) {
                 self.doubt_our_join().await?;
             }
         }
@@ -368,7 +368,7 @@ impl Round {
         let (mut parts, mut has_taken_all) = (vec![events], true);
         while let Some(part) = parts.pop() {
             let Err(failure) = self.send_transaction(part).await else { continue };
-            if failure.refusal().is_some_and(says_busy) {
+            if failure.anybodys_refusal().is_some_and(says_busy) {
                 return Err(failure);
             }
             self.send_transaction(&[]).await?;
@@ -392,7 +392,7 @@ impl Round {
         loop {
             match transaction.clone().send(&self.shared.peer_clients.transport, peer).await {
                 Err(error)
-                    if error.refusal().is_some_and(says_busy)
+                    if error.anybodys_refusal().is_some_and(says_busy)
                         && attempts.next() < Some(PUSH_ATTEMPTS) =>
                 {
                     time::sleep(PUSH_PAUSE).await;

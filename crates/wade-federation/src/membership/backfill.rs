@@ -105,10 +105,7 @@ enum FirstGiver {
 
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
 fn is_denial(failure: &Failure) -> bool {
-    failure.refusal().is_some_and(|refusal| {
-        let is_partial = refusal.errcode.as_ref().is_some_and(|it| it.contains("PARTIAL_STATE"));
-        matches!(refusal.status.as_u16(), 400 | 403..=405 | 501) && !is_partial
-    })
+    matches!(failure.denial().map(u16::from), Some(400 | 403..=405))
 }
 
 fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<Vec<EventHash>> {
@@ -338,7 +335,7 @@ impl Remote {
                 Ok(state) => state,
                 // Synapse tells no state at an event that it has rejected, and no server does at
                 // one from before its own join.
-                Err(failure) if failure.refusal().is_some() => None,
+                Err(failure) if failure.denial().is_some() => None,
                 Err(failure) => return Err(failure),
             };
             match (stop, state) {

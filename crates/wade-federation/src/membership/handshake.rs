@@ -293,14 +293,14 @@ fn is_refusal(failure: &Failure) -> bool {
         ["M_INCOMPATIBLE_ROOM_VERSION", "M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN"];
     let errcode = failure.refusal().and_then(|refusal| refusal.errcode.as_deref());
     matches!(failure, Failure::UnsupportedVersion(_))
-        || failure.status().map(u16::from) == Some(403)
+        || failure.denial().map(u16::from) == Some(403)
         || errcode.is_some_and(|errcode| CODES.contains(&errcode))
 }
 
 /// Whether to try again later. A resident that is resyncing says 404, so only a plain no is final.
 pub(super) fn may_pass(failure: &Failure) -> bool {
     match failure {
-        Failure::Peer(..) => !matches!(failure.status().map(u16::from), Some(400 | 403)),
+        Failure::Peer(..) => !matches!(failure.denial().map(u16::from), Some(400 | 403)),
         Failure::Room(Error::Store(_)) => true,
         _ => false,
     }

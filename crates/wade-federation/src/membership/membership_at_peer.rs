@@ -44,7 +44,7 @@ impl Remote {
             Ok(offer) => {
                 Terms::of(&offer).map_or(MembershipAtPeer::Ignorant, MembershipAtPeer::Welcome)
             }
-            Err(error) => match error.refusal().map(|refusal| refusal.status.as_u16()) {
+            Err(error) => match error.denial().map(u16::from) {
                 Some(403) => MembershipAtPeer::Barred,
                 Some(400 | 404) => MembershipAtPeer::Ignorant,
                 _ => MembershipAtPeer::Silent,

@@ -161,7 +161,7 @@ impl KeyRing {
                 }
                 Err(error) => {
                     tracing::debug!(%server, %error, "no keys from their owner");
-                    let status = error.refusal().map(|refusal| refusal.status);
+                    let status = error.anybodys_refusal().map(|refusal| refusal.status);
                     // Anybody can make a server busy.
                     let is_busy = status == Some(StatusCode::TOO_MANY_REQUESTS);
                     if is_busy { Reach::Unknown } else { Reach::Failed }

@@ -154,7 +154,7 @@ impl Queries {
         let documents = match answer {
             Ok(answer) => answer.server_keys,
             // It passes on no keys.
-            Err(error) if matches!(error.refusal()?.status.as_u16(), 403..=405) => Vec::new(),
+            Err(error) if matches!(error.denial()?.as_u16(), 403..=405) => Vec::new(),
             Err(_) => return None,
         };
         let check = move || {

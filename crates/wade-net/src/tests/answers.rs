@@ -27,14 +27,14 @@ use serde_json::json;
 use super::world::{World, host_header};
 use crate::{Error, Limits, SpoolLimits, Transport};
 
-const GENEROUS: SpoolLimits = SpoolLimits {
+pub(super) const GENEROUS: SpoolLimits = SpoolLimits {
     body: Duration::from_mins(10),
     first_byte: Duration::from_mins(1),
     stall: Duration::from_mins(1),
     max_bytes: 4 << 20,
 };
 
-async fn peer(answer: MethodRouter) -> (Transport, OwnedServerName) {
+pub(super) async fn peer(answer: MethodRouter) -> (Transport, OwnedServerName) {
     let world = World::new().await;
     let site = world.authority.serve("127.0.0.1", Router::new().fallback_service(answer)).await;
     (world.transport(), site.address.to_string().try_into().unwrap())
@@ -114,7 +114,8 @@ async fn the_size_limit_counts_decompressed_bytes() {
     let body = vec![b' '; 1 << 20];
     for answer in [any(gzipped(&body)), any(in_zstd(&body))] {
         let (transport, name) = peer(answer).await;
-        let read = |max_bytes| transport.send_raw(&name, Version::new(), Limits::up_to(max_bytes));
+        let read =
+            |max_bytes| transport.send_for_bytes(&name, Version::new(), Limits::up_to(max_bytes));
         assert_eq!(read(1 << 20).await.unwrap().body().len(), 1 << 20);
         assert!(matches!(read((1 << 20) - 1).await, Err(Error::BadAnswer(_))));
     }

@@ -2,5 +2,6 @@
 
 mod answers;
 mod discovery;
+mod own_answers;
 mod web;
 mod world;

@@ -84,7 +84,7 @@ impl Transport {
                 Some(next) if status.is_redirection() => {
                     url = url.join(next).map_err(Error::bad_answer)?;
                 }
-                _ => return Err(Error::Refused(Refusal::new(status, headers, Bytes::new()))),
+                _ => return Err(Refusal::new(status, headers, Bytes::new()).into()),
             }
         }
         Err(Error::bad_answer("too many redirects"))

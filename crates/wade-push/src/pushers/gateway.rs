@@ -68,8 +68,9 @@ impl Gateway {
                 let is_rejected = rejected.contains(&self.key.pushkey);
                 Ok(if is_rejected { Outcome::KeyRejected } else { Outcome::Done })
             }
-            // One notification that it cannot take must not hold up all the later ones.
-            Err(error) if error.refusal().is_some_and(|it| is_about_the_body(it.status)) => {
+            // One notification that it cannot take must not hold up all the later ones. After a bare
+            // status, the worker finds that out by trying others beside it.
+            Err(error) if error.denial().is_some_and(is_about_the_body) => {
                 tracing::warn!(user = %self.key.user_id, "a gateway refused a push: {error}");
                 Ok(Outcome::Done)
             }

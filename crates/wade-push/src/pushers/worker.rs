@@ -161,7 +161,7 @@ impl Worker {
                 end => return end,
             };
             let strikes = self.strikes_of(push);
-            let is_suspect = error.refusal().is_some()
+            let is_suspect = error.anybodys_refusal().is_some()
                 && self.pushed.len() > taken_before
                 && (strikes > 0 || suspects.contains(&place));
             let Some(push) = push.filter(|_| is_suspect) else {
@@ -197,7 +197,7 @@ impl Worker {
         let mut place = 0;
         while let Err(error) = self.notify(due[place], unread_rooms).await {
             refused.push(place);
-            place = turns.next().filter(|_| error.refusal().is_some()).ok_or(error)?;
+            place = turns.next().filter(|_| error.anybodys_refusal().is_some()).ok_or(error)?;
         }
         Ok(refused)
     }
@@ -222,7 +222,7 @@ impl Worker {
     }
 
     fn count(&mut self, error: &wade_net::Error) {
-        self.refusals = if error.refusal().is_some() { self.refusals + 1 } else { 0 };
+        self.refusals = if error.anybodys_refusal().is_some() { self.refusals + 1 } else { 0 };
     }
 
     async fn wait(&self) -> Result<(Pending, Cursor), MatrixError> {

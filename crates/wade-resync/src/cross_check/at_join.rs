@@ -151,7 +151,7 @@ async fn opinion(
     ours: FullState,
 ) -> Result<Option<Arc<StateIds>>> {
     let ask = async || match witness.state_ids_beside(event, Some(ours), FIRST_BYTE).await {
-        Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+        Err(failure) if failure.denial() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     };
     if let Some(theirs) = ask().await? {

@@ -210,7 +210,7 @@ impl Hearing {
     /// `None` if the server does not know the state there.
     async fn ask(&self, event: &Event) -> Result<Option<Arc<StateIds>>, Failure> {
         match self.source.state_ids(event.id(), FIRST_BYTE).await {
-            Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+            Err(failure) if failure.denial() == Some(StatusCode::NOT_FOUND) => Ok(None),
             answer => answer.map(Some),
         }
     }

@@ -51,9 +51,9 @@ impl StateRequest {
             self.reports.failed(self.room.id(), &failure);
             match failure {
                 Failure::Peer(_, wade_net::Error::TimedOut) => Outcome::TimedOut,
-                _ if failure.status() == Some(StatusCode::NOT_FOUND) => Outcome::Denied,
+                _ if failure.denial() == Some(StatusCode::NOT_FOUND) => Outcome::Denied,
                 // It does not count us in. If it is right, only full state will show us that.
-                _ if failure.status() == Some(StatusCode::FORBIDDEN) => Outcome::Denied,
+                _ if failure.denial() == Some(StatusCode::FORBIDDEN) => Outcome::Denied,
                 _ => Outcome::Failed,
             }
         })

@@ -139,7 +139,7 @@ impl<'a> Download<'a> {
         let (id, snapshot) = (room.id().to_owned(), self.snapshot);
         let request = Request::new(id.clone(), snapshot, EncodedDigest::from(digest).to_string());
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
-        let answer = clients.transport.send_raw(server, request, limits).await;
+        let answer = clients.transport.send_for_bytes(server, request, limits).await;
         let sealed = answer.map_err(Failure::at(server))?.into_body();
 
         let (chunk_file, key, server) = (self.chunk_file.clone(), self.key, server.to_owned());

@@ -179,7 +179,7 @@ impl PeerClient {
         }
     }
 
-    /// Whether the server answers at all. A proxy whose server is down answers with a server error.
+    /// Whether the server itself answers at all.
     pub(crate) async fn is_up(&self, timeout: Duration) -> bool {
         let turn = self.clients.roll_calls.lock().await;
         tokio::time::sleep(BETWEEN_CALLS).await;

@@ -21,7 +21,7 @@ impl PeerClient {
     pub async fn sighting(&self, id: &EventId) -> Sighting {
         let pdu = match self.send(get_event::v1::Request::new(id.to_owned())).await {
             Ok(answer) => answer.pdu,
-            Err(why) if why.status() == Some(StatusCode::NOT_FOUND) => return Sighting::Denied,
+            Err(why) if why.denial() == Some(StatusCode::NOT_FOUND) => return Sighting::Denied,
             Err(_) => return Sighting::Silent,
         };
         let copy = parse(self.room.version(), self.room.id(), &pdu).ok();

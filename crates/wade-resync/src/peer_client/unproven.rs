@@ -103,7 +103,7 @@ impl PeerClient {
                 Ok(answer) => {
                     copies.extend(usable(parse(self.room.version(), self.room.id(), &answer.pdu)))
                 }
-                Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => {}
+                Err(failure) if failure.denial() == Some(StatusCode::NOT_FOUND) => {}
                 Err(failure) => return Err(failure),
             }
         }

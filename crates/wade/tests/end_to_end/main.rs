@@ -22,6 +22,7 @@ mod media;
 mod moderating;
 mod operating;
 mod postgres;
+mod proxies;
 mod push;
 mod repairing;
 mod retention;

@@ -126,7 +126,7 @@ async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown
             Ok(answer) => {
                 return Some(is_as_good(parse(room.version(), room.id(), &answer.pdu).ok()?));
             }
-            Err(error) if error.refusal()?.status != StatusCode::NOT_FOUND => return None,
+            Err(error) if error.denial()? != StatusCode::NOT_FOUND => return None,
             Err(_) if attempt < ATTEMPTS => time::sleep(RIPENING).await,
             Err(_) => {}
         }

@@ -15,7 +15,7 @@ use tokio::time::{self, Instant};
 use wade_graph::{Draft, Event, EventIndex, Graph, Membership, Slot};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_resync::failure::Result;
+use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Room, View};
 use wade_store::joins::BegunJoin;
 use wade_tasks::{Backoff, joined, spawn, spawn_worker};
@@ -185,11 +185,15 @@ impl Remote {
         } else {
             self.ask_if_we_are_in(server, room).await
         };
-        // Only the status is read.
+        // Only the start of the answer is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
-        Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
-            Ok(_) => if_state_is_known,
-            Err(failure) => match failure.status().map(u16::from) {
+        let answer = async {
+            let begun = self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await?;
+            begun.check().await.map_err(Failure::at(server))
+        };
+        Ok(match answer.await {
+            Ok(()) => if_state_is_known,
+            Err(failure) => match failure.denial().map(u16::from) {
                 Some(403 | 404) => Testimony::NotInGraph,
                 _ => Testimony::Abstains,
             },

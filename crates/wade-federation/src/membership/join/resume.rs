@@ -76,7 +76,7 @@ impl Remote {
                     time::sleep(pause).await;
                 }
                 None => {
-                    if outcome.as_ref().is_err_and(|it| it.status().map(u16::from) == Some(403)) {
+                    if outcome.as_ref().is_err_and(|it| it.denial().map(u16::from) == Some(403)) {
                         self.end_spent_invite(&join.room, &join.user, began).await?;
                     }
                     let abandoned = asked_at.filter(|_| outcome.as_ref().is_err_and(is_given_up));

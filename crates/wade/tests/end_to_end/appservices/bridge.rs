@@ -36,6 +36,8 @@ struct Record {
     /// From the transaction with this place on, it takes each in and fails to acknowledge it.
     fails_from: Option<usize>,
     failures: usize,
+    /// A proxy answers for it with an empty 200.
+    is_unrouted: bool,
     /// It cannot parse a transaction that has this text.
     cannot_parse: Option<&'static str>,
     /// By their IDs, in the order in which they first came.
@@ -88,6 +90,10 @@ impl Bridge {
         self.record.lock().unwrap().fails_from = is_failing.then_some(0);
     }
 
+    pub(crate) fn set_unrouted(&self, is_unrouted: bool) {
+        self.record.lock().unwrap().is_unrouted = is_unrouted;
+    }
+
     pub(crate) fn set_unparsable(&self, text: Option<&'static str>) {
         self.record.lock().unwrap().cannot_parse = text;
     }
@@ -132,7 +138,12 @@ impl Bridge {
 
 fn routes(record: Arc<Mutex<Record>>, homeserver: Client) -> Router {
     let transaction = async move |Path(id): Path<String>, Json(body): Json<Value>| {
-        (record.lock().unwrap().take(id, body), Json(json!({})))
+        let mut record = record.lock().unwrap();
+        if record.is_unrouted {
+            record.failures += 1;
+            return StatusCode::OK.into_response();
+        }
+        (record.take(id, body), Json(json!({}))).into_response()
     };
     let creating = |path: &'static str, body: fn(&str) -> Value| {
         let homeserver = homeserver.clone();

@@ -61,6 +61,20 @@ async fn it_is_sent_the_rooms_whose_ids_or_aliases_are_in_its_namespaces() {
 }
 
 #[tokio::test]
+async fn an_event_is_sent_again_after_a_proxys_empty_200() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.receives_event(&scene.ada.say(&room, "Before").await).await;
+    scene.bridge.set_unrouted(true);
+    let event = scene.ada.say(&room, "During").await;
+    scene.bridge.fails_once_more().await;
+
+    scene.bridge.set_unrouted(false);
+
+    scene.bridge.receives_event(&event).await;
+}
+
+#[tokio::test]
 async fn a_new_one_is_not_sent_the_past() {
     let mut scene = Scene::new("").await;
     let (room, _) = scene.bridged_room().await;

@@ -43,6 +43,7 @@ struct Proxy {
     lies: watch::Sender<Vec<(String, Lie)>>,
     inventions: watch::Sender<Vec<(String, Value)>>,
     forbidden: watch::Sender<Vec<String>>,
+    own_answer: watch::Sender<Option<(u16, &'static str)>>,
     to_lose: watch::Sender<Option<String>>,
     to_delay: watch::Sender<Option<String>>,
 }
@@ -94,9 +95,15 @@ impl Gate {
         self.proxy.to_delay.send_replace(Some(pattern.to_owned()));
     }
 
+    /// From now on it answers every request itself, as a proxy does that has lost its route.
+    pub(crate) fn answer_in_its_place(&self, status: u16, body: &'static str) {
+        self.proxy.own_answer.send_replace(Some((status, body)));
+    }
+
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
         self.shut_out_nobody();
+        self.proxy.own_answer.send_replace(None);
         self.proxy.to_lose.send_replace(None);
         self.proxy.to_delay.send_replace(None);
         self.proxy.held.send_modify(Vec::clear);
@@ -126,7 +133,7 @@ impl Gate {
         self.proxy.seen.borrow().clone()
     }
 
-    /// From now on it answers 403 to the requests that contain one of `patterns`, and to no others.
+    /// From now on it answers `M_FORBIDDEN` to the requests that contain one of `patterns`, and to no others.
     pub(crate) fn forbid(&self, patterns: &[&str]) {
         self.proxy.forbidden.send_replace(patterns.iter().map(|&it| it.to_owned()).collect());
     }
@@ -174,6 +181,7 @@ impl Proxy {
             to_lose: watch::Sender::default(),
             to_delay: watch::Sender::default(),
             forbidden: watch::Sender::default(),
+            own_answer: watch::Sender::default(),
         }
     }
 
@@ -200,14 +208,19 @@ impl Proxy {
         let signature = signature.map_or(Ok(""), |header| header.to_str())?;
         ensure!(!self.shut_out.borrow().iter().any(|origin| signature.contains(origin)));
         let line = format!("{} {}", request.method(), request.uri());
+        let own_answer = *self.own_answer.borrow();
         self.seen.send_modify(|seen| seen.push(line.clone()));
+        if let Some((status, body)) = own_answer {
+            return Ok(Response::builder().status(status).body(Either::Right(Full::from(body)))?);
+        }
         let mut held = self.held.subscribe();
         let waiter = Arc::new(line.clone());
         self.waiting.send_modify(|waiting| waiting.push(Arc::downgrade(&waiter)));
         held.wait_for(|held| !held.iter().any(|pattern| line.contains(pattern))).await?;
         drop(waiter);
         if self.forbidden.borrow().iter().any(|pattern| line.contains(pattern)) {
-            return Ok(Response::builder().status(403).body(Either::Right(Full::from("{}")))?);
+            let refusal = Full::from(r#"{"errcode":"M_FORBIDDEN"}"#);
+            return Ok(Response::builder().status(403).body(Either::Right(refusal))?);
         }
         if let Some((_, answer)) = self.inventions.borrow().iter().find(|it| line.contains(&it.0)) {
             return Ok(Response::new(Either::Right(Full::from(answer.to_string()))));

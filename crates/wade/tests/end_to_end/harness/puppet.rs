@@ -167,7 +167,9 @@ impl Puppet {
     fn answer_of(server: &str, outcome: Result<http::Response<Bytes>, wade_net::Error>) -> Answer {
         let (status, body) = match outcome {
             Ok(answer) => (answer.status(), answer.into_body()),
-            Err(wade_net::Error::Refused(refusal)) => (refusal.status, refusal.body),
+            Err(wade_net::Error::Refused(refusal) | wade_net::Error::Bare(refusal)) => {
+                (refusal.status, refusal.body)
+            }
             Err(error) => panic!("{server} did not answer: {error}"),
         };
         let body = serde_json::from_slice(&body).unwrap();
@@ -329,15 +331,18 @@ fn announcing(identity: &Identity, extensions: &[&str]) -> Value {
 async fn show(
     State(inbox): State<watch::Sender<Inbox>>,
     Path(id): Path<String>,
-) -> Result<Json<Value>, StatusCode> {
+) -> Result<Json<Value>, (StatusCode, Json<Value>)> {
     inbox.send_modify(|inbox| inbox.requests.push(format!("/event/{id}")));
     let is_it = |event: &&Value| {
         Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap())
             .is_ok_and(|it| *it.id() == *id)
     };
     let Inbox { events, serves_no_events, .. } = &*inbox.borrow();
-    let event =
-        events.iter().find(is_it).filter(|_| !serves_no_events).ok_or(StatusCode::NOT_FOUND)?;
+    let event = events
+        .iter()
+        .find(is_it)
+        .filter(|_| !serves_no_events)
+        .ok_or((StatusCode::NOT_FOUND, Json(json!(""))))?;
     Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
 }
 
@@ -350,9 +355,13 @@ async fn empty_stream(State(inbox): State<watch::Sender<Inbox>>, headers: Header
     }))
 }
 
-async fn record(State(inbox): State<watch::Sender<Inbox>>, uri: Uri, body: String) -> StatusCode {
+async fn record(
+    State(inbox): State<watch::Sender<Inbox>>,
+    uri: Uri,
+    body: String,
+) -> (StatusCode, Json<Value>) {
     inbox.send_modify(|inbox| inbox.requests.push(format!("{uri} {body}")));
-    StatusCode::NOT_FOUND
+    (StatusCode::NOT_FOUND, Json(json!({ "errcode": "M_UNRECOGNIZED" })))
 }
 
 async fn receive(

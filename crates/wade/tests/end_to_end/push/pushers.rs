@@ -6,7 +6,10 @@ use std::sync::{
 use axum::{Json, Router, routing::post};
 use http::StatusCode;
 use serde_json::{Value, json};
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Scene;
@@ -158,6 +161,29 @@ async fn one_that_it_fails_on_for_a_while_is_not_given_up_because_it_takes_anoth
     gateway.is_unsteady.store(false, Ordering::SeqCst);
 
     assert_eq!(gateway.taken().await["event_id"], unlucky);
+}
+
+#[tokio::test]
+async fn a_notification_is_pushed_again_after_a_proxys_empty_200_and_its_bare_400() {
+    let (scene, listener) = (Scene::new().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("http://{}{PATH}", listener.local_addr().unwrap());
+    let (calls, mut seen) = watch::channel(Vec::new());
+    let notify = async move |Json(body): Json<Value>| {
+        calls.send_modify(|calls| calls.push(body["notification"]["event_id"].clone()));
+        match calls.borrow().len() {
+            1 => (StatusCode::OK, ""),
+            2 => (StatusCode::BAD_REQUEST, "Bad Request"),
+            _ => (StatusCode::OK, "{}"),
+        }
+    };
+    let serving = axum::serve(listener, Router::new().route(PATH, post(notify)));
+    let _serving = AbortOnDropHandle::new(tokio::spawn(serving.into_future()));
+    set_pusher(&scene.bob, "key", json!({ "url": url })).await.ok();
+
+    let mention = scene.mention().await;
+
+    let calls = in_time("it is pushed three times", seen.wait_for(|calls| calls.len() == 3)).await;
+    assert_eq!(*calls.unwrap(), [&*mention; 3]);
 }
 
 #[tokio::test]

@@ -64,8 +64,9 @@ async fn a_user_whose_join_lost_to_a_join_rule_is_told_before_the_turn_of_plain_
 
 /// A plain server gives neither events nor states to a server whose last user is out.
 async fn refusing_peer(world: &World) -> Puppet {
+    let refusal = (StatusCode::FORBIDDEN, axum::Json(json!({ "errcode": "M_FORBIDDEN" })));
     let refusing = ["state_ids", "get_missing_events"].iter().fold(Router::new(), |all, path| {
-        all.route(&format!("/_matrix/federation/v1/{path}/{{room}}"), any(StatusCode::FORBIDDEN))
+        all.route(&format!("/_matrix/federation/v1/{path}/{{room}}"), any(refusal.clone()))
     });
     Puppet::serving(world, refusing).await
 }

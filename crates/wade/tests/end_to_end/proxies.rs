@@ -1,0 +1,95 @@
+//! A proxy that answers in a homeserver's place means that the homeserver is out of reach.
+
+use serde_json::json;
+
+use crate::harness::{Gate, Speaks, World, eventually, texts};
+
+const PAGE: &str = "<html>Checking your browser</html>";
+
+/// Waits for two more requests that contain `pattern`, so the first was answered and not believed.
+async fn is_asked_twice_more(gate: &Gate, pattern: &str) {
+    let count = || gate.requests().iter().filter(|line| line.contains(pattern)).count();
+    let before = count();
+    eventually("it is asked again", async || (count() >= before + 2).then_some(())).await;
+}
+
+#[tokio::test]
+async fn room_keys_are_sent_again_after_a_proxys_empty_200() {
+    let world = World::new();
+    let (home, (peer, proxy)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob) = (home.user("ada").await, peer.user("bob").await);
+    proxy.answer_in_its_place(200, "");
+
+    let keys = json!({ "messages": { &bob.id: { "*": { "key": "secret" } } } });
+    ada.put("/sendToDevice/m.room_key/1", keys).await.ok();
+    is_asked_twice_more(&proxy, "/send/").await;
+    proxy.release();
+
+    let keys = |sync: &serde_json::Value| sync["to_device"]["events"].get(0).cloned();
+    assert_eq!(bob.sync_until("the keys arrive", keys).await["content"]["key"], "secret");
+}
+
+#[tokio::test]
+async fn history_does_not_end_at_a_proxys_404() {
+    let world = World::new();
+    let (home, (hub, proxy)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    for number in 0..150 {
+        ada.say(&room, &number.to_string()).await;
+    }
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    proxy.answer_in_its_place(404, "404 page not found");
+
+    let mut from = String::new();
+    loop {
+        let page = bob.get(&format!("/rooms/{room}/messages?dir=b&from={from}")).await;
+        if page.status != 200 {
+            break;
+        }
+        from = page.body["end"].as_str().expect("history goes on").to_owned();
+        if texts(&page.body["chunk"], "/event_id").is_empty() {
+            break;
+        }
+    }
+    proxy.is_asked("/backfill/").await;
+}
+
+#[tokio::test]
+async fn the_rejection_of_an_invite_outlasts_a_proxys_403() {
+    let world = World::new();
+    let (home, (hub, proxy)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_room(json!({ "invite": [bob.id] })).await;
+    bob.sync_until("Bob is invited", |sync| sync["rooms"]["invite"].get(&room).cloned()).await;
+    proxy.answer_in_its_place(403, PAGE);
+
+    bob.leave(&room).await;
+    proxy.is_asked("/make_leave/").await;
+    proxy.release();
+
+    let member = format!("m.room.member/{}", bob.id);
+    let has_left =
+        async || (ada.content(&room, &member).await.ok()["membership"] == "leave").then_some(());
+    eventually("the room hears of it", has_left).await;
+}
+
+#[tokio::test]
+async fn a_proxys_403_is_no_denial_of_our_join() {
+    let world = World::new();
+    let (mut home, (hub, proxy)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    home.set("federation.rejoin_after_s", 1).crash_and_restart().await;
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+
+    proxy.answer_in_its_place(403, PAGE);
+    for _ in 0..3 {
+        is_asked_twice_more(&proxy, "/make_join/").await;
+    }
+
+    assert_eq!(bob.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
+    assert!(!home.log().contains("nobody has our join"));
+}
