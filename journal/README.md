@@ -76,6 +76,7 @@ is the machine's load average.
 - [A gap of any length closes](long-gaps.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
+- [Only the other program's own answer is an answer](whose-answer-it-is.md)
 
 ## Clients
 

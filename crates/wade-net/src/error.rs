@@ -12,7 +12,7 @@ pub(crate) const TOO_LARGE: &str = "the body is too large";
 /// Why a request brought no usable answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// No connection could be made, or it broke, or a proxy claimed success in the server's place.
+    /// No connection could be made, or it broke.
     #[error("unreachable: {0}")]
     Unreachable(String),
     /// The server may or may not have acted on the request.
@@ -21,9 +21,9 @@ pub enum Error {
     /// The server itself answered with a status other than success.
     #[error("{0}")]
     Refused(Refusal),
-    /// Such a status came without a Matrix error, so a proxy may have given it. The server counts as
-    /// out of reach.
-    #[error("{0}, perhaps by a proxy")]
+    /// A status, even that of success, came without Matrix's body, so a proxy may have given it. The
+    /// server counts as out of reach.
+    #[error("status {} came without a Matrix body, perhaps from a proxy", .0.status.as_u16())]
     Bare(Refusal),
     /// The server claimed success, but its answer is malformed or too large.
     #[error("bad answer: {0}")]
@@ -87,7 +87,7 @@ impl Error {
     }
 }
 
-/// An answer with a status other than success.
+/// An answer that is no success.
 #[derive(Clone, Debug)]
 pub struct Refusal {
     pub status: StatusCode,

@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use http::{Response, StatusCode, header::CONTENT_TYPE};
+use bytes::Bytes;
+use http::{HeaderMap, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -42,9 +43,7 @@ pub(crate) fn check_head(response: &Response<Incoming>) -> Result<(), Error> {
 }
 
 fn not_its_success() -> Error {
-    Error::unreachable(
-        "the answer claims success but is not Matrix's, so a proxy may have given it",
-    )
+    Error::Bare(Refusal::new(StatusCode::OK, &HeaderMap::new(), Bytes::new()))
 }
 
 impl From<Refusal> for Error {

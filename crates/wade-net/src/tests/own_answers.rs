@@ -35,7 +35,7 @@ async fn a_success_without_a_json_object_means_that_the_server_is_out_of_reach()
         let put = transport.put_canonical(&name, "/send", "{}".into(), Limits::up_to(100));
         let sent = transport.send(&name, Version::new());
         for outcome in [begun.await, put.await.map(drop), sent.await.map(drop)] {
-            assert!(matches!(outcome, Err(Error::Unreachable(_))), "{outcome:?}");
+            assert!(matches!(outcome, Err(Error::Bare(_))), "{outcome:?}");
         }
     }
 }

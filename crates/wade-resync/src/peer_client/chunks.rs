@@ -75,7 +75,7 @@ impl<'a> Download<'a> {
                 return Ok(needs);
             }
             match self.ask_source(digest).await {
-                Err(busy) if busy.status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
+                Err(busy) if busy.anybodys_refusal().is_some_and(|it| it.status == 429) => {
                     if Instant::now() > deadline {
                         return Err(Failure::at(&self.source.server)(wade_net::Error::TimedOut));
                     }
@@ -87,6 +87,10 @@ impl<'a> Download<'a> {
                     if refusal.status != StatusCode::FORBIDDEN =>
                 {
                     return Err(Failure::bad_answer(&source, format!("a chunk was {refusal}")));
+                }
+                // A proxy may let through only the standard requests.
+                Err(Failure::Peer(source, error @ wade_net::Error::Bare(_))) => {
+                    return Err(Failure::bad_answer(&source, error));
                 }
                 outcome => return outcome,
             }

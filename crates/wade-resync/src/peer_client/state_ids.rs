@@ -151,7 +151,13 @@ impl PeerClient {
         let set = |ids: Vec<OwnedEventId>| ids.iter().filter_map(|id| EventHash::of(id)).collect();
         let mut accounts = Accounts::new();
         let answer = match self.send_within(request, BRIEF).await {
-            Err(failure) if failure.status() == Some(StatusCode::FORBIDDEN) => return Ok(None),
+            Err(failure)
+                if failure
+                    .anybodys_refusal()
+                    .is_some_and(|it| it.status == StatusCode::FORBIDDEN) =>
+            {
+                return Ok(None);
+            }
             answer => answer?,
         };
         for SharedState { before, difference } in answer.states {

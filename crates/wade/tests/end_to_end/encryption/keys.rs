@@ -300,7 +300,7 @@ async fn is_heard_beside_a_hog(bytes: usize) -> bool {
         if *count.borrow() > 1 {
             future::pending::<()>().await;
         }
-        "Too large"
+        "{ Too large"
     };
     let honest = async move |Json(query): Json<Value>| {
         hogging.clone().wait_for(|count| *count > 1).await.unwrap();
