@@ -92,8 +92,8 @@ impl Error {
 pub struct Refusal {
     pub status: StatusCode,
     /// Absent when the body is not a Matrix error, as when a proxy answered.
-    pub errcode: Option<String>,
-    pub message: Option<String>,
+    pub errcode: Option<Box<str>>,
+    pub message: Option<Box<str>>,
     pub retry_after: Option<Duration>,
     pub body: Bytes,
 }
@@ -102,8 +102,8 @@ impl Refusal {
     pub(crate) fn new(status: StatusCode, headers: &HeaderMap, body: Bytes) -> Self {
         #[derive(Default, Deserialize)]
         struct Fields {
-            errcode: Option<String>,
-            error: Option<String>,
+            errcode: Option<Box<str>>,
+            error: Option<Box<str>>,
             retry_after_ms: Option<u64>,
         }
 
