@@ -49,6 +49,7 @@ pub struct Remote {
     /// Two residents may differ on a room's version, and only one of them must bring us in. A
     /// rejection takes its turn among them.
     entries: RoomLocks,
+    refusals: join::Refusals,
     backfills: RoomLocks,
     stuck: StuckGaps,
     told: ToldStates,
@@ -77,6 +78,7 @@ impl Remote {
             peer_clients,
             joins,
             entries: RoomLocks::default(),
+            refusals: join::Refusals::new(),
             backfills,
             stuck: StuckGaps::new(),
             told: ToldStates::new(),

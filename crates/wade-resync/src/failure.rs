@@ -1,6 +1,6 @@
 //! Why something that we asked of other servers came to nothing.
 
-use std::{fmt, io};
+use std::{fmt, io, time::Duration};
 
 use http::StatusCode;
 use ruma::{OwnedServerName, ServerName, api::error::ErrorCode};
@@ -19,6 +19,9 @@ pub enum Failure {
     UnsupportedVersion(#[from] UnsupportedVersion),
     #[error("no server in that room is known")]
     NoServers,
+    /// Not a refusal: ask again once that server has caught up.
+    #[error("{0} has yet to catch up with the room")]
+    Behind(OwnedServerName),
     #[error(transparent)]
     Room(#[from] wade_rooms::Error),
 }
@@ -114,6 +117,10 @@ impl From<Failure> for RemoteError {
                 MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error)
             }
             Failure::NoServers => MatrixError::not_found(failure),
+            Failure::Behind(_) => {
+                MatrixError::new(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::Unknown, failure)
+                    .with_retry_after(Duration::from_secs(2))
+            }
         })
     }
 }

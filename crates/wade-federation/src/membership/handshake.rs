@@ -157,7 +157,7 @@ impl Remote {
         conclude: impl Fn(Answer) -> Conclude,
     ) -> Result<()>
     where
-        Make: Future<Output = Result<Offer, wade_net::Error>>,
+        Make: Future<Output = Result<Offer>>,
         Send: Future<Output = Result<Answer>>,
         Conclude: Future<Output = Result<()>>,
     {
@@ -185,7 +185,6 @@ impl Remote {
                 biased;
                 Some(answer) = sent.next() => answer,
                 Some((server, offer)) = offers.next(), if may_send => {
-                    let offer = offer.map_err(Failure::at(&server));
                     match offer.and_then(|offer| self.sign(wish, server, offer, earliest)) {
                         Ok(signed) => {
                             sent.push(send(signed));
@@ -211,7 +210,11 @@ impl Remote {
                 Err(failure) => Err(failure),
             };
             match outcome {
-                Err(failure @ (Failure::Peer(..) | Failure::UnsupportedVersion(_))) => {
+                Err(
+                    failure @ (Failure::Peer(..)
+                    | Failure::Behind(_)
+                    | Failure::UnsupportedVersion(_)),
+                ) => {
                     tracing::info!(room = %wish.room, "no {}: {failure}", wish.membership.as_str());
                     if is_refusal(&failure) {
                         refused_at.get_or_insert_with(Instant::now);
@@ -292,7 +295,7 @@ fn is_refusal(failure: &Failure) -> bool {
     const CODES: [&str; 3] =
         ["M_INCOMPATIBLE_ROOM_VERSION", "M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN"];
     let errcode = failure.refusal().and_then(|refusal| refusal.errcode.as_deref());
-    matches!(failure, Failure::UnsupportedVersion(_))
+    matches!(failure, Failure::UnsupportedVersion(_) | Failure::Behind(_))
         || failure.denial().map(u16::from) == Some(403)
         || errcode.is_some_and(|errcode| CODES.contains(&errcode))
 }
@@ -301,7 +304,7 @@ fn is_refusal(failure: &Failure) -> bool {
 pub(super) fn may_pass(failure: &Failure) -> bool {
     match failure {
         Failure::Peer(..) => !matches!(failure.denial().map(u16::from), Some(400 | 403)),
-        Failure::Room(Error::Store(_)) => true,
+        Failure::Behind(_) | Failure::Room(Error::Store(_)) => true,
         _ => false,
     }
 }
@@ -311,7 +314,7 @@ fn weight(failure: &Failure) -> u8 {
     match (failure, failure.status().map(u16::from)) {
         (Failure::NoServers, _) => 0,
         (_, Some(403)) => 4,
-        (Failure::UnsupportedVersion(_), _) | (_, Some(400 | 429)) => 3,
+        (Failure::UnsupportedVersion(_) | Failure::Behind(_), _) | (_, Some(400 | 429)) => 3,
         (_, Some(404)) => 2,
         _ => 1,
     }

@@ -5,6 +5,7 @@ mod confirmation;
 mod fast_join;
 mod feed;
 mod flow;
+mod handover;
 mod later;
 mod own_parents;
 mod resume;
@@ -35,6 +36,7 @@ use wade_rooms::{Error, JoinAnswer, Members, MembershipRecord, Room, View};
 use wade_store::{joins::BegunJoin, rooms::Mark};
 use wade_tasks::{joined, spawn};
 
+pub(super) use self::handover::Refusals;
 pub(crate) use self::later::is_contested;
 use self::{
     fast_join::Prefetch,
@@ -201,7 +203,7 @@ impl Remote {
         let (flow, wish) = (&Flow::new(), &wish);
         let make = |server| async move {
             flow.stalled().await;
-            self.make_join(wish, server).await
+            self.up_to_date_offer(wish, server).await
         };
         let asked = Instant::now();
         let conclude = |sent| self.enter(sent, &via, asked, departure);

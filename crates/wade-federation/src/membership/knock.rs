@@ -51,7 +51,8 @@ impl Remote {
             let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
             request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
             let answer =
-                transport.send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER)).await?;
+                transport.send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER)).await;
+            let answer = answer.map_err(Failure::at(&server))?;
             Ok(Offer {
                 room_version: Some(answer.room_version),
                 event: answer.event,

@@ -146,7 +146,8 @@ impl Remote {
         let (room, transport) = (&wish.room, &self.peer_clients.transport);
         let make = |server: OwnedServerName| async move {
             let request = prepare_leave_event::v1::Request::new(room.clone(), wish.user.clone());
-            let answer = transport.send_within(&server, request, LIMITS).await?;
+            let answer = transport.send_within(&server, request, LIMITS).await;
+            let answer = answer.map_err(Failure::at(&server))?;
             Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
         };
         let send = |Signed { server, event, .. }: Signed| async move {

@@ -5,7 +5,7 @@ use ruma::{
     api::federation::transactions::send_transaction_message::v1 as send,
 };
 use serde_json::value::RawValue;
-use wade_graph::EventIndex;
+use wade_graph::{EventIndex, Graph};
 use wade_rooms::View;
 
 use super::PeerClient;
@@ -27,10 +27,17 @@ impl PeerClient {
     /// For a server that does not have our `join` in its graph. Whatever it came with may have been
     /// lost everywhere else, and the server may not know that we are there to be asked.
     pub async fn hand_over_join(&self, join: EventIndex) -> Result<()> {
+        let latest = self.room.read(move |view| view.latest_around(join)).await?;
+        self.hand_over_events(latest.iter().map(|event| event.index).collect()).await
+    }
+
+    /// Pushes as much of `events` as the server may have, whether or not it has acknowledged them before.
+    pub async fn hand_over_events(&self, events: Vec<EventIndex>) -> Result<()> {
         self.push(move |view, server| {
             let mut copies = Vec::new();
-            for event in view.latest_around(join)? {
-                copies.extend(view.copy_for(server, event)?.map(|copy| copy.json().to_owned()));
+            for event in events {
+                let copy = view.copy_for(server, view.event(event)?)?;
+                copies.extend(copy.map(|copy| copy.json().to_owned()));
             }
             Ok(copies)
         })

@@ -72,7 +72,7 @@ pub use self::{
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
-    send::{merge::is_dummy, removals::Removal},
+    send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
     backfill::{

@@ -6,7 +6,7 @@ use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
 use wade_graph::{Event, EventHash, EventIndex, State, Verified};
 
 use super::Room;
-use crate::{Error, Members, Result, StateIds, Status, engine::Engine};
+use crate::{Error, JoinTemplate, Members, Result, StateIds, Status, engine::Engine};
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
 pub struct JoinAnswer {
@@ -22,6 +22,17 @@ pub struct JoinAnswer {
 }
 
 impl Room {
+    /// What a resident must take in before `user` joins on its `template`, parents first. That is
+    /// nothing unless the template cites a membership, join rule or power levels that we have seen
+    /// replaced or lose, or leaves ours out.
+    pub async fn missing_from_template(
+        &self,
+        user: OwnedUserId,
+        template: JoinTemplate,
+    ) -> Result<Vec<EventIndex>> {
+        self.writer.call(move |engine| engine.missing_from_template(&user, &template)).await
+    }
+
     /// Begins a participation in the room. If one of our users is in it already, the join is instead
     /// received like any event, and may still be pending when this returns.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {

@@ -12,3 +12,4 @@ pub(super) mod outbox;
 pub(super) mod rejoin;
 pub(super) mod removals;
 pub(super) mod returning;
+pub(super) mod stale_templates;

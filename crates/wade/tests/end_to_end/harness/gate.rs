@@ -123,6 +123,10 @@ impl Gate {
         self.proxy.inventions.send_modify(|all| all.push((pattern.to_owned(), answer)));
     }
 
+    pub(crate) fn invent_nothing(&self) {
+        self.proxy.inventions.send_modify(Vec::clear);
+    }
+
     /// The same as [`Self::falsify`] for an answer that need not be JSON.
     pub(crate) fn tamper(&self, pattern: &str, lie: impl Fn(&mut Vec<u8>) + Send + Sync + 'static) {
         self.proxy.lies.send_modify(|lies| lies.push((pattern.to_owned(), Arc::new(lie))));

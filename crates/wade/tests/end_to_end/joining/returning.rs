@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{converge, has_membership, public_room};
-use crate::harness::{Puppet, Speaks, User, World};
+use crate::harness::{Puppet, Speaks, User, World, eventually};
 
 async fn is_joined(user: &User) -> bool {
     user.get("/joined_rooms").await.ok()["joined_rooms"] != json!([])
@@ -125,4 +125,68 @@ async fn a_join_is_dated_after_its_users_last_one_though_our_clock_went_back() {
 
     let join = &ada.state(&room).await[&("m.room.member".to_owned(), user.id.clone())];
     assert_eq!(ada.event(&room, join).await.ok()["origin_server_ts"], ahead + 1);
+}
+
+#[tokio::test]
+async fn a_resident_that_has_acknowledged_a_leave_and_lacks_it_is_given_it_before_a_return() {
+    for (preset, status) in [("public_chat", 200), ("private_chat", 403)] {
+        let world = World::new();
+        let ((hub, gate), (home, _home_gate)) =
+            tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+        let (ada, dee) = tokio::join!(hub.user("ada"), home.user("dee"));
+        let room = ada.create_room(json!({ "preset": preset, "invite": [dee.id] })).await;
+        dee.join(&room, hub.name()).await;
+        converge(&dee, &ada, &room).await;
+        let transactions = || gate.requests().iter().filter(|it| it.contains("/v1/send/")).count();
+        gate.invent("/v1/send/", json!({ "pdus": {} }));
+        let before = transactions();
+        dee.leave(&room).await;
+        eventually("the leave is swallowed", async || (transactions() > before).then_some(()))
+            .await;
+        gate.invent_nothing();
+
+        assert_eq!(dee.try_join(&room, hub.name()).await.status, status);
+
+        assert_eq!(is_joined(&dee).await, status == 200);
+        has_membership(&ada, &room, &dee, if status == 200 { "join" } else { "leave" }).await;
+    }
+}
+
+#[tokio::test]
+async fn a_return_is_put_off_while_its_resident_cannot_be_given_the_leave() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), dee) = tokio::join!(public_room(&hub), home.user("dee"));
+    dee.join(&room, hub.name()).await;
+    converge(&dee, &ada, &room).await;
+    gate.hold("/v1/send/");
+    dee.leave(&room).await;
+
+    let answer = dee.try_join(&room, hub.name()).await;
+
+    assert!(answer.headers.contains_key("retry-after"));
+    answer.refused(503, "M_UNKNOWN");
+    gate.release();
+    dee.join(&room, hub.name()).await;
+    ada.sees(&room, &dee.say(&room, "I am back").await).await;
+}
+
+#[tokio::test]
+async fn a_return_goes_through_another_resident_if_the_first_cannot_be_given_the_leave() {
+    let world = World::new();
+    let ((hub, gate), other, home) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
+    let ((ada, room), bob, dee) =
+        tokio::join!(public_room(&hub), other.user("bob"), home.user("dee"));
+    for user in [&bob, &dee] {
+        user.join(&room, hub.name()).await;
+        converge(user, &ada, &room).await;
+    }
+    gate.hold("/v1/send/");
+    dee.leave(&room).await;
+
+    dee.join(&room, hub.name()).await;
+
+    assert_eq!(gate.requests().iter().filter(|it| it.contains("/send_join/")).count(), 2);
+    bob.sees(&room, &dee.say(&room, "I am back").await).await;
 }
