@@ -19,9 +19,9 @@ pub enum Failure {
     UnsupportedVersion(#[from] UnsupportedVersion),
     #[error("no server in that room is known")]
     NoServers,
-    /// Not a refusal: ask again once that server has caught up.
-    #[error("{0} has yet to catch up with the room")]
-    Behind(OwnedServerName),
+    /// Not a refusal: ask again once it has caught up.
+    #[error("the resident has yet to catch up with the room")]
+    Behind,
     #[error(transparent)]
     Room(#[from] wade_rooms::Error),
 }
@@ -117,7 +117,7 @@ impl From<Failure> for RemoteError {
                 MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error)
             }
             Failure::NoServers => MatrixError::not_found(failure),
-            Failure::Behind(_) => {
+            Failure::Behind => {
                 MatrixError::new(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::Unknown, failure)
                     .with_retry_after(Duration::from_secs(2))
             }

@@ -211,9 +211,8 @@ impl Remote {
             };
             match outcome {
                 Err(
-                    failure @ (Failure::Peer(..)
-                    | Failure::Behind(_)
-                    | Failure::UnsupportedVersion(_)),
+                    failure
+                    @ (Failure::Peer(..) | Failure::Behind | Failure::UnsupportedVersion(_)),
                 ) => {
                     tracing::info!(room = %wish.room, "no {}: {failure}", wish.membership.as_str());
                     if is_refusal(&failure) {
@@ -295,7 +294,7 @@ fn is_refusal(failure: &Failure) -> bool {
     const CODES: [&str; 3] =
         ["M_INCOMPATIBLE_ROOM_VERSION", "M_UNABLE_TO_AUTHORISE_JOIN", "M_UNABLE_TO_GRANT_JOIN"];
     let errcode = failure.refusal().and_then(|refusal| refusal.errcode.as_deref());
-    matches!(failure, Failure::UnsupportedVersion(_) | Failure::Behind(_))
+    matches!(failure, Failure::UnsupportedVersion(_) | Failure::Behind)
         || failure.denial().map(u16::from) == Some(403)
         || errcode.is_some_and(|errcode| CODES.contains(&errcode))
 }
@@ -304,7 +303,7 @@ fn is_refusal(failure: &Failure) -> bool {
 pub(super) fn may_pass(failure: &Failure) -> bool {
     match failure {
         Failure::Peer(..) => !matches!(failure.denial().map(u16::from), Some(400 | 403)),
-        Failure::Behind(_) | Failure::Room(Error::Store(_)) => true,
+        Failure::Behind | Failure::Room(Error::Store(_)) => true,
         _ => false,
     }
 }
@@ -314,7 +313,7 @@ fn weight(failure: &Failure) -> u8 {
     match (failure, failure.status().map(u16::from)) {
         (Failure::NoServers, _) => 0,
         (_, Some(403)) => 4,
-        (Failure::UnsupportedVersion(_) | Failure::Behind(_), _) | (_, Some(400 | 429)) => 3,
+        (Failure::UnsupportedVersion(_) | Failure::Behind, _) | (_, Some(400 | 429)) => 3,
         (_, Some(404)) => 2,
         _ => 1,
     }

@@ -75,9 +75,7 @@ impl Remote {
         };
         match time::timeout(TIME_TO_CATCH_UP, caught_up).await {
             Ok(outcome) => outcome,
-            Err(_) if self.refusals.add(&room, wish) < LONGEST_REFUSAL => {
-                Err(Failure::Behind(resident))
-            }
+            Err(_) if self.refusals.add(&room, wish) < LONGEST_REFUSAL => Err(Failure::Behind),
             Err(_) => {
                 tracing::warn!(%resident, "we join beside events that the resident does not count");
                 Ok(first)
