@@ -50,7 +50,7 @@ use self::api::{
 };
 pub use self::{
     features::Features,
-    membership::{Backfill, Leaving, Remote},
+    membership::{Backfill, Existence, Leaving, Remote},
     reports::Reports,
     restricted::{AUTHORISER, vouch_for},
 };

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod dates;
+mod excerpts;
 mod handshake;
 mod invite;
 mod join;
@@ -18,7 +19,7 @@ mod unasked_backfill;
 use std::{sync::Arc, time::Duration};
 
 use ruma::{
-    CanonicalJsonObject, OwnedRoomId, OwnedServerName, RoomAliasId, RoomId, UserId,
+    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, RoomAliasId, RoomId, UserId,
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
@@ -33,7 +34,7 @@ use wade_resync::{
 use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
 use wade_store::Store;
 
-pub use self::{backfill::Backfill, leave::Leaving};
+pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
 use self::{backfill::RecentFailures, stuck_gaps::StuckGaps, told_states::ToldStates};
 
 pub(crate) use self::join::is_contested;
@@ -56,6 +57,8 @@ pub struct Remote {
     silent: RecentFailures<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
     unfillable: RecentFailures<OwnedRoomId>,
+    /// The events that users have named, and that no server had.
+    denied: RecentFailures<(OwnedRoomId, OwnedEventId)>,
     rejoin_after: Duration,
 }
 
@@ -82,6 +85,7 @@ impl Remote {
             told: ToldStates::new(),
             silent,
             unfillable,
+            denied: RecentFailures::new(),
             rejoin_after,
         }
     }

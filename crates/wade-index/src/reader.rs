@@ -23,7 +23,7 @@ pub trait Reader {
     /// The entry for an event, if the user may see it.
     fn find(&self, event: EventHash) -> Result<Option<LogEntry>> {
         let Some(event) = self.view().find(&event.event_id())? else { return Ok(None) };
-        let Some(entry) = self.view().log_entry(event.index)? else { return Ok(None) };
+        let Some(entry) = self.view().entry_of(event.index)? else { return Ok(None) };
         Ok(self.may_see(&entry)?.then_some(entry))
     }
 

@@ -66,6 +66,7 @@ pub use wade_store::rooms::{
 
 #[cfg(all(fuzzing, not(test)))]
 pub use self::tests::play_random_room;
+pub use self::view::{Cut, Excerpt, Links};
 pub use self::{
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,

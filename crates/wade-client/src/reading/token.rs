@@ -23,6 +23,8 @@ pub(crate) enum Token {
     Depth(u64),
     /// Where a page of history ended.
     Page(Bookmark, Moment),
+    /// A place in history that backfill had not reached, by the number of its [`wade_rooms::Cut`].
+    Excerpt(u64, Moment),
 }
 
 /// A position in the order of `/messages`, with what the next page needs of its [`wade_rooms::Scroll`].
@@ -54,7 +56,10 @@ impl Token {
         let token = (text.split(char::is_uppercase).next().and_then(Self::read))
             .or_else(|| Self::read_synapses(text, store))
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
-        if let Self::Stream(moment, _) | Self::Place(_, moment) | Self::Page(_, moment) = token
+        if let Self::Stream(moment, _)
+        | Self::Place(_, moment)
+        | Self::Page(_, moment)
+        | Self::Excerpt(_, moment) = token
             && !store.has_seen(moment)
         {
             store.suspect_loss();
@@ -80,6 +85,7 @@ impl Token {
                 Some(Self::Stream(moment(position, run), memory))
             }
             ("t", &[place, position, run]) => Some(Self::Place(row(place), moment(position, run))),
+            ("x", &[cut, position, run]) => Some(Self::Excerpt(cut, moment(position, run))),
             (
                 "p",
                 &[anchor, rank, at, first_row, synced_from, as_of, position, run, ref more @ ..],
@@ -128,7 +134,7 @@ impl Token {
     pub(crate) fn cursor(self) -> Result<Cursor, MatrixError> {
         match self {
             Self::Stream(Moment { position, .. }, memory) => Ok(Cursor { position, memory }),
-            Self::Place(..) | Self::Page(..) | Self::Depth(_) => {
+            Self::Place(..) | Self::Page(..) | Self::Depth(_) | Self::Excerpt(..) => {
                 Err(MatrixError::invalid_param("That token is not from a sync"))
             }
         }
@@ -140,6 +146,7 @@ impl Token {
             Self::Stream(moment, _) => return view.mark(moment.position),
             Self::Place(place, _) => place,
             Self::Page(bookmark, _) => bookmark.at.anchor,
+            Self::Excerpt(..) => LogIndex::MIN,
             Self::Depth(depth) => place_of_depth(view, depth)?,
         };
         let state = next_entry(view, log_end)?.map_or(view.status().state, |entry| entry.state);
@@ -180,6 +187,9 @@ impl fmt::Display for Token {
             }
             Self::Place(place, Moment { position, run }) => {
                 write!(f, "t{}_{}_{run}", place.0, position.0)
+            }
+            Self::Excerpt(cut, Moment { position, run }) => {
+                write!(f, "x{cut}_{}_{run}", position.0)
             }
             Self::Depth(depth) => write!(f, "t{depth}--1"),
             Self::Page(

@@ -1,23 +1,25 @@
 //! An event with those around it.
 
-use ruma::{
-    EventId,
-    api::{
-        Direction,
-        client::{context::get_context::v3::Request, filter::RoomEventFilter},
-    },
+use ruma::api::{
+    Direction,
+    client::{context::get_context::v3::Request, filter::RoomEventFilter},
 };
 use serde::Serialize;
-use wade_federation::{Backfill, Remote};
-use wade_graph::{EventHash, EventIndex, Prefix, RoomState};
+use wade_federation::Remote;
+use wade_graph::{Event, EventHash, EventIndex, Prefix, RoomState};
 use wade_http::{JsonStream, Result};
 use wade_index::{Indexer, Reader};
-use wade_limits::reading::{BACKFILLS, PAGE_EVENTS};
+use wade_limits::reading::PAGE_EVENTS;
 use wade_rooms::{
-    Display, Error, HistoryIndex, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, Display, Error, HistoryIndex, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
 };
+use wade_store::Store;
 
-use super::{StateWait, no_such_event, not_in_room, require_access};
+use super::{
+    StateWait,
+    excerpts::{self, Side},
+    no_such_event, not_in_room, require_access,
+};
 use crate::{
     reading::{Bookmark, ClientEvent, Context, Listing, Token, Viewer, stream},
     session::Session,
@@ -27,8 +29,8 @@ use crate::{
 pub(super) struct Surroundings {
     pub before: Vec<LogEntry>,
     pub after: Vec<LogEntry>,
-    start: Bookmark,
-    end: Bookmark,
+    start: Token,
+    end: Token,
 }
 
 #[derive(Serialize)]
@@ -47,7 +49,8 @@ impl Surroundings {
         [before, after]: [usize; 2],
         filter: &RoomEventFilter,
     ) -> Result<Self> {
-        let order = Order::new(viewer.view.store().latest_moment()?.position);
+        let now = viewer.view.store().latest_moment()?;
+        let order = Order::new(now.position);
         let rows = LogIndex::MIN..viewer.log_end()?;
         let scroll =
             Scroll { rows, synced_until: LogIndex::MIN, synced_from: LogIndex::MAX, order };
@@ -60,19 +63,45 @@ impl Surroundings {
         let before = side(floor(0)..at, Direction::Backward, before)?;
         let after = side(at.next()..floor(1), Direction::Forward, after)?;
         let [start, last] = [&before, &after].map(|side| side.last().map_or(at, |&(it, _)| it));
-        let [start, end] = [start, last.next()].map(|at| Bookmark::new(at, order));
+        let [start, end] =
+            [start, last.next()].map(|at| Token::Page(Bookmark::new(at, order), now));
         let [before, after] = [before, after].map(|side| side.into_iter().map(|it| it.1).collect());
         Ok(Self { before, after, start, end })
+    }
+
+    /// For an event that has no row. A side that cannot be fetched now is left to its token.
+    async fn in_excerpt(
+        parts: (&Store, &Remote, &Room),
+        session: &Session,
+        event: &Event,
+        [before, after]: [usize; 2],
+        filter: &RoomEventFilter,
+    ) -> Result<Self> {
+        let side = async |cut: Cut, direction, limit| match Side::of(
+            parts,
+            session,
+            cut.clone(),
+            (direction, limit),
+            filter,
+        )
+        .await
+        {
+            Err(_) => Side::of(parts, session, cut, (direction, 0), filter).await,
+            side => side,
+        };
+        let parents = Cut(event.prev_events().iter().cloned().collect());
+        let before = side(parents, Direction::Backward, before).await?;
+        let after = side(Cut([event.id().to_owned()].into()), Direction::Forward, after).await?;
+        Ok(Self { before: before.entries, after: after.entries, start: before.end, end: after.end })
     }
 
     pub(super) fn present(self, viewer: &Viewer) -> Result<Presented> {
         let present = |side: Vec<LogEntry>| {
             viewer.present_bundled(side.into_iter().map(|it| it.event), Context::Alone)
         };
-        let now = viewer.view.store().latest_moment()?;
         Ok(Presented {
-            start: Token::Page(self.start, now),
-            end: Token::Page(self.end, now),
+            start: self.start,
+            end: self.end,
             events_before: present(self.before)?,
             events_after: present(self.after)?,
         })
@@ -88,14 +117,14 @@ struct Response {
 }
 
 pub(crate) async fn context(
-    (rooms, remote, state_wait, indexer): (Rooms, Remote, StateWait, Indexer),
+    (store, rooms, remote, state_wait, indexer): (Store, Rooms, Remote, StateWait, Indexer),
     session: Session,
     Request { room_id, event_id, limit, filter, .. }: Request,
 ) -> Result<JsonStream> {
     let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let hash = EventHash::of(&event_id).ok_or_else(no_such_event)?;
-    backfill_to(&remote, &room, &event_id).await?;
+    excerpts::fetch_with_sequel(&remote, &room, &session, &event_id).await?;
     let is_lazy = !filter.lazy_load_options.is_disabled();
     if !is_lazy {
         state_wait.full_state(&room).await?;
@@ -103,12 +132,26 @@ pub(crate) async fn context(
     indexer.catch_up(&room).await;
 
     let limit = usize::try_from(limit).unwrap_or(usize::MAX).min(2 * PAGE_EVENTS);
+    let (sizes, reader) = ([limit / 2, limit - limit / 2], session.clone());
+    let found = room.read(move |view| -> Result<_> {
+        let entry = Viewer::new(view, reader)?.find(hash)?.ok_or_else(no_such_event)?;
+        Ok((
+            view.log_entry(entry.event.index)?.is_some_and(|it| it.log_index == entry.log_index),
+            entry,
+        ))
+    });
+    let (has_row, entry) = found.await?;
+    let mut excerpt = None;
+    if !has_row {
+        let parts = (&store, &remote, &room);
+        excerpt =
+            Some(Surroundings::in_excerpt(parts, &session, &entry.event, sizes, &filter).await?);
+    }
     let response = room.read(move |view| -> Result<_> {
         let viewer = Viewer::new(view, session)?;
-        let entry = viewer.find(hash)?.ok_or_else(no_such_event)?;
-        let around =
-            Surroundings::of(&viewer, entry.log_index, [limit / 2, limit - limit / 2], &filter)?;
-        let state = state_at(&viewer, around.end.at.anchor)?;
+        let around = excerpt
+            .map_or_else(|| Surroundings::of(&viewer, entry.log_index, sizes, &filter), Ok)?;
+        let state = state_at(&viewer, around.end.place(view)?)?;
         let events = if is_lazy {
             let mut events =
                 viewer.senders([&entry].into_iter().chain(&around.before).chain(&around.after))?;
@@ -139,27 +182,4 @@ fn state_at(viewer: &Viewer, place: LogIndex) -> Result<RoomState> {
 
 pub(super) fn events_in(view: &View, state: RoomState, within: Prefix) -> Result<Vec<EventIndex>> {
     state.known().entries(view, within).map(|entry| Ok(entry?.event)).collect()
-}
-
-/// History grows only at its old end, so a link to an old event is reached by fetching all that
-/// came after it. One request fetches a bounded part of that, and the next goes on from there.
-async fn backfill_to(remote: &Remote, room: &Room, event_id: &EventId) -> Result<()> {
-    for _ in 0..BACKFILLS {
-        let id = event_id.to_owned();
-        let gap = room.read(move |view| -> Result<_> {
-            let meta = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
-            if meta.is_some_and(|meta| meta.log_index.or(meta.shown_early).is_some()) {
-                return Ok(None);
-            }
-            let mut participations = (0..=view.status().log_end.participation()).rev();
-            let gap = |participation| view.gap(participation).map(|gap| gap.map(|_| participation));
-            Ok(participations.find_map(|it| gap(it).transpose()).transpose()?)
-        });
-        match gap.await? {
-            Some(participation)
-                if remote.backfill(room, participation).await? == Backfill::Grown => {}
-            _ => break,
-        }
-    }
-    Ok(())
 }

@@ -1,11 +1,10 @@
 //! Jumping to a date.
 
 use ruma::api::client::room::get_event_by_timestamp::v1::{Request, Response};
-use wade_federation::{Backfill, Remote};
+use wade_federation::Remote;
 use wade_graph::HistoryVisibility;
 use wade_http::{MatrixError, Result};
 use wade_index::{Indexer, dates};
-use wade_limits::reading::BACKFILLS;
 use wade_rooms::Rooms;
 
 use super::{StateWait, require_access};
@@ -22,13 +21,7 @@ pub(crate) async fn nearest_event(
     require_access(&room, &session).await?;
     let time = ts.get().into();
     let gap = || room.read(move |view| dates::gap_around(view, time));
-    for _ in 0..BACKFILLS {
-        match gap().await? {
-            Some(participation)
-                if remote.backfill(&room, participation).await? == Backfill::Grown => {}
-            _ => break,
-        }
-    }
+    remote.backfill_while(&room, move |view| dates::gap_around(view, time)).await?;
 
     let visibility = room.read(|view| HistoryVisibility::in_state(view, view.status().state));
     if gap().await?.is_some()

@@ -13,11 +13,15 @@ use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{
-    Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
 };
 use wade_store::{Moment, Store};
 
-use super::{StateWait, no_such_event, not_in_room};
+use super::{
+    StateWait,
+    excerpts::{self, Resumed, Side},
+    no_such_event, not_in_room, require_access,
+};
 use crate::{
     reading::{Bookmark, ClientEvent, Context, Listing, Since, Token, Viewer, stream},
     session::Session,
@@ -35,23 +39,29 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const PAUSE_AT_GAP: Duration = Duration::from_secs(2);
 
 pub(crate) async fn event(
-    (rooms, indexer): (Rooms, Indexer),
+    (rooms, remote, indexer): (Rooms, Remote, Indexer),
     session: Session,
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
     let room = rooms.caught_up(&request.room_id).await.ok_or_else(no_such_event)?;
     indexer.catch_up(&room).await;
-    room.read(move |view| {
-        let viewer = Viewer::new(view, session)?;
-        let event = view.find(&request.event_id)?.ok_or_else(no_such_event)?;
-        let is_visible = match view.log_entry(event.index)? {
-            Some(entry) => viewer.may_see(&entry)?,
-            None => is_in_state(&viewer, &event)?,
-        };
-        is_visible.then_some(()).ok_or_else(no_such_event)?;
-        Ok(Json(viewer.present_one_bundled(event)?))
-    })
-    .await
+    let read = || {
+        let (session, id) = (session.clone(), request.event_id.clone());
+        room.read(move |view| -> Result<_> {
+            let viewer = Viewer::new(view, session)?;
+            let Some(event) = view.find(&id)? else { return Ok(None) };
+            let is_visible = match view.entry_of(event.index)? {
+                Some(entry) if viewer.may_see(&entry)? => true,
+                _ => view.log_entry(event.index)?.is_none() && is_in_state(&viewer, &event)?,
+            };
+            Ok(is_visible.then(|| viewer.present_one_bundled(event)).transpose()?)
+        })
+    };
+    if let Some(event) = read().await? {
+        return Ok(Json(event));
+    }
+    excerpts::fetch(&remote, &room, &session, &request.event_id).await?;
+    read().await?.map(Json).ok_or_else(no_such_event)
 }
 
 /// The state that came with a join is in no timeline, and is no secret from members.
@@ -72,6 +82,23 @@ struct Messages {
     state: Option<Listing>,
 }
 
+impl Messages {
+    fn new(
+        viewer: &Viewer,
+        request: &messages::Request,
+        entries: Vec<LogEntry>,
+        start: String,
+        end: Option<Token>,
+    ) -> Result<Self> {
+        let is_lazy = !request.filter.lazy_load_options.is_disabled();
+        let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
+        let chunk =
+            viewer.present_bundled(entries.into_iter().map(|it| it.event), Context::Alone)?;
+        let state = members.map(|members| Listing::new(&viewer.view, members, Context::Alone));
+        Ok(Self { start, end, chunk, state })
+    }
+}
+
 pub(crate) async fn messages(
     (store, rooms, remote, state_wait, indexer): (Store, Rooms, Remote, StateWait, Indexer),
     session: Session,
@@ -84,7 +111,16 @@ pub(crate) async fn messages(
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
-    let (from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
+    let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
+    if let Some(Token::Excerpt(number, _)) = from {
+        require_access(&room, &session).await?;
+        match excerpts::resume(&remote, &room, number).await? {
+            Resumed::InLog(token) => from = Some(token),
+            Resumed::InExcerpt(cut) => {
+                return page_of_excerpt((&store, &remote, &room), session, request, cut).await;
+            }
+        }
+    }
     let viewer = room.read(move |view| Viewer::new(view, session)).await?;
     if direction == Direction::Backward && !matches!(from, Some(Token::Page(..))) {
         remote.backfill_what_is_owed(&room).await;
@@ -105,6 +141,39 @@ pub(crate) async fn messages(
         pager.render(Token::Place(first.anchor, now), page, order, now)
     };
     Ok(stream(store.read(render).await?))
+}
+
+async fn page_of_excerpt(
+    parts @ (store, remote, room): (&Store, &Remote, &Room),
+    session: Session,
+    request: messages::Request,
+    cut: Cut,
+) -> Result<JsonStream> {
+    let (began, wanted) = (Instant::now(), (request.dir, limit_of(&request)));
+    let Side { entries, end, has_moved } =
+        Side::of(parts, &session, cut, wanted, &request.filter).await?;
+    let mut end = Some(end).filter(|_| has_moved || request.dir == Direction::Forward);
+    // No server has helped us forwards, so backfill must come to meet the user.
+    if let Some(Token::Excerpt(number, _)) = end.take_if(|_| !has_moved)
+        && let Some(gap) = room.read(View::latest_gap).await?
+    {
+        let outcome = remote.backfill(room, gap).await?;
+        if outcome == Backfill::NotYet {
+            time::sleep_until(began + PAUSE_AT_GAP).await;
+        }
+        let now = store.read(Store::latest_moment).await?;
+        end = (outcome != Backfill::Lost).then_some(Token::Excerpt(number, now));
+    }
+    let render = room.read(move |view| {
+        let start = request.from.clone().unwrap_or_default();
+        Messages::new(&Viewer::new(view, session)?, &request, entries, start, end)
+    });
+    Ok(stream(render.await?))
+}
+
+fn limit_of(request: &messages::Request) -> usize {
+    let limit = request.filter.limit.into_iter().fold(request.limit, Ord::min);
+    limit.try_into().unwrap_or(MAX_LIMIT).min(MAX_LIMIT)
 }
 
 /// Where a scan of `range` begins.
@@ -186,11 +255,6 @@ impl Pager {
         Ok(read.await?)
     }
 
-    fn limit(&self) -> usize {
-        let limit = self.request.filter.limit.into_iter().fold(self.request.limit, Ord::min);
-        limit.try_into().unwrap_or(MAX_LIMIT).min(MAX_LIMIT)
-    }
-
     async fn page(
         self: &Arc<Self>,
         range: Range<HistoryIndex>,
@@ -221,7 +285,7 @@ impl Pager {
             let absence = self.room.read(move |view| next_absence(view, passed, &ahead)).await?;
             let (order, end) = (self.order().await?, absence.map_or(range.end, edge_of));
             let HistoryPage { entries, rest } =
-                self.page(range.start..end, order, self.limit()).await?;
+                self.page(range.start..end, order, limit_of(&self.request)).await?;
             let Some(participation) = absence else {
                 return Ok((HistoryPage { entries, rest }, order));
             };
@@ -282,10 +346,11 @@ impl Pager {
                 gap.filter(|gap| participation < passed_gaps_from && gap.oldest > self.rows.start);
             let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let floor = HistoryIndex::before(floor).clamp(rest.start, rest.end);
-            let page = self.page(floor..rest.end, *order, self.limit() - entries.len()).await?;
+            let page =
+                self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
-            let is_full = page.rest.is_some() || entries.len() == self.limit();
+            let is_full = page.rest.is_some() || entries.len() == limit_of(&self.request);
             let cut_off =
                 gap.as_ref().and_then(|gap| passes_frontier(&entries, gap, participation));
             let (page, first_row) = (entries.clone(), self.rows.start);
@@ -345,20 +410,9 @@ impl Pager {
         let waited = self.resumes.filter(|it| Some(it.at) == end);
         let waits = waited.map_or(0, |it| it.waits.wrapping_add(1));
         let entries = Vec::from_iter(page.entries.into_iter().map(|(_, entry)| entry));
-        let is_lazy = !self.request.filter.lazy_load_options.is_disabled();
-        let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
-        let events = entries.into_iter().map(|entry| entry.event);
-        Ok(Messages {
-            start: self
-                .request
-                .from
-                .clone()
-                .filter(|it| !it.is_empty())
-                .unwrap_or(first.to_string()),
-            end: end.map(|at| Token::Page(Bookmark { waits, ..self.bookmark(at, order) }, now)),
-            chunk: viewer.present_bundled(events, Context::Alone)?,
-            state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
-        })
+        let start = self.request.from.clone().filter(|it| !it.is_empty());
+        let end = end.map(|at| Token::Page(Bookmark { waits, ..self.bookmark(at, order) }, now));
+        Messages::new(viewer, &self.request, entries, start.unwrap_or(first.to_string()), end)
     }
 
     /// It keeps what `from` has left out, and not what `to` has: the next request may have another.

@@ -4,6 +4,7 @@ pub(crate) mod aliases;
 pub(crate) mod context;
 pub(crate) mod create;
 pub(crate) mod dates;
+mod excerpts;
 pub(crate) mod history;
 pub(crate) mod members;
 mod memberships;

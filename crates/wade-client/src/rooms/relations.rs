@@ -1,5 +1,6 @@
 //! An event's children, and a room's threads.
 
+use futures_util::future::join_all;
 use ruma::{
     CanonicalJsonValue, OwnedEventId, OwnedRoomId, UInt,
     api::{
@@ -16,6 +17,7 @@ use ruma::{
     },
 };
 use serde::Serialize;
+use wade_federation::Remote;
 use wade_graph::{Draft, EventHash};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_index::{
@@ -25,7 +27,7 @@ use wade_index::{
 use wade_rooms::{ClientTransaction, LogIndex, Room, Rooms};
 use wade_store::Store;
 
-use super::{StateWait, no_such_event, not_in_room, page_size};
+use super::{StateWait, excerpts, no_such_event, not_in_room, page_size};
 use crate::{
     reading::{ClientEvent, Context, Token, Viewer},
     session::Session,
@@ -33,7 +35,7 @@ use crate::{
 
 const DEFAULT_LIMIT: usize = 20;
 
-type Parts = (Store, Rooms, StateWait, Indexer);
+type Parts = (Store, Rooms, Remote, StateWait, Indexer);
 
 #[derive(Serialize)]
 pub(crate) struct Chunk {
@@ -107,7 +109,7 @@ pub(crate) async fn by_both_types(
 }
 
 async fn children(
-    (store, rooms, state_wait, indexer): Parts,
+    (store, rooms, remote, state_wait, indexer): Parts,
     session: Session,
     request: Request,
 ) -> Result<Json<Chunk>> {
@@ -115,6 +117,7 @@ async fn children(
         request;
     let (from, to) = (Token::parse(from.as_deref(), &store)?, Token::parse(to.as_deref(), &store)?);
     let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
+    excerpts::fetch_with_sequel(&remote, &room, &session, &event_id).await?;
     indexer.catch_up(&room).await;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
@@ -143,7 +146,7 @@ async fn children(
 }
 
 pub(crate) async fn threads(
-    (store, rooms, state_wait, indexer): Parts,
+    (store, rooms, remote, state_wait, indexer): Parts,
     session: Session,
     request: get_threads::Request,
 ) -> Result<Json<Chunk>> {
@@ -155,13 +158,22 @@ pub(crate) async fn threads(
     let from = Token::parse(request.from.as_deref(), &store)?;
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     indexer.catch_up(&room).await;
+    let limit = page_size(request.limit, DEFAULT_LIMIT);
+    let unasked = match excerpts::may_fetch(&room, &session).await? {
+        true => fetch_roots(&remote, &room, from, limit).await?,
+        false => None,
+    };
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
         let end = from.map_or(Ok(reach), |token| token.place(view))?.min(reach);
         let is_wanted = |thread: &Thread| wants_all || thread.has_participated;
-        let page =
-            relations::threads(&viewer, end, page_size(request.limit, DEFAULT_LIMIT), is_wanted)?;
+        let page = relations::threads(
+            &viewer,
+            unasked.map_or(LogIndex::MIN, LogIndex::next)..end,
+            limit,
+            is_wanted,
+        )?;
         let now = store.latest_moment()?;
         Ok(Json(Chunk {
             chunk: viewer.present_bundled(page.items, Context::Alone)?,
@@ -171,6 +183,23 @@ pub(crate) async fn threads(
         }))
     })
     .await
+}
+
+/// Fetches the roots of up to `limit` threads that began before our join, the latest first. A root that
+/// cannot be had costs only its own thread. Gives the last reply whose root is left to a later page.
+async fn fetch_roots(
+    remote: &Remote,
+    room: &Room,
+    from: Option<Token>,
+    limit: usize,
+) -> Result<Option<LogIndex>> {
+    let roots = room.read(move |view| {
+        relations::unfetched_roots(view, from.map_or(Ok(LogIndex::MAX), |it| it.place(view))?)
+    });
+    let mut roots = roots.await?;
+    roots.retain(|(_, root)| !remote.is_denied(room, root));
+    join_all(roots.iter().take(limit).map(|(_, root)| remote.fetch_old_event(room, root))).await;
+    Ok(roots.get(limit).map(|&(reply, _)| reply))
 }
 
 /// Refuses a reaction that the user has made already, and a thread on an event that has a relation.

@@ -23,7 +23,7 @@ const DEADLINE: Duration = Duration::from_secs(10);
 /// How long a server has for a page, though the next is asked long before.
 const SLOW_PAGE: Duration = Duration::from_mins(1);
 
-const SERVERS_TO_TRY: usize = 5;
+pub(super) const SERVERS_TO_TRY: usize = 5;
 const DRAWN_BY_LOT: usize = 20;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
@@ -33,7 +33,7 @@ const SHORT_HISTORY: u64 = 1000;
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
 const FAILURES_LAST: Duration = Duration::from_mins(5);
-const MAX_FAILURES: usize = 256;
+const MAX_FAILURES: usize = 4096;
 
 /// The servers or rooms with which backfill has lately failed. Or each page would wait for them anew.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl<K: Eq + Hash> RecentFailures<K> {
 }
 
 impl RecentFailures<OwnedServerName> {
-    fn note(&self, failure: &Failure) {
+    pub(super) fn note(&self, failure: &Failure) {
         if let Failure::Peer(server, error) = failure
             && error.refusal().is_none()
         {
@@ -65,7 +65,7 @@ impl RecentFailures<OwnedServerName> {
 
 /// An answer has the deepest ancestors of the events named. One that is left out while the others
 /// move on would later fill a whole answer with what we have already, so the longest-waiting are named.
-fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
+pub(super) fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
     // The rest are drawn by lot, or events that nobody serves could shut out all the others.
     let waiting_longest = frontier.len().min(MAX_STARTING_POINTS - DRAWN_BY_LOT);
     frontier[waiting_longest..].shuffle(&mut rand::rng());
@@ -95,16 +95,24 @@ enum Frontier {
     },
 }
 
+/// What a page is fetched for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    /// To extend the history before this participation.
+    Gap(u32),
+    Excerpt,
+}
+
 /// Who gave us the content of a page that a server has answered with.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum FirstGiver {
+pub(super) enum FirstGiver {
     ThisServer,
     /// It may yet tell the states, so it is no answer if this server does not know them.
     Another,
 }
 
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
-fn is_denial(failure: &Failure) -> bool {
+pub(super) fn is_denial(failure: &Failure) -> bool {
     matches!(failure.denial().map(u16::from), Some(400 | 403..=405))
 }
 
@@ -224,8 +232,10 @@ impl Remote {
                             true => FirstGiver::Another,
                             false => FirstGiver::ThisServer,
                         };
-                    let outcome =
-                        async { self.fill_from(&source, participation, page?, giver).await }.await;
+                    let outcome = async {
+                        self.fill_from(&source, Purpose::Gap(participation), page?, giver).await
+                    }
+                    .await;
                     if has_page && let Err(failure) = &outcome {
                         self.silent.note(failure);
                         self.stuck.record_unchecked_page(room.id(), &source.server, began);
@@ -275,14 +285,18 @@ impl Remote {
     }
 
     /// Gives the events of the server's answer, if any of them has been added.
-    async fn fill_from(
+    pub(super) async fn fill_from(
         &self,
         source: &PeerClient,
-        participation: u32,
+        purpose: Purpose,
         mut history: History,
         giver: FirstGiver,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
+        let participation = match purpose {
+            Purpose::Gap(participation) => participation,
+            Purpose::Excerpt => room.status().log_end.participation(),
+        };
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
         // Under partial state a small room's resident is asked only what Synapse would ask (ruling 10).
@@ -293,7 +307,10 @@ impl Remote {
         }
         history.avoids_estimates = is_short || !branches.is_empty();
         loop {
-            let outcome = room.backfill(participation, history.clone()).await?;
+            let outcome = match purpose {
+                Purpose::Gap(_) => room.backfill(participation, history.clone()).await?,
+                Purpose::Excerpt => room.add_excerpt(history.clone()).await?,
+            };
             added += outcome.added;
             let needed = outcome.needs_state.filter(|needed| asked.as_ref() != Some(needed));
             let Some((event, stop)) = needed else {

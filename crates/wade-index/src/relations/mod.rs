@@ -14,7 +14,7 @@ use wade_rooms::{LogEntry, LogIndex, Result};
 pub use self::{
     bundle::{Bundle, latest_edit},
     children::{Children, RECURSION_DEPTH},
-    threads::{Thread, threads},
+    threads::{Thread, threads, unfetched_roots},
 };
 use crate::Reader;
 

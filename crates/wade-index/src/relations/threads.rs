@@ -1,14 +1,15 @@
 //! Threads (Client-Server API, "Threading").
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{HashMap, HashSet, hash_map::Entry},
+    ops::Range,
     sync::Arc,
 };
 
-use ruma::{UserId, api::Direction};
+use ruma::{OwnedEventId, UserId, api::Direction};
 use wade_graph::{Event, EventHash};
 use wade_limits::reading::{COUNTED_REPLIES, RELATION_ROWS, UNFIT_EVENTS};
-use wade_rooms::{LogEntry, LogIndex, Result};
+use wade_rooms::{LogEntry, LogIndex, Result, View};
 
 use super::{Page, Relation, THREAD};
 use crate::Reader;
@@ -61,19 +62,33 @@ impl Thread {
     }
 }
 
-/// The roots of up to `limit` threads whose latest reply comes before `end`, the latest first.
+/// The roots that only a peer can give us, of the replies that [`threads`] would read before `end`. Each
+/// comes with its last such reply, the latest first.
+pub fn unfetched_roots(view: &View, end: LogIndex) -> Result<Vec<(LogIndex, OwnedEventId)>> {
+    let (mut seen, mut roots) = (HashSet::new(), Vec::new());
+    if view.latest_gap()?.is_some() && view.has_excerpts() {
+        for (place, root) in view.store().thread_replies(view.number(), end, RELATION_ROWS)? {
+            if seen.insert(root) && view.may_be_unfetched(&root.event_id())? {
+                roots.push((place, root.event_id()));
+            }
+        }
+    }
+    Ok(roots)
+}
+
+/// The roots of up to `limit` threads whose latest reply is in `range`, the latest first.
 pub fn threads(
     reader: &impl Reader,
-    end: LogIndex,
+    range: Range<LogIndex>,
     limit: usize,
     is_wanted: impl Fn(&Thread) -> bool,
 ) -> Result<Page<Arc<Event>>> {
     let view = reader.view();
-    let replies = view.store().thread_replies(view.number(), end, RELATION_ROWS)?;
+    let replies = view.store().thread_replies(view.number(), range.end, RELATION_ROWS)?;
     let next = replies.get(RELATION_ROWS - 1).map(|&(place, _)| place);
     let (mut items, mut known, mut allowance) = (Vec::new(), HashMap::new(), COUNTED_REPLIES);
     for (place, root) in replies {
-        let is_spent = known.len() == limit + UNFIT_EVENTS;
+        let is_spent = known.len() == limit + UNFIT_EVENTS || place < range.start;
         let thread = match known.entry(root) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_spent => return Ok(Page { items, next: Some(place.next()) }),

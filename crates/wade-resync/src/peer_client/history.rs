@@ -8,7 +8,7 @@ use std::{
 use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
-use wade_graph::{FullState, HistoryVisibility, RoomState, Verified};
+use wade_graph::{FullState, HistoryVisibility, Pdu, RoomState, Verified};
 use wade_keys::{
     Route,
     verify::{parse, usable},
@@ -24,7 +24,7 @@ use crate::failure::{Failure, Result};
 /// A server that is well gives a page within this time.
 pub const PROMPT_PAGE: Duration = Duration::from_secs(5);
 /// As many as Synapse serves.
-const EVENTS: usize = 100;
+pub const EVENTS_IN_A_PAGE: usize = 100;
 /// They go in the URL, where they take 5 kB. Proxies allow 8.
 pub const MAX_STARTING_POINTS: usize = 100;
 
@@ -54,8 +54,32 @@ impl PeerClient {
     /// Has the room store a page of the events `from` and their ancestors.
     pub async fn fetch_history(
         &self,
-        mut from: Vec<OwnedEventId>,
+        from: Vec<OwnedEventId>,
         timeout: Duration,
+    ) -> Result<History> {
+        self.fetch_page(from, EVENTS_IN_A_PAGE, timeout, |_| true).await
+    }
+
+    /// The same for an excerpt. A user can name any event, and one that is news must come as news.
+    /// So what does not seem old is not stored, and counts as [unusable](History::unusable).
+    pub async fn fetch_excerpt(
+        &self,
+        from: Vec<OwnedEventId>,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<History> {
+        let view = self.room.view();
+        let boundary = view.has_excerpts().then_some(view.status().join_boundary);
+        let is_old = move |event: &Pdu| boundary.is_some_and(|it| it.is_after(event));
+        self.fetch_page(from, limit, timeout, is_old).await
+    }
+
+    async fn fetch_page(
+        &self,
+        mut from: Vec<OwnedEventId>,
+        limit: usize,
+        timeout: Duration,
+        is_wanted: impl Fn(&Pdu) -> bool + Clone + Send + Sync + 'static,
     ) -> Result<History> {
         let (source, room, verifier) =
             (self.by(Route::Backfill), &self.room, &self.clients.verifier);
@@ -63,18 +87,20 @@ impl PeerClient {
         let limits = Limits { timeout, max_bytes: sizes::PAGE_ANSWER as u64 };
         let request = |limit| backfill::Request::new(room.id().into(), from.clone(), limit);
         let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
-            self.ask_for_page(EVENTS, request, limits).await?;
-        events.truncate(2 * EVENTS);
+            self.ask_for_page(limit, request, limits).await?;
+        events.truncate(2 * EVENTS_IN_A_PAGE);
         disowned.truncate(events.len());
 
         let (version, id) = (room.version(), room.id().to_owned());
         let link = move |json: Box<_>| {
             let event = usable(parse(version, &id, &json))?;
-            Some((event.id().to_owned(), event.prev_events().to_vec()))
+            let link = (event.id().to_owned(), event.prev_events().to_vec());
+            Some((link, is_wanted(event.claimed()).then_some(json)))
         };
-        let links = Vec::from_iter(verifier.map(events.clone(), link).await.into_iter().flatten());
+        let (links, wanted): (Vec<_>, Vec<_>) =
+            verifier.map(events, link).await.into_iter().flatten().unzip();
         let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
-        let verified = source.sift_history(events).await?;
+        let verified = source.sift_history(wanted.into_iter().flatten().collect()).await?;
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);

@@ -75,6 +75,7 @@ pub use self::{
 };
 pub(crate) use self::{
     backfill::{
+        excerpts::{Excerpted, excerpted_field},
         history::gap_field,
         states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },

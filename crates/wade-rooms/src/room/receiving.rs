@@ -113,6 +113,12 @@ impl Room {
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }
 
+    /// Judges the events of `history`, which need not continue any that we have, so that they can be read
+    /// [by their IDs](crate::View::entry_of).
+    pub async fn add_excerpt(&self, history: History) -> Result<Backfilled> {
+        self.writer.call(move |engine| engine.add_excerpt(&history)).await
+    }
+
     /// Extends a participation's history with events that are held already. Gives those, if it has grown.
     pub async fn backfill_from_store(
         &self,

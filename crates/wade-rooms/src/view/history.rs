@@ -11,7 +11,7 @@ use wade_store::{
 
 use super::{LogEntry, View};
 use crate::{
-    Result,
+    Gap, Result,
     engine::{AfterGaps, OPEN_GAPS_FIELD},
 };
 
@@ -152,23 +152,36 @@ impl View {
             let gap =
                 self.gap(participation)?.filter(|gap| gap.is_shallow() && gap.oldest > first_row);
             let Some(gap) = gap else { continue };
-            let oldest = self.store().log_row(self.number(), gap.oldest)?;
-            let reached = oldest.map(|row| self.event(row.event)).transpose()?.map(|it| it.depth());
             for (nth, (at, entry)) in entries.iter().enumerate() {
-                let LogEntry { log_index: row, event, .. } = entry;
-                // Depth is only a claim, so it is no reason to wait for one that follows our join.
-                let is_history = *row < LogIndex::start_of(row.participation());
-                let may_be_deeper_down = *row > LogIndex::start_of(participation)
-                    && Some(event.depth()) < reached
-                    && (is_history || self.meta(event.index)?.below_join);
-                let is_next = gap.frontier.iter().any(|id| id == event.id());
-                if at.anchor >= gap.oldest && (may_be_deeper_down || is_next) {
+                if self.belongs_in(&gap, *at, entry)? {
                     found.push((nth, participation));
                     break;
                 }
             }
         }
         Ok(found.into_iter().min())
+    }
+
+    /// Whether backfill has yet to reach `entry`, which is `at` some place for now.
+    pub fn is_unplaced(&self, at: HistoryIndex, entry: &LogEntry) -> Result<bool> {
+        for participation in 1..=self.status.log_end.participation() {
+            if let Some(gap) = self.gap(participation)?
+                && self.belongs_in(&gap, at, entry)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn belongs_in(&self, gap: &Gap, at: HistoryIndex, entry: &LogEntry) -> Result<bool> {
+        let LogEntry { log_index: row, event, .. } = entry;
+        // Depth is only a claim, so it is no reason to wait for one that follows our join.
+        let may_be_deeper_down = *row > LogIndex::start_of(gap.oldest.participation())
+            && (entry.is_backfilled() || self.meta(event.index)?.below_join)
+            && Some(event.depth()) < self.depth_at(gap.oldest)?;
+        let is_next = gap.frontier.iter().any(|id| id == event.id());
+        Ok(at.anchor >= gap.oldest && (may_be_deeper_down || is_next))
     }
 
     /// The last place in `range` before which events are missing that are still being fetched.

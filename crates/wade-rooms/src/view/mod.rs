@@ -4,6 +4,7 @@ mod across_a_gap;
 mod anachronisms;
 mod chains;
 mod disclosure;
+mod excerpts;
 mod heads;
 mod hearsay;
 mod history;
@@ -44,6 +45,7 @@ pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
+    excerpts::{Cut, Excerpt, Links},
     history::{HistoryPage, Order, Scroll},
     made_up::MadeUp,
     peer_state::{Lacking, StateIds},

@@ -22,6 +22,7 @@ const commands = {
       userId: session.user_id,
       deviceId: session.device_id,
       accessToken: session.access_token,
+      timelineSupport: true,
     });
     if (encrypts) await client.initRustCrypto({ useIndexedDB: false });
     const synced = new Promise((resolve, reject) => {
@@ -29,7 +30,7 @@ const commands = {
         state === sdk.SyncState.Prepared ? resolve() : reject(data.error),
       );
     });
-    await client.startClient({ lazyLoadMembers: true });
+    await client.startClient({ lazyLoadMembers: true, threadSupport: true });
     await synced;
   },
 
@@ -98,6 +99,27 @@ const commands = {
   async scroll_back({ room: id }) {
     const room = client.getRoom(id);
     while (room.oldState.paginationToken !== null) await client.scrollback(room, 5);
+  },
+
+  // The bodies of the pinned messages, read as Element reads them.
+  async pins({ room }) {
+    const { pinned } = client.getRoom(room).currentState.getStateEvents("m.room.pinned_events", "").getContent();
+    return Promise.all(pinned.map(async (event) => (await client.fetchRoomEvent(room, event)).content.body));
+  },
+
+  async threads({ room: id }) {
+    const room = client.getRoom(id);
+    await room.createThreadsTimelineSets();
+    await room.fetchRoomThreads();
+    const body = (event) => event?.getContent().body;
+    return room.getThreads().map((thread) => ({ root: body(thread.rootEvent), last: body(thread.lastReply()) }));
+  },
+
+  // Opens the timeline around an event, scrolls a little in both directions, and gives its messages.
+  async follow_link({ room, event }) {
+    const timeline = await client.getEventTimeline(client.getRoom(room).getUnfilteredTimelineSet(), event);
+    for (const backwards of [true, false]) await client.paginateEventTimeline(timeline, { backwards, limit: 25 });
+    return timeline.getEvents().flatMap((shown) => shown.getContent().body ?? []);
   },
 
   view({ room: id }) {

@@ -8,7 +8,7 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, api::Direction::Backward, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Body, Event, EventHash, FullState, Graph, PartialState, RoomState, State};
+use wade_graph::{Body, Event, EventHash, FullState, Graph, RoomState, State};
 use wade_store::{
     Batch,
     parked::Ticket,
@@ -17,9 +17,9 @@ use wade_store::{
 
 use super::{
     ancestry::Ancestry,
-    authorize::{BackfillAuth, BackfillVerdict},
+    authorize::BackfillAuth,
+    page::Judgement,
     redaction::{Levels, LevelsInForce},
-    states::next_to_ask,
 };
 use crate::{
     JoinBoundary, Result,
@@ -28,7 +28,6 @@ use crate::{
         Engine, is_dummy,
         saved::{Part, Saved},
     },
-    full_state::full,
 };
 
 /// Parents that nobody serves would otherwise pile up.
@@ -251,29 +250,19 @@ impl Engine {
         if self.horizon.closes_gap(participation) {
             return Ok(Backfilled { added: 0, needs_state: None });
         }
-        let mut events: HashMap<&OwnedEventId, Arc<Event>> = HashMap::new();
-        for id in &history.events {
-            if let Some(index) = self.buffer.find(id)? {
-                events.insert(id, self.buffer.event(index)?);
-            }
-        }
+        let mut page = self.read_page(participation, history)?;
+        let with_id = |event: &Arc<Event>| (event.id().to_owned(), event.clone());
+        let mut events: HashMap<_, _> = page.events.iter().map(with_id).collect();
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let earlier_pages = gap.oldest..LogIndex::start_of(participation);
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
-        let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
-        let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
-        let derived = self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
-        let varies_below = match self.has_a_strict_setting(&history.states)? {
-            true => u64::MAX,
-            false => self.visibility_varies_below(&mut backfill_auth, &page)?,
-        };
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let mut depths = HashMap::new();
-        for event in &page {
+        for event in &page.events {
             depths.insert(event.index, self.plausible_depth(event)?);
         }
-        let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
+        let newest = |gap: &Gap, events: &HashMap<OwnedEventId, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
             given.max_by_key(|event| (depths[&event.index], event.origin_server_ts())).cloned()
         };
@@ -299,42 +288,19 @@ impl Engine {
             } else if !is_done
                 && (gap.ancestry.includes(&event) || !self.came_as_news(&event, participation)?)
             {
-                let state = match backfill_auth.states[&event.index].clone() {
-                    Ok(before) => RoomState::Full(full(before)),
-                    Err((cause, Stop::Visibility))
-                        if history.avoids_estimates && event.depth() >= varies_below =>
-                    {
-                        outcome.needs_state = Some((cause, Stop::Ancestors));
+                let (state, is_allowed) = match self.judge(&mut page, &event)? {
+                    Judgement::Made { state, is_allowed } => (state, is_allowed),
+                    Judgement::Needs(id, stop) => {
+                        outcome.needs_state = Some((id, stop));
                         break;
                     }
-                    Err(_) if event.depth() >= varies_below => {
-                        RoomState::Partial(PartialState::new(backfill_auth.at_join))
-                    }
-                    Err((cause, stop)) => {
-                        outcome.needs_state = match history.states.contains_key(&cause) {
-                            true => next_to_ask(&backfill_auth, &derived, &event, &history.states)
-                                .map(|id| (id, Stop::Visibility)),
-                            false => Some((cause, stop)),
-                        };
-                        if outcome.needs_state.is_some() {
-                            break;
-                        }
-                        // It stays in the frontier, for a peer that knows more.
-                        events.remove(&event.id().to_owned());
+                    // It stays in the frontier, for a peer that knows more.
+                    Judgement::Untold => {
+                        events.remove(event.id());
                         continue;
                     }
                 };
-                let is_allowed = match self.authorize_backfilled(&mut backfill_auth, &event)? {
-                    BackfillVerdict::Good => true,
-                    BackfillVerdict::Bad => false,
-                    BackfillVerdict::Unconfirmed(cited) => {
-                        let cited = self.buffer.event(cited)?.id().to_owned();
-                        outcome.needs_state = Some((cited, Stop::UnconfirmedAuth));
-                        break;
-                    }
-                };
-                if self.join.is_partial() && backfill_auth.of_unknown_senders.contains(&event.index)
-                {
+                if self.join.is_partial() && page.auth.of_unknown_senders.contains(&event.index) {
                     self.of_unknown_senders.add(&self.buffer.cache, event.index)?;
                 }
                 let in_force = levels.pass(&self.buffer, &event)?;
@@ -344,7 +310,7 @@ impl Engine {
                 if !gap.ancestry.includes(&event) {
                     self.note_old(&event)?;
                 }
-                let finding = backfill_auth.finding(&event, is_allowed);
+                let finding = page.auth.finding(&event, is_allowed);
                 if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
                     self.place_early_message(event.index, state)?;
                     // An estimate is no better than whatever had it shown.
@@ -373,7 +339,7 @@ impl Engine {
                 }
             }
             self.tips.remove(event.hash());
-            self.extend_ancestry(&mut gap, &backfill_auth, &event, was_hidden)?;
+            self.extend_ancestry(&mut gap, &page.auth, &event, was_hidden)?;
             gap.frontier.retain(|id| id != event.id());
         }
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));

@@ -13,6 +13,7 @@ mod hydrogen;
 mod leaving_synapse;
 mod media;
 mod odd_events;
+mod old_events;
 mod pebble;
 mod person;
 mod policy_servers;

@@ -1,0 +1,80 @@
+//! Judging the events of a peer's answer: by which state, and whether that allows them.
+
+use std::sync::Arc;
+
+use ruma::OwnedEventId;
+use wade_graph::{Event, Graph, PartialState, RoomState};
+
+use super::{
+    authorize::{BackfillAuth, BackfillVerdict},
+    history::{History, Stop},
+    states::next_to_ask,
+};
+use crate::{Result, engine::Engine, full_state::full};
+
+/// A peer's answer, with all the states that follow from what we know.
+pub(super) struct Page<'a> {
+    history: &'a History,
+    pub(super) auth: BackfillAuth<'a>,
+    /// Those of the answer that are stored.
+    pub(super) events: Vec<Arc<Event>>,
+    /// They and their stored ancestors, parents first.
+    with_ancestors: Vec<Arc<Event>>,
+    /// A shallower event is not read without its state.
+    varies_below: u64,
+}
+
+pub(super) enum Judgement {
+    /// A partial `state` is an estimate.
+    Made { state: RoomState, is_allowed: bool },
+    /// See [`Backfilled::needs_state`](super::history::Backfilled::needs_state).
+    Needs(OwnedEventId, Stop),
+    /// It takes a state that this peer does not know.
+    Untold,
+}
+
+impl Engine {
+    pub(super) fn read_page<'a>(
+        &mut self,
+        participation: u32,
+        history: &'a History,
+    ) -> Result<Page<'a>> {
+        let mut events = Vec::new();
+        for id in &history.events {
+            events.extend(self.buffer.find(id)?.map(|it| self.buffer.event(it)).transpose()?);
+        }
+        let mut auth = self.backfill_auth(participation, &history.disowned)?;
+        let with_ancestors = self.derive_page(&mut auth, events.clone(), &history.states)?;
+        let varies_below = match self.has_a_strict_setting(&history.states)? {
+            true => u64::MAX,
+            false => self.visibility_varies_below(&mut auth, &events)?,
+        };
+        Ok(Page { history, auth, events, with_ancestors, varies_below })
+    }
+
+    /// For one of the events of `page`.
+    pub(super) fn judge(&mut self, page: &mut Page, event: &Event) -> Result<Judgement> {
+        let Page { history, auth, with_ancestors, varies_below, .. } = page;
+        let may_be_estimated = event.depth() >= *varies_below;
+        let state = match auth.states[&event.index].clone() {
+            Ok(before) => RoomState::Full(full(before)),
+            Err((cause, Stop::Visibility)) if may_be_estimated && history.avoids_estimates => {
+                return Ok(Judgement::Needs(cause, Stop::Ancestors));
+            }
+            Err(_) if may_be_estimated => RoomState::Partial(PartialState::new(auth.at_join)),
+            Err((cause, _)) if history.states.contains_key(&cause) => {
+                let next = next_to_ask(auth, with_ancestors, event, &history.states);
+                return Ok(
+                    next.map_or(Judgement::Untold, |id| Judgement::Needs(id, Stop::Visibility))
+                );
+            }
+            Err((cause, stop)) => return Ok(Judgement::Needs(cause, stop)),
+        };
+        Ok(match self.authorize_backfilled(auth, event)? {
+            BackfillVerdict::Unconfirmed(cited) => {
+                Judgement::Needs(self.buffer.event(cited)?.id().to_owned(), Stop::UnconfirmedAuth)
+            }
+            verdict => Judgement::Made { state, is_allowed: verdict == BackfillVerdict::Good },
+        })
+    }
+}
