@@ -1,6 +1,6 @@
 //! Why something that we asked of other servers came to nothing.
 
-use std::{fmt, io};
+use std::{fmt, io, time::Duration};
 
 use http::StatusCode;
 use ruma::{OwnedServerName, ServerName, api::error::ErrorCode};
@@ -19,6 +19,9 @@ pub enum Failure {
     UnsupportedVersion(#[from] UnsupportedVersion),
     #[error("no server in that room is known")]
     NoServers,
+    /// Not a refusal: ask again once it has caught up.
+    #[error("the resident has yet to catch up with the room")]
+    Behind,
     #[error(transparent)]
     Room(#[from] wade_rooms::Error),
 }
@@ -33,13 +36,29 @@ impl Failure {
         Self::at(server)(wade_net::Error::BadAnswer(why.to_string()))
     }
 
+    /// The status of the peer's own refusal, which may only mean "not now".
     pub fn status(&self) -> Option<StatusCode> {
         self.refusal().map(|refusal| refusal.status)
     }
 
+    /// See [`wade_net::Error::denial`].
+    pub fn denial(&self) -> Option<StatusCode> {
+        self.of_peer()?.denial()
+    }
+
+    /// See [`wade_net::Error::refusal`].
     pub fn refusal(&self) -> Option<&Refusal> {
+        self.of_peer()?.refusal()
+    }
+
+    /// See [`wade_net::Error::anybodys_refusal`].
+    pub fn anybodys_refusal(&self) -> Option<&Refusal> {
+        self.of_peer()?.anybodys_refusal()
+    }
+
+    fn of_peer(&self) -> Option<&wade_net::Error> {
         match self {
-            Self::Peer(_, error) => error.refusal(),
+            Self::Peer(_, error) => Some(error),
             _ => None,
         }
     }
@@ -71,6 +90,13 @@ pub enum RemoteError {
     Room(#[from] wade_rooms::Error),
 }
 
+impl RemoteError {
+    /// The other servers have not answered in time, and the client may try again.
+    pub fn not_yet(why: &str) -> Self {
+        Self::Peer(MatrixError::new(StatusCode::GATEWAY_TIMEOUT, ErrorCode::Unknown, why))
+    }
+}
+
 impl From<RemoteError> for MatrixError {
     fn from(error: RemoteError) -> Self {
         match error {
@@ -98,6 +124,10 @@ impl From<Failure> for RemoteError {
                 MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error)
             }
             Failure::NoServers => MatrixError::not_found(failure),
+            Failure::Behind => {
+                MatrixError::new(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::Unknown, failure)
+                    .with_retry_after(Duration::from_secs(2))
+            }
         })
     }
 }

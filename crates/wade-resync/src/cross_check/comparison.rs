@@ -248,7 +248,7 @@ impl Hearing {
             return Ok(Some(state.clone()));
         }
         match self.source.state_ids(event.id(), FIRST_BYTE).await {
-            Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+            Err(failure) if failure.denial() == Some(StatusCode::NOT_FOUND) => Ok(None),
             answer => answer.map(Some),
         }
     }

@@ -7,6 +7,7 @@
 //! The [`Engine`] is made of parts. Each part's fields are private to its file, which also has the
 //! engine's methods that change them. So to see how something can change, read that one file.
 
+mod ancestry;
 mod backfill;
 mod buffer;
 mod copying;
@@ -71,10 +72,11 @@ pub use self::{
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
-    send::{merge::is_dummy, removals::Removal},
+    send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
     backfill::{
+        excerpts::{Excerpted, excerpted_field},
         history::gap_field,
         states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },
