@@ -9,6 +9,7 @@ mod arrival;
 mod assumed_members;
 mod backdated;
 mod backfill_auth;
+mod busy_writer;
 mod cases;
 mod cited_backdating;
 mod copy;

@@ -96,9 +96,8 @@ fixed! { liars:
     an_invented_parent_hides_messages_from_a_member_who_left,
 }
 
-known_issues! { witnesses:
-    a_dead_witness_keeps_a_new_room_closed
-        => "the invited user is turned away",
+fixed! { witnesses:
+    a_dead_witness_keeps_a_new_room_closed,
 }
 
 fixed! { stand_ins:

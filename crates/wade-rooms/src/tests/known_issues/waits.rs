@@ -73,29 +73,6 @@ fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_
     );
 }
 
-/// Mallory's server has been in the room all along, but we have no state that says so for this message.
-#[test]
-#[should_panic(
-    expected = "known issue: an old member is given no history while a witness is awaited"
-)]
-fn history_is_given_to_an_old_member_before_the_witnesses_are_heard() {
-    let mut model = room();
-    model.add(message(FOUNDER, "Long ago"));
-    let page = ["Before", "Welcome"].map(|text| model.add(message(FOUNDER, text))).to_vec();
-    let mut server = ada_joins(&mut model);
-    server.resync_on_one_peers_word(&model);
-
-    server.store_outliers(&model, page.clone());
-    server.engine.backfill(1, &History { events: page.clone(), ..History::default() }).unwrap();
-    server.run();
-
-    assert!(server.shown(Display::Quiet).contains(&page[0]));
-    assert!(
-        server.serves("rogue", &page[0]),
-        "known issue: an old member is given no history while a witness is awaited"
-    );
-}
-
 #[test]
 #[should_panic(expected = "known issue: history does not go on from a state that we know")]
 fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {

@@ -39,6 +39,25 @@ async fn a_newcomer_speaks_and_reads_before_it_has_the_state() {
 }
 
 #[tokio::test]
+async fn a_newcomer_gets_a_senders_member_event_in_a_batch_or_else_singly() {
+    for silent_route in ["/v1/event/", ".auth_events/"] {
+        let world = World::new();
+        let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+        let unheard_of = hub.user("gus").await;
+        unheard_of.join(&room, hub.name()).await;
+        ada.say(&room, "Before").await;
+        let other_ways = [".feed/", "/state", "/backfill/", "/get_missing_events/", "/event_auth/"];
+        other_ways.into_iter().chain([silent_route]).for_each(|route| gate.hold(route));
+
+        bob.join(&room, hub.name()).await;
+
+        bob.sees(&room, &unheard_of.say(&room, "Welcome").await).await;
+        gate.is_asked(".auth_events/").await;
+    }
+}
+
+#[tokio::test]
 async fn a_second_user_joins_while_the_state_is_partial() {
     let world = World::new();
     let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());

@@ -1,0 +1,68 @@
+//! What a turn of the writer does when more has come than it can take.
+
+use std::cell::Cell;
+
+use ruma::{OwnedEventId, server_name};
+
+use super::{
+    model::{FOUNDER, Model, member, message},
+    returns::under_full_state,
+    server::Server,
+};
+use crate::{Arrival, Display};
+
+/// Gives the engine `events` without looking at any.
+fn queue(server: &mut Server, model: &Model, events: &[OwnedEventId]) {
+    for id in events {
+        let event = vec![model[id].event.clone()];
+        server.engine.receive(event, server_name!("hub"), Arrival::Pushed).unwrap();
+    }
+}
+
+fn chain(model: &mut Model, length: usize) -> Vec<OwnedEventId> {
+    (0..length).map(|_| model.add(message(FOUNDER, "Hello"))).collect()
+}
+
+#[test]
+fn an_event_that_overtook_its_parent_does_not_make_the_whole_queue_wait() {
+    let (mut server, mut model, _) = under_full_state();
+    let mut events = chain(&mut model, 200);
+    events.swap(0, 1);
+    queue(&mut server, &model, &events);
+
+    let steps = Cell::new(0);
+    let has_time = || steps.replace(steps.get() + 1) < 100;
+    server.engine.advance_within(has_time, || false).unwrap();
+
+    assert!(server.engine.status().pending < 160, "{} wait", server.engine.status().pending);
+}
+
+#[test]
+fn peers_events_are_left_for_the_next_turn_when_somebody_else_is_waiting() {
+    let (mut server, mut model, _) = under_full_state();
+    let events = chain(&mut model, 10);
+    queue(&mut server, &model, &events);
+
+    server.engine.advance_within(|| false, || false).unwrap();
+    assert_eq!(server.engine.status().pending, 10);
+    assert!(server.engine.has_work());
+
+    server.engine.advance_within(|| false, || true).unwrap();
+    assert_eq!(server.engine.status().pending, 0);
+}
+
+#[test]
+fn a_ban_hides_a_message_that_evades_it_in_the_same_turn() {
+    let (mut server, mut model, _) = under_full_state();
+    let spammer = "@spammer:hub";
+    let join = [model.add(member(spammer, spammer, "join"))];
+    let beside = model.add_after(member("@cy:hub", "@cy:hub", "join"), &join, &[]);
+    let ban = model.add_after(member(FOUNDER, spammer, "ban"), &join, &[]);
+    let spam = model.add_after(message(spammer, "Buy this"), &join, &[]);
+    queue(&mut server, &model, &[join[0].clone(), beside, ban, spam.clone()]);
+
+    server.run();
+
+    assert!(!server.shown(Display::Quiet).contains(&spam));
+    server.assert_agrees(&model);
+}
