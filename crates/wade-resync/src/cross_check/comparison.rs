@@ -13,8 +13,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use http::StatusCode;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventIndex, Prefix, Trust};
-use wade_protocol::states;
+use wade_graph::{Event, EventHash, EventIndex, Prefix, Trust};
 use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View};
 
 use crate::{
@@ -29,6 +28,8 @@ const FIRST_BYTE: Duration = Duration::from_secs(90);
 
 /// How many long answers a server may give that prove nothing.
 const MAX_FRUITLESS: usize = 4;
+/// An answer has room for 10,000 differences, and the states beside a join in a raid differ by hundreds.
+const ASKED_TOGETHER: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Findings {
@@ -123,6 +124,7 @@ impl Hearing {
             self.at_confluence(common_descendant).await?;
             let spared = Vec::from_iter(rest.extract_if(.., |index| self.is_spared(*index)));
             self.findings.answered.extend(spared);
+            self.ask_together(rest.clone()).await?;
         }
         Ok(())
     }
@@ -172,14 +174,23 @@ impl Hearing {
                 false => self.findings.answered.push(index),
             }
         }
-        for some in decisive.chunks(states::MAX_EVENTS) {
-            if some.len() > 1 && self.source.has_digests() {
-                let ids = Vec::from_iter(some.iter().map(|one| one.id().to_owned()));
-                self.told = self.source.states_before(&ids).await?.unwrap_or_default();
-            }
-            for one in some {
-                self.compare(one).await?;
-            }
+        self.ask_together(decisive.iter().map(|one| one.index).collect()).await?;
+        for one in decisive {
+            self.compare(one).await?;
+        }
+        Ok(())
+    }
+
+    /// Spares a Wade server a request for each of many states.
+    async fn ask_together(&mut self, supplied: Vec<EventIndex>) -> Result<()> {
+        if self.is_small || !self.source.has_digests() || supplied.len() < 2 {
+            return Ok(());
+        }
+        let hashes = self.room.read(move |view| view.hashes(supplied.into_iter())).await?;
+        let ids = hashes.iter().map(EventHash::event_id).filter(|id| !self.told.contains_key(id));
+        for some in Vec::from_iter(ids).chunks(ASKED_TOGETHER) {
+            self.told.extend(some.iter().map(|id| (id.clone(), None)));
+            self.told.extend(self.source.states_before(some).await?.unwrap_or_default());
         }
         Ok(())
     }
