@@ -12,10 +12,10 @@ use ruma::OwnedEventId;
 use wade_graph::{Body, Verified};
 use wade_keys::Route;
 use wade_net::Limits;
-use wade_protocol::auth_events;
+use wade_protocol::{Extension, auth_events};
 use wade_rooms::{Arrival, View};
 
-use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
+use super::{Copies, PROMPT_PAGE, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 use crate::failure::{Failure, Result};
 
 const REQUESTS_AT_ONCE: usize = 8;
@@ -39,17 +39,40 @@ impl PeerClient {
         ids: Vec<OwnedEventId>,
         timeout: Duration,
     ) -> Result<Duration> {
+        let events = self.fetch_auth_events(ids, timeout).await?;
+        let began = Instant::now();
+        if !events.is_empty() {
+            self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
+        }
+        Ok(began.elapsed())
+    }
+
+    async fn fetch_auth_events(
+        &self,
+        ids: Vec<OwnedEventId>,
+        timeout: Duration,
+    ) -> Result<Vec<Verified>> {
         let request = auth_events::Request::new(self.room.id().into(), ids);
         let limits = Limits { timeout, max_bytes: 2 * auth_events::MAX_ANSWER_BYTES as u64 };
         let pdus = self.send_within(request, limits).await?.pdus;
         let way = self.way_in().waiting_at_most(KEYS_OF_A_BATCH);
         let mut events = self.clients.verifier.sift(&way, &self.room, pdus).await?;
         events.retain(|event| event.body() == Body::Intact);
-        let began = Instant::now();
-        if !events.is_empty() {
-            self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
+        Ok(events)
+    }
+
+    /// [`Self::fetch`] for auth events, which a Wade server gives in one answer.
+    async fn fetch_cited(&self, mut ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
+        let mut events = Vec::new();
+        if ids.len() > REQUESTS_AT_ONCE
+            && self.clients.keys.shares(&self.server, Extension::AuthEvents)
+        {
+            let some = ids.iter().take(auth_events::MAX_ASKED).cloned().collect();
+            events = self.fetch_auth_events(some, PROMPT_PAGE).await.unwrap_or_default();
+            ids.retain(|id| events.iter().all(|event| event.id() != id));
         }
-        Ok(began.elapsed())
+        events.extend(self.fetch(ids).await?);
+        Ok(events)
     }
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.
@@ -60,7 +83,7 @@ impl PeerClient {
             if cited.is_empty() {
                 return Ok(());
             }
-            let more = self.fetch(cited).await?;
+            let more = self.fetch_cited(cited).await?;
             early = self.store_with(early, more).await?;
         }
         // One at a time, since a chain can be huge, and may be that of the others too.
