@@ -38,6 +38,9 @@ impl Request {
 pub struct Response {
     /// An event whose state the server does not know is in none of them.
     pub states: Vec<SharedState>,
+    /// Those of the events whose state it has only guessed, or has from a mere member.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub guessed: Vec<OwnedEventId>,
 }
 
 /// The state before each of some events.

@@ -12,12 +12,14 @@ mod state;
 mod state_request;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::{collections::HashMap, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::task::{self, JoinSet};
 use wade_rooms::{Room, Rooms};
+use wade_tasks::spawn_service;
 
 use self::driver::{Driver, lacks_something};
 pub use self::sources::Sources;
@@ -31,6 +33,7 @@ pub trait PullBacklog: Send + Sync {
 
 /// Keeps a driver running for every room that needs one, for as long as the server runs.
 pub async fn supervise(rooms: Rooms, peer_clients: PeerClients, repair: Arc<dyn PullBacklog>) {
+    spawn_service("asking witnesses", witnesses::supervise(rooms.clone(), peer_clients.clone()));
     let (mut drivers, mut driven) = (JoinSet::new(), HashMap::<task::Id, Room>::new());
     loop {
         let needy = tokio::select! {

@@ -32,11 +32,13 @@ mod error;
 mod expiry;
 mod fair_list;
 mod full_state;
+mod guesses;
 mod horizon;
 mod import;
 mod in_flight;
 mod join_boundary;
 mod lag;
+mod losers;
 mod notifier;
 mod read_ahead;
 mod redactions;
@@ -75,6 +77,7 @@ pub use self::{
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
+    guesses::Guesses,
     horizon::Horizon,
     import::{Import, Imported},
     join_boundary::JoinBoundary,

@@ -15,6 +15,7 @@ pub(crate) struct Notifier {
     pub(crate) fetches: DirtyRooms,
     pub(crate) repairs: DirtyRooms,
     pub(crate) checks: DirtyRooms,
+    pub(crate) guesses: DirtyRooms,
     pub(crate) catch_ups: DirtyRooms,
     pub(crate) destination_changes: DirtyRooms,
     pub(crate) device_lists: DirtyRooms,
@@ -54,6 +55,9 @@ impl Notifier {
         }
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);
+        }
+        if before.map_or(!now.guesses.is_empty(), |it| now.guesses.has_more_than(&it.guesses)) {
+            self.guesses.mark(room);
         }
         let is_known = |before: &Status| {
             !before.state.is_partial()

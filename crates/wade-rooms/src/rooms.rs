@@ -289,6 +289,11 @@ impl Rooms {
         self.attend(&self.0.news.checks).await
     }
 
+    /// Waits for rooms that have a new guessed state. For one caller only.
+    pub async fn awaiting_witnesses(&self) -> Vec<Room> {
+        self.attend(&self.0.news.guesses).await
+    }
+
     /// Waits for rooms that are shared with other servers. For one caller only. Each is reported
     /// once, at the start or when it is first shared.
     pub async fn awaiting_repair(&self) -> Vec<Room> {

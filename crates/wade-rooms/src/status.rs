@@ -78,6 +78,7 @@ pub struct Status {
     pub removed: Arc<BTreeSet<OwnedServerName>>,
     /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
+    pub guesses: crate::Guesses,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,

@@ -101,10 +101,13 @@ pub(crate) async fn states(
 ) -> wade_http::Result<states::Response> {
     let read = move |view: &View, _: &_| {
         view.status().state.full().ok_or(Error::PartialState)?;
-        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        let (mut alike, mut guessed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for id in events.into_iter().take(states::MAX_EVENTS) {
             let standing = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
             if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
+                if standing.is_some_and(|it| it.state_for_reading().known() != it.state_before()) {
+                    guessed.push(id.clone());
+                }
                 alike.entry(state).or_default().push(id);
             }
         }
@@ -118,7 +121,7 @@ pub(crate) async fn states(
             }
             states.push(SharedState { before, difference });
         }
-        Ok(states::Response { states })
+        Ok(states::Response { states, guessed })
     };
     Ok(read_limiter
         .in_turn(ReadKind::Small, read_as_member(&rooms, &room_id, &origin, read))

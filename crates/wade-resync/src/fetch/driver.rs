@@ -1,6 +1,7 @@
 //! Connects one room's two machines to the room, the clock and the network.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,7 @@ use futures_util::future::OptionFuture;
 use http::StatusCode;
 use imbl::{OrdMap, ordmap::DiffItem};
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{EventId, OwnedEventId, OwnedServerName};
 use tokio::{
     task::{AbortHandle, JoinSet},
     time,
@@ -25,6 +26,7 @@ use super::{
     missing_events::{self, Gaps},
     state::{self, StateSearches},
     state_request::StateRequest,
+    witnesses::Inquiry,
 };
 use crate::{
     cross_check::{at_join::JoinCheck, by_history},
@@ -67,6 +69,11 @@ pub(super) struct Driver {
     states: StateSearches,
     sources: Sources,
     sources_listed: Instant,
+    witnesses_listed: Option<Instant>,
+    /// `None` while the witnesses are being asked about the child of a missing parent.
+    inquiry: Option<Box<Inquiry>>,
+    /// The missing parents for which they have been.
+    asked_past: HashSet<OwnedEventId>,
     /// When the servers that have gone may next be listed. `None` while they are.
     next_list_of_former: Option<Instant>,
 
@@ -89,6 +96,7 @@ enum Done {
     Asked(missing_events::Request, Result<Answer, Failure>),
     StateRequest(state::Request, state::Outcome),
     Called(state::Input),
+    Inquired(Box<Inquiry>),
     /// The room has been given an answer's events, and took this long.
     Given(wade_rooms::Result<()>, Duration),
     /// The same for any other change.
@@ -104,6 +112,9 @@ impl Driver {
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
+            witnesses_listed: None,
+            inquiry: Some(Inquiry::new(room.clone(), peer_clients.clone()).into()),
+            asked_past: HashSet::new(),
             next_list_of_former: Some(Instant::now()),
             join_check: JoinCheck::new(peer_clients.clone(), room.clone()),
             room,
@@ -132,6 +143,11 @@ impl Driver {
             }
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
+            if is_needed
+                && self.witnesses_listed.is_none_or(|it| it.elapsed() >= SERVERS_STAY_FRESH)
+            {
+                self.list_witnesses().await;
+            }
             self.observe(status);
             // The resident may have left out of its list the very servers that would contradict it.
             if is_new_resync && let Ok(witnesses) = Witnesses::named_in(&self.room).await {
@@ -151,9 +167,8 @@ impl Driver {
                 Some(done) = self.tasks.join_next() => match done {
                     Ok(done) => {
                         if let Done::StateRequest(_, state::Outcome::Denied | state::Outcome::Unusable) = done
-                            && let Ok(witnesses) = Witnesses::of(&self.room).await
                         {
-                            self.sources.set_witnesses(witnesses.all());
+                            self.list_witnesses().await;
                         }
                         self.conclude(done);
                     }
@@ -171,6 +186,39 @@ impl Driver {
                 last_needed = time::Instant::now();
             }
         }
+    }
+
+    async fn list_witnesses(&mut self) {
+        self.witnesses_listed = Some(Instant::now());
+        if let Ok(witnesses) = Witnesses::of(&self.room).await {
+            self.sources.set_witnesses(witnesses.all());
+        }
+    }
+
+    /// A server has been asked for `parent` in vain. Unless the room is open, our users cannot read its
+    /// child until the state there is known, so the witnesses are asked without waiting any longer.
+    fn ask_witnesses_past(&mut self, parent: &EventId) {
+        let Some(MissingEvent { needed_as: NeededAs::Parent, cited_by, .. }) =
+            self.wants.get(parent)
+        else {
+            return;
+        };
+        if self.resync.is_some() || self.asked_past.contains(parent) {
+            return;
+        }
+        let Some(mut inquiry) = self.inquiry.take() else { return };
+        self.asked_past.insert(parent.to_owned());
+        let (room, child) = (self.room.clone(), cited_by.clone());
+        self.tasks.spawn(async move {
+            let id = child.clone();
+            let is_awaited = move |view: &View| -> wade_rooms::Result<_> {
+                Ok(!view.is_public()? && view.find(&id)?.is_some())
+            };
+            if room.read(is_awaited).await.is_ok_and(|is_awaited| is_awaited) {
+                inquiry.ask_now(child).await;
+            }
+            Done::Inquired(inquiry)
+        });
     }
 
     /// Tells the machines what has changed, which costs time in proportion to that alone.
@@ -201,6 +249,9 @@ impl Driver {
 
         let wants = std::mem::replace(&mut self.wants, status.missing.clone());
         for change in wants.diff(&status.missing) {
+            if let DiffItem::Remove(event, _) = change {
+                self.asked_past.remove(event);
+            }
             if let DiffItem::Remove(_, old) | DiffItem::Update { old: (_, old), .. } = change
                 && old.needed_as == NeededAs::Parent
                 && !status.boundary_events.contains_key(&old.cited_by)
@@ -335,6 +386,9 @@ impl Driver {
                 if !request.is_last_resort {
                     self.review_if_due();
                 }
+                if let (Question::Event(parent, _), []) = (&request.question, &events[..]) {
+                    self.ask_witnesses_past(parent);
+                }
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
                 self.step_gaps(missing_events::Input::Ended(
@@ -344,6 +398,9 @@ impl Driver {
             }
             Done::Asked(request, Err(failure)) => {
                 tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
+                if let Question::Event(parent, _) = &request.question {
+                    self.ask_witnesses_past(parent);
+                }
                 let outcome = match failure.status() {
                     Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN)
                         if !request.is_last_resort =>
@@ -364,6 +421,7 @@ impl Driver {
                 self.step_states(state::Input::Ended(request, outcome));
             }
             Done::Called(input) => self.step_states(input),
+            Done::Inquired(inquiry) => self.inquiry = Some(inquiry),
             Done::Given(outcome, took) => {
                 self.gaps.unstored -= 1;
                 self.conclude(Done::Changed(outcome, took));

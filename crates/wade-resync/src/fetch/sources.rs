@@ -14,6 +14,8 @@ pub struct Sources {
     cursor: usize,
     via: Vec<OwnedServerName>,
     witnesses: Vec<OwnedServerName>,
+    /// The witnesses whose last request failed. Members do not wait for them.
+    failing: Vec<OwnedServerName>,
     /// Taken to be members, whatever the room's list says.
     presumed: Vec<OwnedServerName>,
     /// The servers that have gone, as last listed. They are asked for single events and nothing else.
@@ -36,6 +38,7 @@ impl Sources {
             cursor: cursor.into(),
             via: via.clone(),
             witnesses: Vec::new(),
+            failing: Vec::new(),
             presumed,
             former: Vec::new(),
         };
@@ -70,6 +73,10 @@ impl Sources {
 
     pub(super) fn witnesses(&self) -> &[OwnedServerName] {
         &self.witnesses
+    }
+
+    pub(super) fn witnesses_in_reach(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.witnesses.iter().filter(|witness| !self.failing.contains(witness))
     }
 
     pub(super) fn is_witness(&self, server: &OwnedServerName) -> bool {
@@ -117,6 +124,7 @@ impl Sources {
     }
 
     pub(super) fn answered(&mut self, server: &ServerName) {
+        self.failing.retain(|witness| witness != server);
         if self.favourites.len() < MAX_FAVOURITES && self.favourites.iter().all(|s| s != server) {
             self.favourites.push(server.to_owned());
         }
@@ -124,5 +132,7 @@ impl Sources {
 
     pub(super) fn failed(&mut self, server: &ServerName) {
         self.favourites.retain(|favourite| favourite != server);
+        let witness = self.witnesses_in_reach().find(|witness| *witness == server).cloned();
+        self.failing.extend(witness);
     }
 }

@@ -36,6 +36,8 @@ pub(super) const JOIN_PARENTS_MAY_COME: Duration = Duration::from_secs(30);
 pub(super) const HEAD_START_FOR_THE_FIRST_STATE: Duration = Duration::from_secs(15);
 /// The same for a later state, which costs only a list of IDs.
 const HEAD_START: Duration = Duration::from_secs(3);
+/// How long the members wait for witnesses in the other lane. A later word still replaces theirs.
+const HEAD_START_FOR_WITNESSES: Duration = Duration::from_secs(15);
 /// How long other events wait for the state at the join, once one of their states has been unusable.
 const AFTER_A_WASTED_DOWNLOAD: Duration = Duration::from_secs(120);
 /// How often a lane that must wait for the other looks whether it still must.
@@ -279,7 +281,9 @@ impl StateSearches {
         match lane {
             Lane::Wade => is_plain_residents_turn && now < search.began + head_start,
             Lane::Plain => {
+                let is_plain = |it: &OwnedServerName| !(self.speaks_wade)(it);
                 !is_plain_residents_turn
+                    && (resident.is_some() || !search.witnesses_to_come(sources).any(is_plain))
                     && self.last_wade_failure < Some(search.began + head_start)
                     && search.has_hope_in(&self.speaks_wade, sources)
             }
@@ -312,13 +316,23 @@ impl StateSearches {
         let choice =
             call.choose(&mut pass, may_be_asked, |it| search.goes_out_of_turn(lane, it), sources);
         *search.pass(lane) = pass;
+        // A resync needs a hundred states, which are too many to ask a plain witness for.
+        let awaits_other_lane = resident.is_none()
+            && now < search.began + HEAD_START_FOR_WITNESSES
+            && search.witnesses_to_come(sources).next().is_some()
+            && !search.witnesses_to_come(sources).any(|it| is_in_lane(it));
         let server = match choice {
             Choice::Present(server) => {
                 search.has_had_its_turn(lane, &server);
                 Some(server)
             }
-            Choice::NextInTurn => search.choose(lane, is_in_lane, resident, sources),
-            Choice::NobodyYet => {
+            Choice::NextInTurn if self.awaits_first_state => {
+                search.choose(lane, is_in_lane, resident, sources)
+            }
+            Choice::NextInTurn if !awaits_other_lane => (search
+                .choose_witness(lane, is_in_lane, sources))
+            .or_else(|| search.choose(lane, is_in_lane, resident, sources)),
+            Choice::NextInTurn | Choice::NobodyYet => {
                 self.agendas[lane as usize].set(&event, look_again);
                 return None;
             }
@@ -387,6 +401,9 @@ impl StateSearches {
         } else if self.awaits_first_state && outcome == Outcome::Unusable {
             // It waits with the others. Its own pause could end just as their wait does, each time.
             self.agendas[lane as usize].set(&event, now);
+        }
+        if outcome != Outcome::GaveParents && sources.is_witness(&server) {
+            search.has_asked_witness(&server);
         }
         search.record(now, lane, server, outcome);
         // Without the first state there is nothing to go on with.

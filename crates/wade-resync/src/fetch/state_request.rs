@@ -16,7 +16,7 @@ use super::state::{Lane, Outcome, Request};
 use crate::{
     cross_check::at_join::JoinCheck,
     failure::{Failure, Result},
-    peer_client::{PeerClient, Precedent},
+    peer_client::{Accounts, PeerClient, Precedent},
     report::ResyncReports,
 };
 
@@ -84,17 +84,24 @@ impl StateRequest {
         if self.peer.offer_parents(event).await? {
             return Ok(Outcome::GaveParents);
         }
+        let mut accounts = Accounts::new();
         if *lane == Lane::Wade
             && !self.is_first
-            && let Some(outcome) = self.learn_many().await?
+            && let events = self.events_to_ask_about()
+            && let Some(answers) = self.peer.states_before(&events).await?
         {
-            return Ok(outcome);
+            if let Some(outcome) = self.learn_many(events, &answers).await? {
+                return Ok(outcome);
+            }
+            accounts = answers;
         }
         match self.peer.learn_state(event, &self.precedent, *timeout).await? {
-            Ok(state) => Ok(match self.supply(vec![(event.clone(), state)]).await?.is_empty() {
-                true => Outcome::Supplied,
-                false => Outcome::Unusable,
-            }),
+            Ok(state) => {
+                Ok(match self.supply(vec![(event.clone(), state)], &accounts).await?.is_empty() {
+                    true => Outcome::Supplied,
+                    false => Outcome::Unusable,
+                })
+            }
             Err(lacking) => {
                 tracing::warn!(%event, %server, "the state before it is still unknown: {lacking}");
                 self.reports.failed(self.room.id(), format_args!("{server}: {lacking}"));
@@ -103,16 +110,18 @@ impl StateRequest {
         }
     }
 
-    /// Asks a Wade server about all the events that need a state. A join in a busy room has about a
+    /// Takes a Wade server's word on all the events that need a state. A join in a busy room has about a
     /// hundred, and the more its members change, the more states. `None` if the state that was
     /// requested is not a short difference from one that we have.
-    async fn learn_many(&self) -> Result<Option<Outcome>> {
+    async fn learn_many(
+        &self,
+        events: Vec<OwnedEventId>,
+        answers: &Accounts,
+    ) -> Result<Option<Outcome>> {
         let Request { event, timeout, .. } = &self.request;
-        let events = self.events_to_ask_about();
-        let Some(answers) = self.peer.states_before(&events).await? else { return Ok(None) };
         let mut alike = Vec::<(Arc<StateIds>, Vec<OwnedEventId>)>::new();
         for before in events {
-            let Some(Some(ids)) = answers.get(&before) else { continue };
+            let Some(ids) = answers.get(&before).and_then(|it| it.ids.as_ref()) else { continue };
             match alike.iter_mut().find(|(same, _)| same == ids) {
                 Some((_, events)) => events.push(before),
                 None => alike.push((ids.clone(), vec![before])),
@@ -125,9 +134,9 @@ impl StateRequest {
         let states = stream::iter(alike).map(assemble).buffered(ASSEMBLED_AT_ONCE);
         let states: Vec<_> = states.try_concat().await?;
         let is_told = states.iter().any(|(before, _)| before == event);
-        let refused = self.supply(states).await?;
+        let refused = self.supply(states, answers).await?;
         let is_supplied = is_told && !refused.contains(event);
-        Ok(match answers.get(event) {
+        Ok(match answers.get(event).map(|it| &it.ids) {
             _ if is_supplied => Some(Outcome::Supplied),
             Some(Some(_)) => Some(Outcome::Unusable),
             Some(None) => None,
@@ -147,10 +156,16 @@ impl StateRequest {
     }
 
     /// Gives the events for which the room needs another server's word.
-    async fn supply(&self, states: Vec<(OwnedEventId, FullState)>) -> Result<Vec<OwnedEventId>> {
+    async fn supply(
+        &self,
+        states: Vec<(OwnedEventId, FullState)>,
+        accounts: &Accounts,
+    ) -> Result<Vec<OwnedEventId>> {
         let (source, resync) = (&self.request.server, &self.room.status().resync);
         let check = |(event, mut state): (OwnedEventId, FullState)| async move {
-            let mut source = source.clone();
+            // What a server has only guessed is nobody's word, like a guess of our own.
+            let is_guess = accounts.get(&event).is_some_and(|it| it.is_guess);
+            let mut source = if is_guess { self.room.status().us } else { source.clone() };
             let is_at_join = resync
                 .as_ref()
                 .is_some_and(|it| it.join == event || it.join_parents.contains(&event));

@@ -35,8 +35,15 @@ use crate::{
 const QUICKER_THAN_PLAIN: u32 = 5;
 const BRIEF: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 4 << 20 };
 
-/// The events whose states a server knows. `None` for a state that it could not put briefly.
-pub type Accounts = HashMap<OwnedEventId, Option<Arc<StateIds>>>;
+/// The events whose states a server knows.
+pub type Accounts = HashMap<OwnedEventId, Account>;
+
+pub struct Account {
+    /// `None` for a state that the server could not put briefly.
+    pub ids: Option<Arc<StateIds>>,
+    /// The server does not vouch for it.
+    pub is_guess: bool,
+}
 
 impl PeerClient {
     /// The server's word on the state before `event`, which must be held.
@@ -154,11 +161,15 @@ impl PeerClient {
             Err(failure) if failure.status() == Some(StatusCode::FORBIDDEN) => return Ok(None),
             answer => answer?,
         };
+        let guessed = BTreeSet::from_iter(answer.guessed);
         for SharedState { before, difference } in answer.states {
-            let state = difference.map(|Difference { removed, added }| {
+            let ids = difference.map(|Difference { removed, added }| {
                 Arc::new(StateIds::Relative { base, removed: set(removed), added: set(added) })
             });
-            accounts.extend(before.into_iter().map(|event| (event, state.clone())));
+            for event in before {
+                let is_guess = guessed.contains(&event);
+                accounts.insert(event, Account { ids: ids.clone(), is_guess });
+            }
         }
         Ok(Some(accounts))
     }

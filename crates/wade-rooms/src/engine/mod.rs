@@ -365,6 +365,7 @@ impl Engine {
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
+            guesses: self.supplied.guesses.clone(),
             awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),

@@ -9,7 +9,7 @@ use wade_graph::{
 
 use super::Room;
 use crate::{
-    Error, Lacking, Result, StateIds, View,
+    Error, Lacking, LogIndex, Result, StateIds, View,
     engine::{Engine, MemberBatch},
     full_state::full,
     view::Reconciled,
@@ -129,6 +129,12 @@ impl Room {
         let current = current.state();
         let edits = self.read(move |view| view.undo_changes_since(&removal, current)).await?;
         self.write_state(current, edits).await.map(full)
+    }
+
+    /// The witnesses have told what they can of the guesses that there were when the log ended at `until`,
+    /// and of the `heads` of that time. What descends from all those heads has a known state again.
+    pub async fn settle_guesses(&self, until: LogIndex, heads: Vec<EventIndex>) -> Result<()> {
+        self.writer.call(move |engine| engine.settle_guesses(until, &heads)).await
     }
 
     /// Takes `supplied` off [`crate::Status::unchecked`].

@@ -9,11 +9,13 @@ use wade_graph::{
     AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve,
     without_forbidden,
 };
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use crate::{
     Error, Result, View,
+    guesses::known_state_after,
     join_boundary::{own_state_after, seems_newer},
+    losers::without_losers,
     scratch::Scratch,
 };
 
@@ -30,7 +32,7 @@ impl View {
         source: &ServerName,
     ) -> Result<Option<Edits>> {
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
-        let ours = self.latest_full_state()?;
+        let ours = self.state_to_guard(event)?;
         let is_vouched = (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)?;
         let is_final =
             || Ok::<_, Error>(self.is_resident(source) || self.is_outranked_by_none(source)?);
@@ -51,8 +53,14 @@ impl View {
                 too_new.insert(change.slot, change.old);
             }
         }
-        let theirs = told.edited(scratch, too_new)?;
-        let theirs = match &self.own_states_of_parents(event)?[..] {
+        let mut theirs = told.edited(scratch, too_new)?;
+        let is_witness = self.is_present_witness(source)?;
+        if !is_witness {
+            theirs = self.without_losers(scratch, theirs, ours)?;
+        }
+        // What a guess has put into a parent's state does not bind a witness.
+        let after = if is_witness { known_state_after } else { own_state_after };
+        let theirs = match &self.states_of_parents(event, after)?[..] {
             [] => theirs,
             parents => {
                 let known = resolve(scratch, version, parents)?.write(scratch)?;
@@ -88,6 +96,34 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Our own state, which a word on the state before `event` must not harm. If that word replaces a guess,
+    /// it is the state from before the guess, or else we would defend whatever that has brought in.
+    fn state_to_guard(&self, event: &Event) -> Result<Option<State>> {
+        let meta = self.meta(event.index)?;
+        if let Some(row) = meta.log_index.filter(|&row| row >= self.row_of_join())
+            && meta.supplied_state.is_some()
+            && let Some(then) =
+                self.store().log_row(self.number(), row)?.and_then(|it| it.state.full())
+        {
+            return Ok(Some(then.state()));
+        }
+        self.latest_full_state()
+    }
+
+    /// `state`, less the losers of the races that its additions to `other` had a part in.
+    pub(super) fn without_losers(
+        &self,
+        scratch: &mut Scratch<'_>,
+        state: State,
+        other: State,
+    ) -> Result<State> {
+        let added = other.diff(scratch, state, Prefix::ALL)?.into_iter().filter_map(|it| it.new);
+        let edits = without_losers(scratch, self.version(), state, added, |_, event| {
+            Ok(known_state_after(&self.meta(event)?, self.row_of_join()))
+        })?;
+        state.edited(scratch, edits)
     }
 
     /// Whether what `source` says of the state before `event` may decide who reads. The state at our
@@ -207,10 +243,18 @@ impl View {
     }
 
     pub(super) fn own_states_of_parents(&self, event: &Event) -> Result<Vec<State>> {
+        self.states_of_parents(event, own_state_after)
+    }
+
+    fn states_of_parents(
+        &self,
+        event: &Event,
+        after: fn(&EventMeta, LogIndex) -> Option<State>,
+    ) -> Result<Vec<State>> {
         let mut states = Vec::new();
         for parent in event.prev_events() {
             if let Some(parent) = self.find(parent)? {
-                states.extend(own_state_after(&self.meta(parent.index)?, self.row_of_join()));
+                states.extend(after(&self.meta(parent.index)?, self.row_of_join()));
             }
         }
         Ok(states)

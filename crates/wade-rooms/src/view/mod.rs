@@ -8,7 +8,6 @@ mod heads;
 mod hearsay;
 mod history;
 mod join_state;
-mod losers;
 mod lost_settings;
 mod made_up;
 mod moderators;

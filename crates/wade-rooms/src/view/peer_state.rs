@@ -183,9 +183,13 @@ impl View {
             }
             // It allowed these until a stale state took them, and we would differ from that peer for good.
             edits.extend(regained);
-            if !edits.is_empty() && self.would_revive_a_loser(scratch, kept, &edits)? {
-                edits.clear();
-            }
+            let edited = kept.edited(scratch, edits.clone())?;
+            let edited = self.without_losers(scratch, edited, kept)?;
+            edits = kept
+                .diff(scratch, edited, Prefix::ALL)?
+                .iter()
+                .map(|it| (it.slot, it.new))
+                .collect();
         }
         let edits = Edits::from_iter(dropped.into_iter().chain(edits));
         let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));

@@ -3,9 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use roaring::{MultiOps, RoaringBitmap};
-use ruma::api::Direction;
+use ruma::{OwnedEventId, api::Direction};
 use wade_graph::{Event, EventIndex, Graph};
-use wade_store::rooms::{Display, EventMeta, LogIndex, StateBefore};
+use wade_store::rooms::{Display, EventMeta, FullGround, LogIndex, StateBefore};
 
 use crate::{
     Result, View,
@@ -28,6 +28,48 @@ impl View {
     /// The state before `event`, as far as it may decide who reads (ruling 16).
     pub fn state_before(&self, event: EventIndex) -> Result<StateBefore> {
         Ok(self.meta(event)?.state_for_reading())
+    }
+
+    /// Whether the state before `event` is a guess that the witnesses could not replace.
+    pub fn no_witness_can_tell(&self, event: EventIndex) -> Result<bool> {
+        let meta = self.meta(event)?;
+        let is_settled = |since| Some(since) < self.status.guesses.settled_until;
+        Ok(!meta.has_known_full_state()
+            && matches!(meta.grounds.full, FullGround::Unknown { since } if is_settled(since)))
+    }
+
+    /// Whether the witnesses are yet to be heard on some guess.
+    pub fn has_unsettled_guess(&self) -> Result<bool> {
+        for &guess in &*self.status.guesses.at {
+            if !self.no_witness_can_tell(guess)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The events at which a guess begins: first those since our join, and of each kind the oldest.
+    pub fn guessed(&self) -> Result<Vec<OwnedEventId>> {
+        self.unknown_among(self.status.guesses.at.iter())
+    }
+
+    /// The heads before which the state is unknown, the newest first.
+    pub fn unknown_heads(&self) -> Result<Vec<OwnedEventId>> {
+        self.unknown_among(self.status.heads.iter().rev())
+    }
+
+    fn unknown_among<'a>(
+        &self,
+        events: impl Iterator<Item = &'a EventIndex>,
+    ) -> Result<Vec<OwnedEventId>> {
+        let mut unknown = Vec::new();
+        for &event in events {
+            let meta = self.meta(event)?;
+            unknown.extend((!meta.has_known_full_state()).then_some((event, meta.below_join)));
+        }
+        unknown.sort_by_key(|&(_, below_join)| below_join);
+        let hashes = self.hashes(unknown.into_iter().map(|(event, _)| event))?;
+        Ok(hashes.iter().map(|hash| hash.event_id()).collect())
     }
 
     /// The events before which a peer supplied the state. Every other state is

@@ -146,6 +146,10 @@ impl EventMeta {
         }
     }
 
+    pub fn has_known_full_state(&self) -> bool {
+        matches!(self.state_for_reading(), StateBefore::Derived(_) | StateBefore::Told(_))
+    }
+
     /// The state after an event in the graph, if the one [before it](Self::state_for_reading) is known.
     pub fn state_after_for_reading(&self) -> Option<RoomState> {
         match self.under_full_state.map(|it| (it.after, self.grounds.full)) {

@@ -35,6 +35,8 @@ pub(super) struct Search {
     failures: usize,
     first_denied: Option<Instant>,
     deniers: BTreeSet<OwnedServerName>,
+    /// The witnesses that have had their turn ahead of the members.
+    witnesses_asked: Vec<OwnedServerName>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,37 @@ struct Attempts {
 
 impl Search {
     pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
-        let (attempts, deniers) = Default::default();
-        Self { began, origin, attempts, failures: 0, first_denied: None, deniers }
+        let (attempts, deniers, witnesses_asked) = Default::default();
+        Self { began, origin, attempts, failures: 0, first_denied: None, deniers, witnesses_asked }
+    }
+
+    /// The witnesses that are yet to be asked before any mere member is (ruling 17).
+    pub(super) fn witnesses_to_come<'a>(
+        &self,
+        sources: &'a Sources,
+    ) -> impl Iterator<Item = &'a OwnedServerName> {
+        let may_ask = |it: &OwnedServerName| *it != self.origin || sources.is_via(it);
+        sources
+            .witnesses_in_reach()
+            .filter(move |it| may_ask(it) && !self.witnesses_asked.contains(it))
+    }
+
+    /// The next of those that is `in_lane`.
+    pub(super) fn choose_witness(
+        &mut self,
+        lane: Lane,
+        in_lane: impl Fn(&ServerName) -> bool,
+        sources: &Sources,
+    ) -> Option<OwnedServerName> {
+        let witness = self.witnesses_to_come(sources).find(|it| in_lane(it))?.clone();
+        self.attempts[lane as usize].tried.push(witness.clone());
+        Some(witness)
+    }
+
+    pub(super) fn has_asked_witness(&mut self, witness: &OwnedServerName) {
+        if !self.witnesses_asked.contains(witness) {
+            self.witnesses_asked.push(witness.clone());
+        }
     }
 
     /// The server to ask next, among those that are `in_lane`: the resident, then whoever has been

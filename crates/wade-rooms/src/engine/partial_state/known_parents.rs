@@ -10,8 +10,13 @@ use wade_store::rooms::{AuthResult, LogIndex};
 use crate::{
     Result,
     engine::{Engine, receive::authorize::AuthMode},
+    guesses::known_state_after,
     join_boundary::own_state_after,
+    losers::without_losers,
 };
+
+/// In how many of the latest guesses each new change of state is sought.
+const MAX_REVIEWED: usize = 16;
 
 impl Engine {
     /// The state before `child` has just been supplied.
@@ -30,15 +35,44 @@ impl Engine {
         for (_, child) in Vec::from_iter(self.supplied.children.range(range).copied()) {
             has_changed |= self.fill_from_parents(child)?;
         }
+        self.drop_losers_of_races_with(parent)?;
         Ok(has_changed)
     }
 
+    /// A member may have told a state that has `event` before that reached us.
+    fn drop_losers_of_races_with(&mut self, event: &Event) -> Result<()> {
+        let Some(entry) = event.entry() else { return Ok(()) };
+        let (join, row) = (self.row_of_join(), self.buffer.meta(event.index)?.log_index);
+        for &guess in self.supplied.guesses.at.clone().iter().rev().take(MAX_REVIEWED) {
+            let meta = self.buffer.meta(guess)?;
+            if let Some(supplied) = meta.supplied_state.filter(|_| meta.log_index < row)
+                && supplied.get(&self.buffer, entry.slot)? == Some(entry)
+            {
+                let edits = without_losers(
+                    &mut self.buffer,
+                    self.version,
+                    supplied,
+                    [entry],
+                    |buffer, it| Ok(known_state_after(&buffer.meta(it)?, join)),
+                )?;
+                if !edits.is_empty() {
+                    let state = self.edit_state(supplied, edits)?;
+                    self.replace_supplied_state(guess, supplied, state)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn fill_from_parents(&mut self, child: EventIndex) -> Result<bool> {
-        let Some(supplied) = self.buffer.meta(child)?.supplied_state else { return Ok(false) };
+        let meta = self.buffer.meta(child)?;
+        let Some(supplied) = meta.supplied_state else { return Ok(false) };
+        let is_guess = meta.grounds.told.is_none();
         let (event, mut states) = (self.buffer.event(child)?, Vec::new());
         for parent in event.prev_events() {
             if let Some((_, meta)) = self.buffer.find_meta(parent)?
                 && let Some(AuthResult { after, .. }) = meta.under_full_state
+                && (is_guess || meta.has_known_full_state())
                 && (own_state_after(&meta, self.row_of_join()).is_some()
                     || self.has_more_since_join(after, supplied)?)
             {
@@ -49,7 +83,11 @@ impl Engine {
             return Ok(false);
         }
         let state = match self.derive_now(AuthMode::Full, &event)? {
-            Some(derived) => derived.state,
+            Some(derived) => {
+                let known = self.known_from_parents(&event, derived.state)?;
+                self.overrule_supplied_state(child, derived.state, known)?;
+                return Ok(self.buffer.meta(child)?.supplied_state != Some(supplied));
+            }
             None => {
                 let known = self.resolve_now(&self.merge_in(AuthMode::Full, states))?;
                 // A parent may be on any old branch, with events that the room has since forbidden.

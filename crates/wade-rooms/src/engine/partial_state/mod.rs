@@ -6,6 +6,7 @@ pub(super) mod disowned_auth;
 pub(super) mod forgery;
 pub(super) mod from_creation;
 pub(super) mod gather;
+mod guesses;
 pub(super) mod join;
 mod known_parents;
 mod leftovers;

@@ -16,7 +16,7 @@ use wade_store::{
 };
 
 use crate::{
-    Error, Result, Unchecked,
+    Error, Guesses, Result, Unchecked,
     cache::ReadCache,
     engine::{
         Engine,
@@ -45,6 +45,7 @@ pub(crate) struct SuppliedStates {
     wanted: Saved<BTreeSet<EventIndex>>,
     /// Whether the events' grounds say which were a witness's word. Older databases do not.
     has_grounds: Saved<bool>,
+    pub(crate) guesses: Saved<Guesses>,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -60,6 +61,7 @@ impl SuppliedStates {
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
             has_grounds: Saved::load(cache, "supplied states have grounds")?,
+            guesses: Saved::load(cache, "guessed states")?,
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -96,6 +98,9 @@ impl SuppliedStates {
         if self.at.contains(&event) || self.earlier.contains_key(&event) {
             self.remove(event);
             self.earlier.remove(&event);
+        }
+        if self.guesses.at.contains(&event) {
+            Arc::make_mut(&mut self.guesses.at).remove(&event);
         }
         self.stop_wanting(event);
     }
@@ -160,6 +165,7 @@ impl Part for SuppliedStates {
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
         self.has_grounds.save(cache, batch);
+        self.guesses.save(cache, batch);
         self.children.save(cache, batch);
     }
 }
@@ -195,7 +201,6 @@ impl Engine {
             unedited => unedited.and(Some(state)),
         };
         let meta = self.buffer.meta(index)?;
-        // A state that we derived, or were supplied before, changes only by `replace_supplied_state`.
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
             self.buffer.amend(index, |meta| {
                 (meta.supplied_state, meta.grounds.told) = (Some(state), told);
@@ -214,6 +219,9 @@ impl Engine {
                 self.supplied.earlier.insert(index, row.participation());
                 self.reauthorize_from(LogIndex::start_of(row.participation()));
             }
+        } else if let Some(told) = told.filter(|_| !meta.has_known_full_state()) {
+            self.replace_guess(index, state, told)?;
+            self.supplied.check(index, source);
         }
         self.supplied.stop_wanting(index);
         self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
@@ -340,14 +348,16 @@ impl Engine {
     }
 
     /// Puts `state` in the place of whatever was supplied before `event`. Who reads goes by `known`
-    /// from now on, if there is one.
+    /// from now on. Without that it is a guess, which does not overrule a witness.
     pub(crate) fn overrule_supplied_state(
         &mut self,
         event: EventIndex,
         state: State,
         known: Option<State>,
     ) -> Result<()> {
-        let Some(supplied) = self.buffer.meta(event)?.supplied_state else { return Ok(()) };
+        let meta = self.buffer.meta(event)?;
+        let is_no_worse = known.is_some() || meta.grounds.told.is_none();
+        let Some(supplied) = meta.supplied_state.filter(|_| is_no_worse) else { return Ok(()) };
         if !self.is_same_state(supplied, state)? {
             self.replace_supplied_state(event, supplied, state)?;
         }

@@ -41,6 +41,7 @@ impl Engine {
                 let inherited;
                 (inherited, grounds.settled_until) = self.inherited(event, result.before)?;
                 grounds.full = self.full_ground(event, inherited, result, row)?;
+                self.list_if_guess(event.index, grounds.full, row);
             }
         }
         if grounds != earlier {
@@ -142,6 +143,9 @@ impl Engine {
                 }
             }
             states.push(state);
+        }
+        if let Some(since) = latest_guess.filter(|&since| Some(since) >= settled_until) {
+            settled_until = settled_until.max(self.settlement_behind(event, since)?);
         }
         let inherited = match latest_guess.filter(|&since| Some(since) >= settled_until) {
             Some(since) => Inherited::Unknown { since },

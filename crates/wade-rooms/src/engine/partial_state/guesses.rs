@@ -1,0 +1,94 @@
+//! How a guessed state ends (ruling 17, witnesses come first; journal/told-states.md).
+//!
+//! A witness's word replaces it whole. Failing that, the guess is *settled* at the room's heads:
+//! an event that descends from all of them truly follows every change that we held by then, whatever
+//! the guess claimed. Without that, one invented parent would close a room to all later members.
+
+use std::sync::Arc;
+
+use wade_graph::{Event, EventIndex, Graph, State};
+use wade_store::rooms::{FullGround, LogIndex};
+
+use crate::{
+    Result,
+    ancestry::{Descent, descends},
+    engine::Engine,
+};
+
+/// The list is saved whole. No witness is asked about one that has made way.
+const MAX_GUESSES: usize = 256;
+
+impl Engine {
+    /// Keeps the list up to date with the ground that `event` gets at `row`.
+    pub(crate) fn list_if_guess(&mut self, event: EventIndex, ground: FullGround, row: LogIndex) {
+        let is_guess = matches!(ground, FullGround::Unknown { since } if since >= row);
+        if is_guess != self.supplied.guesses.at.contains(&event) {
+            let all = Arc::make_mut(&mut self.supplied.guesses.at);
+            if !all.remove(&event) {
+                if all.len() == MAX_GUESSES {
+                    all.pop_first();
+                }
+                all.insert(event);
+            }
+        }
+    }
+
+    /// A witness has `told` the state before `event`, which was unknown. We have made `state` of it.
+    pub(super) fn replace_guess(
+        &mut self,
+        event: EventIndex,
+        state: State,
+        told: State,
+    ) -> Result<()> {
+        let meta = self.buffer.meta(event)?;
+        if let (None, Some(derived)) = (meta.supplied_state, meta.under_full_state) {
+            self.buffer.amend(event, |meta| meta.supplied_state = Some(derived.before))?;
+            self.supplied.insert(event);
+        }
+        self.overrule_supplied_state(event, state, Some(told))?;
+        self.await_parents(event)
+    }
+
+    /// See [`crate::Room::settle_guesses`].
+    pub(crate) fn settle_guesses(&mut self, until: LogIndex, heads: &[EventIndex]) -> Result<()> {
+        let earlier = self.supplied.guesses.settled_until;
+        if until.participation() != self.log.participation() || Some(until) <= earlier {
+            return Ok(());
+        }
+        for &guess in &*self.supplied.guesses.at.clone() {
+            if let Some(row) = self.buffer.meta(guess)?.log_index.filter(|&it| Some(it) >= earlier)
+            {
+                self.owe_notice_for_filled_gap(guess, row)?;
+            }
+        }
+        self.supplied.guesses.settled_until = Some(until);
+        self.supplied.guesses.settled_heads = heads.into();
+        if until < self.log.end() {
+            self.reauthorize_from(until);
+        }
+        Ok(())
+    }
+
+    /// The row up to which guesses are settled, if that covers the one from `since` and `event`
+    /// descends from the heads at which they were.
+    pub(crate) fn settlement_behind(
+        &mut self,
+        event: &Event,
+        since: LogIndex,
+    ) -> Result<Option<LogIndex>> {
+        let (row, guesses) = (self.buffer.meta(event.index)?.log_index, &self.supplied.guesses);
+        let is_between = |&until: &LogIndex| since < until && row.is_none_or(|row| until <= row);
+        let Some(until) = guesses.settled_until.filter(is_between) else { return Ok(None) };
+        for &head in &*guesses.settled_heads.clone() {
+            // One that has expired has no state any more.
+            if head == event.index || self.buffer.meta(head)?.under_full_state.is_none() {
+                return Ok(None);
+            }
+            let head = self.buffer.event(head)?;
+            if descends(&mut self.buffer, event, &head)? != Descent::Yes {
+                return Ok(None);
+            }
+        }
+        Ok(Some(until))
+    }
+}
