@@ -17,3 +17,27 @@ Each event's record has its *grounds*, and one function sets them from its paren
 | A new layout, and a migration | It rewrites a record for every event. The grounds follow the old fields instead, and only where those do not imply them. |
 
 An older database does not say who told a state. Those at and beside a join count as told, since they were cross-checked. One across a gap that is still open becomes unknown at the first start.
+
+## How a guess ends
+
+Witnesses are asked before members, and are asked again afterwards (`wade-resync/src/fetch/witnesses.rs`). Their word replaces a member's whole. It still passes ruling 9's guard, but against our state
+from just before the guess. Against the present one, the guard would defend whatever the member had brought in.
+
+The ruling as first written, "unknown is inherited until a witness tells a descendant's state", has three holes. Each was found by reasoning, before any run.
+
+- **It never ends in a busy room.** By the time that the answer comes, the descendant has unknown siblings, and the next merge is unknown again. So an unknown state records the row of its latest guess, and each event
+  inherits the row up to which guesses are *settled*. Once the witnesses have been heard, whatever descends from all the heads of that moment is settled, and so are its merges with stragglers.
+- **Nobody can tell the state behind an invented parent,** and a founder's server has no witness at all. One such event would close a private room to every later member. So guesses are settled also if the witnesses cannot tell, or
+  all stay silent for two minutes. That is safe against the lies that we know: an event that descends from all our heads truly follows every join that we held. It is not safe against a ban or a stricter setting that lies in the gap
+  and that no witness knows of. The events between the guess and those heads stay unknown.
+- **A witness that took a member's word would pass it on as its own.** A Wade server now says which of its states are guesses. Synapse cannot, so a member that deceives a Synapse witness deceives us.
+
+Whole lists are rationed, since any member can cause a guess: in a large room two every 30 s, and none twice. During a resync a Wade member still goes before a plain witness, or a join into a busy room would cost a hundred lists.
+
+## Where no witness can tell
+
+- **The loser of a race beside its winner (W68 to W70).** The old defence asked whether a correction would revive something that our present state forbids. It refused true corrections, and so was off before version 12.
+  Now the two events' own branches are resolved, when the state is told and again when either arrives. A first version looked only at members' states, and W68 still failed: the losing promotion had made the liar a witness.
+- **A state that omits its own parent's (W56, W57).** It is filled from every parent whose state is known, also one from beside our join, and also under partial state.
+- **Levels from before our join (W209)** are taken to follow those entries of the state at our join that are both shallower and earlier. That is a guess from claims, and it can only keep an entry.
+- **A stale state (W67)** is not cured without a witness. A true fork from before a ban, and a feigned one, differ only in the withheld parent.

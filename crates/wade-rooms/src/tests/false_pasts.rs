@@ -260,9 +260,8 @@ fn no_common_descendant_stands_for_a_state_that_has_rejected_a_message() {
     }
 }
 
-/// We have the leave only from supplied states, so no witness may take it out of one.
+/// We have the leave only from supplied states, so a mere comparison would not take it out.
 #[test]
-#[should_panic(expected = "known issue: a false past rejects an event beside our join")]
 fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
     let (mut server, mut model, branch) =
         ada_joins_beside([message(BO, "Goodbye"), member(BO, BO, "leave")]);
@@ -276,11 +275,9 @@ fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
     server.fetch_all(&model);
     server.is_told_state(&model, &branch[0], &lie, "rogue");
     server.resync(&model);
+    assert!(is_rejected(&server, &branch[0]));
 
-    hear_a_witness(&mut server, &model);
+    server.ask_a_witness(&model);
 
-    assert!(
-        !is_rejected(&server, &branch[0]),
-        "known issue: a false past rejects an event beside our join"
-    );
+    assert!(!is_rejected(&server, &branch[0]));
 }

@@ -15,6 +15,20 @@ use super::{
 use crate::StateBefore;
 
 impl Server {
+    /// The resident tells the true state wherever a guess begins.
+    pub(super) fn ask_a_witness(&mut self, model: &Model) {
+        for id in self.view().guessed().unwrap() {
+            assert!(self.is_told_state(model, &id, &model[&id].before, "hub"));
+        }
+    }
+
+    /// No witness can tell any more than it has.
+    pub(super) fn settle_guesses(&mut self) {
+        let status = self.engine.status();
+        self.engine.settle_guesses(status.log_end, &status.heads).unwrap();
+        self.run();
+    }
+
     pub(super) fn state_before(&self, id: &EventId) -> StateBefore {
         let view = self.view();
         view.state_before(view.find(id).unwrap().unwrap().index).unwrap()
@@ -113,4 +127,69 @@ fn under_partial_state_only_what_follows_our_join_without_a_gap_is_provisional()
     assert!(matches!(server.state_before(&merge), StateBefore::Provisional(_)));
     assert!(matches!(server.state_before(&across), StateBefore::Told(_)));
     assert_eq!(server.state_before(&answer), StateBefore::Unknown);
+}
+
+#[test]
+fn a_witness_makes_known_all_that_followed_a_members_word() {
+    let (mut server, model, events) = a_gap_told_by("far");
+    assert_eq!(server.view().guessed().unwrap(), events[..1]);
+
+    server.ask_a_witness(&model);
+
+    assert!(server.engine.status().guesses.is_empty());
+    for id in &events {
+        assert_eq!(server.known_before(&model, id).as_ref(), Some(&model[id].before));
+    }
+}
+
+#[test]
+fn a_witnesses_word_at_a_descendant_ends_a_guess_from_there_on() {
+    let (mut server, mut model, [across, answer]) = a_gap_told_by("far");
+
+    assert!(server.is_told_state(&model, &answer, &model[&answer].before, "hub"));
+    let next = model.add(message(MALLORY, "Next"));
+    server.push(&model, &next);
+
+    assert_eq!(server.state_before(&across), StateBefore::Unknown);
+    assert!(matches!(server.state_before(&next), StateBefore::Derived(_)));
+}
+
+#[test]
+fn a_members_word_on_a_parent_does_not_overrule_a_witnesses_on_its_child() {
+    let (mut server, mut model) = among_members();
+    let fork = model.heads();
+    let [_, parent, child] = ["Lost", "Parent", "Child"].map(|it| model.add(message(MALLORY, it)));
+    model.clock -= 100;
+    let unsent = model.add_after(member("@eve:far", "@eve:far", "join"), &fork, &[]);
+    server.push(&model, &child);
+    server.supply_state(&model, &child);
+    server.push(&model, &parent);
+
+    assert!(server.is_told_state(&model, &parent, &model[&unsent].after, "far"));
+
+    assert_eq!(server.known_before(&model, &child).as_ref(), Some(&model[&child].before));
+    assert_eq!(server.whole(&model, server.engine.status().state.known()), model[&child].after);
+}
+
+#[test]
+fn a_guess_that_no_witness_can_replace_ends_only_for_what_descends_from_all_our_heads() {
+    let (mut server, mut model, [across, answer]) = a_gap_told_by("far");
+    let fork = model[&model[&across].event.prev_events()[0]].event.prev_events().to_vec();
+    let join = model.add_after(member(DEE, DEE, "join"), &fork, &[]);
+    server.push(&model, &join);
+    let index = server.view().find(&answer).unwrap().unwrap().index;
+    assert!(!server.view().no_witness_can_tell(index).unwrap());
+
+    server.settle_guesses();
+    server.restart();
+    let merge = model.add(message(FOUNDER, "Welcome"));
+    let late = model.add_after(message(MALLORY, "Late"), std::slice::from_ref(&answer), &[]);
+    let both = model.add(message(FOUNDER, "All together"));
+    [&merge, &late, &both].iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.view().no_witness_can_tell(index).unwrap());
+    assert!([&answer, &late].iter().all(|id| server.state_before(id) == StateBefore::Unknown));
+    for id in [&merge, &both] {
+        assert_eq!(server.known_before(&model, id).as_ref(), Some(&model[id].before));
+    }
 }

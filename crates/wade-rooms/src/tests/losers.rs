@@ -71,16 +71,12 @@ fn a_member_does_not_regain_power_by_adding_to_a_supplied_state_what_had_defeate
 }
 
 #[test]
-#[should_panic(expected = "known issue: a member who sees a race first keeps its loser")]
-fn nor_by_telling_both_before_the_winner_has_reached_us() {
+fn a_member_keeps_no_loser_by_telling_it_with_its_winner_before_that_has_reached_us() {
     let mut race = Race::new(RoomVersion::V12);
 
     race.is_told(&race.state_with(&[&race.promotion, &race.ban]));
 
-    assert!(
-        race.ends_as_elsewhere(),
-        "known issue: a member who sees a race first keeps its loser"
-    );
+    assert!(race.ends_as_elsewhere());
 }
 
 /// During a gap somebody joins, and Bo closes the room and is demoted. Mallory's state omits the demotion.
@@ -109,20 +105,12 @@ fn is_corrected_by_an_honest_member(version: RoomVersion) -> bool {
 
 #[test]
 fn an_honest_member_adds_a_demotion_that_lets_a_join_count_again() {
-    assert!([RoomVersion::V10, RoomVersion::V11].into_iter().all(is_corrected_by_an_honest_member));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a true correction passes for the loser of a race")]
-fn so_it_does_in_version_12() {
-    let is_corrected = is_corrected_by_an_honest_member(RoomVersion::V12);
-    assert!(is_corrected, "known issue: a true correction passes for the loser of a race");
+    assert!(RECENT_VERSIONS.into_iter().all(is_corrected_by_an_honest_member));
 }
 
 /// The kick loses to Bo's new name, since the room is still public when that is judged. In a
 /// resolution with Mallory's state the closing is in no conflict, and so keeps him out.
 #[test]
-#[should_panic(expected = "known issue: a member makes a kick count that has lost a race")]
 fn before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost() {
     let mut scene = Scene::new(RoomVersion::V11);
     let (fork, mut lie) = (scene.model.heads(), scene.state());
@@ -145,5 +133,21 @@ fn before_version_12_a_member_does_not_bring_back_a_kick_that_has_lost() {
     let agrees = scene.state() == scene.model.current();
     scene.server.resync(&scene.model);
     assert!(scene.state() == scene.model.current(), "it ends when the gap is filled");
-    assert!(agrees, "known issue: a member makes a kick count that has lost a race");
+    assert!(agrees);
+}
+
+#[test]
+fn a_witnesses_word_takes_out_what_a_members_word_has_brought_in() {
+    let mut scene = Scene::new(RoomVersion::V12);
+    let (fork, truth) = (scene.model.heads(), scene.state());
+    let unsent = scene.model.add(member("@eve:rogue", "@eve:rogue", "join"));
+    let bait = scene.bait(&fork, 100, 10_000);
+    let Scene { server, model } = &mut scene;
+    server.push(model, &bait);
+    assert!(server.is_told_state(model, &bait, &model[&unsent].after, "rogue"));
+    assert!(scene.state() != truth);
+
+    scene.server.ask_a_witness(&scene.model);
+
+    assert!(scene.state() == truth);
 }

@@ -854,10 +854,8 @@ fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
     assert!(has_bob(&server), "known issue: a kick that lost while we were away stays a head");
 }
 
-/// A message follows Ada's join and an event that no peer has. It is given the state that the resident
-/// told us, which is from before her join, and takes the place of that as the only head.
+/// A message follows Ada's join and an event that no peer has. It takes the place of her join as the only head.
 #[test]
-#[should_panic(expected = "known issue: a gap puts our user out of the partial state")]
 fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
     let has_ada = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
     let mut model = room();
@@ -876,12 +874,11 @@ fn a_gap_does_not_put_our_user_out_of_the_partial_state() {
 
     server.supply_state(&model, &heard[0]);
     assert!(!server.has(&lost) && !server.engine.status().state.is_partial() && has_ada(&server));
-    assert!(has_stayed, "known issue: a gap puts our user out of the partial state");
+    assert!(has_stayed);
 }
 
 /// Only the branch of Bob's shallow join has his unban. Mallory's state after that leaves out both.
 #[test]
-#[should_panic(expected = "known issue: a false state keeps a join out with what allows it")]
 fn a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too() {
     let mut model = room();
     let ban = [model.add(member(FOUNDER, BOB, "ban"))];
@@ -901,5 +898,5 @@ fn a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too() {
     server.run();
 
     assert!(model.current().values().any(|id| *id == join));
-    assert!(has_bob(&server), "known issue: a false state keeps a join out with what allows it");
+    assert!(has_bob(&server));
 }

@@ -217,3 +217,40 @@ fn a_lying_witness_takes_out_no_setting_whose_sender_has_left_or_is_kicked_after
         assert!(scene.state().values().any(|id| *id == setting), "{version:?}, {has_left}");
     }
 }
+
+#[test]
+fn a_witnesses_word_replaces_a_stale_state_and_brings_back_the_ban_that_it_undid() {
+    for version in RECENT_VERSIONS {
+        for fork in [Fork::True, Fork::Feigned, Fork::FeignedAndBackdated] {
+            let mut scene = Scene::with_a_stale_state(version, fork);
+
+            scene.server.ask_a_witness(&scene.model);
+
+            assert!(scene.state() == scene.model.current(), "{version:?}, {fork:?}");
+        }
+    }
+}
+
+#[test]
+fn a_moderator_from_before_our_join_undoes_nothing_older_by_omitting_it_and_kicking_its_sender() {
+    for version in RECENT_VERSIONS {
+        let mut model = Model::new(version, 1);
+        [MALLORY, BO].iter().for_each(|user| _ = model.add(member(user, user, "join")));
+        model.add(model.levels(FOUNDER, json!({BO: 50})));
+        let setting = model.add(encryption());
+        model.add(model.levels(FOUNDER, json!({BO: 50, MALLORY: 75})));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let mut scene = Scene { server, model };
+        let (lie, bait) =
+            (scene.state_without(&setting), scene.bait(&scene.model.heads(), 100, 10_000));
+        let Scene { server, model } = &mut scene;
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &lie, "rogue"));
+
+        let kick = model.add(member(MALLORY, BO, "leave"));
+        server.push(model, &kick);
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}

@@ -141,3 +141,20 @@ fn one_event_stands_for_any_number_of_supplied_states() {
 
     assert_eq!((descendant.event.id(), descendant.supplied.len()), (&*latest[0], 100));
 }
+
+#[test]
+fn a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses() {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let (mut server, mut model, heads) = a_join_beside_branches_in(model, 1);
+    let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
+    let mut lie = model[&said].before.clone();
+    lie.retain(|(_, key), _| key != "@bo:far");
+    server.push(&model, &said);
+
+    assert!(server.is_told_state(&model, &said, &lie, "far"));
+    assert_eq!(server.known_before(&model, &said), None);
+    server.ask_a_witness(&model);
+
+    assert_eq!(server.known_before(&model, &said).as_ref(), Some(&model[&said].before));
+}

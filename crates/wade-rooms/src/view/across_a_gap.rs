@@ -70,7 +70,7 @@ impl View {
         // Our state may have changes that the event does not descend from, and that must not decide
         // its verdict. They are left out if merging the two branches brings them back.
         let safe = filled(scratch, version, ours, theirs)?;
-        let implied = self.implied_by_levels(scratch, theirs, safe)?;
+        let implied = self.implied_by_levels(scratch, event, theirs, safe)?;
         let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
             (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);

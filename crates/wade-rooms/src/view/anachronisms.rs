@@ -35,6 +35,7 @@ impl View {
     pub(super) fn is_harmless_to_thin(
         &self,
         scratch: &mut Scratch<'_>,
+        event: &Event,
         supplied: State,
         thinned: State,
     ) -> Result<bool> {
@@ -45,7 +46,7 @@ impl View {
                 return Ok(false);
             }
         }
-        Ok(self.implied_by_levels(scratch, thinned, supplied)?.is_empty())
+        Ok(self.implied_by_levels(scratch, event, thinned, supplied)?.is_empty())
     }
 
     /// The depth and time of such an event are only claims, and must not cost that state an entry.

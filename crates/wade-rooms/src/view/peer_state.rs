@@ -157,7 +157,7 @@ impl View {
             let thinned = ours.edited(scratch, anachronisms.clone())?;
             let edits = reconcile(scratch, self.version(), thinned, theirs, trust)?;
             let thinned = thinned.edited(scratch, edits)?;
-            if self.is_harmless_to_thin(scratch, ours, thinned)? {
+            if self.is_harmless_to_thin(scratch, &at, ours, thinned)? {
                 dropped = anachronisms;
             }
         }

@@ -692,3 +692,17 @@ fn a_plain_server_is_asked_about_an_event_that_every_wade_server_has_denied() {
 
     assert!(story.frustrate(2 * PARENTS_MAY_COME, Outcome::Denied).contains(&ask("old", "a")));
 }
+
+#[test]
+fn across_a_gap_no_member_is_asked_before_every_witness_has_been() {
+    let mut story = Story::new(sources(&[], &["a", "wade1", "origin", "moderator", "wade2"]));
+    story.sources.set_witnesses([server("moderator"), server("wade2")].iter());
+
+    assert_eq!(story.boundary_event("across", "origin"), [ask("across", "wade2")]);
+    assert_eq!(story.step(Input::Ended(request("across", "wade2"), Outcome::Denied)), []);
+    assert_eq!(story.wait(), [ask("across", "moderator")]);
+    assert_eq!(story.step(Input::Ended(request("across", "moderator"), Outcome::Denied)), []);
+
+    let later = story.frustrate(Duration::from_secs(10), Outcome::Denied);
+    assert!(later.contains(&ask("across", "wade1")) && later.contains(&ask("across", "a")));
+}

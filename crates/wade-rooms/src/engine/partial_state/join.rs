@@ -390,13 +390,19 @@ impl Engine {
         arrival: Arrival,
     ) -> Result<()> {
         let Some(partial) = &*self.join.partial else { return Ok(()) };
+        let mut state = partial.assumed_state;
+        // It takes the place of its parents among the heads, so it must have all that they have.
+        let mut known = Vec::new();
+        for parent in event.prev_events() {
+            let parent = self.buffer.find_meta(parent)?.filter(|(_, it)| !it.below_join);
+            known.extend(parent.and_then(|(_, it)| Some(self.mode().auth_result(&it)?.0.after)));
+        }
+        if !known.is_empty() {
+            state = self.resolve_now(&self.merge_in(self.mode(), known))?;
+        }
         // A parent of the join is treated like any other boundary event: a peer may supply the state
         // at the join itself, and the parent is then set aside with whatever else follows it.
-        self.add_to_graph(
-            event,
-            Basis { state: partial.assumed_state, provenance: Provenance::Assumed },
-            arrival,
-        )?;
+        self.add_to_graph(event, Basis { state, provenance: Provenance::Assumed }, arrival)?;
         self.seek_true_state(event, origin)
     }
 

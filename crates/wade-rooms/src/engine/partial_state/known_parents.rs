@@ -4,7 +4,10 @@
 //! withholding a parent that descends from it, telling a state without it, and then handing the
 //! parent over. A second parent that does not exist would keep us from ever deriving the true state.
 
-use wade_graph::{Event, EventHash, EventIndex, Graph, Prefix, State, filled, without_forbidden};
+use ruma::events::StateEventType::RoomPowerLevels;
+use wade_graph::{
+    Event, EventHash, EventIndex, Graph, Prefix, Slot, State, filled, without_forbidden,
+};
 use wade_store::rooms::{AuthResult, LogIndex};
 
 use crate::{
@@ -15,7 +18,7 @@ use crate::{
     losers::without_losers,
 };
 
-/// In how many of the latest guesses each new change of state is sought.
+/// In how many of the latest supplied states each new change of state is sought.
 const MAX_REVIEWED: usize = 16;
 
 impl Engine {
@@ -39,13 +42,15 @@ impl Engine {
         Ok(has_changed)
     }
 
-    /// A member may have told a state that has `event` before that reached us.
+    /// A member may have told a state that has `event` before that reached us. So may one that passed for a
+    /// witness by the very power levels that lose to it.
     fn drop_losers_of_races_with(&mut self, event: &Event) -> Result<()> {
         let Some(entry) = event.entry() else { return Ok(()) };
         let (join, row) = (self.row_of_join(), self.buffer.meta(event.index)?.log_index);
-        for &guess in self.supplied.guesses.at.clone().iter().rev().take(MAX_REVIEWED) {
-            let meta = self.buffer.meta(guess)?;
-            if let Some(supplied) = meta.supplied_state.filter(|_| meta.log_index < row)
+        for at in Vec::from_iter(self.supplied.at().iter().rev().take(MAX_REVIEWED).copied()) {
+            let meta = self.buffer.meta(at)?;
+            if let Some(supplied) =
+                meta.supplied_state.filter(|_| meta.log_index < row && !meta.below_join)
                 && supplied.get(&self.buffer, entry.slot)? == Some(entry)
             {
                 let edits = without_losers(
@@ -55,9 +60,13 @@ impl Engine {
                     [entry],
                     |buffer, it| Ok(known_state_after(&buffer.meta(it)?, join)),
                 )?;
-                if !edits.is_empty() {
+                let levels = Slot::of(RoomPowerLevels);
+                if edits.keys().any(|&slot| slot == levels || meta.grounds.told.is_none())
+                    && self.parents(AuthMode::Full, &*self.buffer.event(at)?)?.is_none()
+                {
+                    self.buffer.amend(at, |meta| meta.grounds.told = None)?;
                     let state = self.edit_state(supplied, edits)?;
-                    self.replace_supplied_state(guess, supplied, state)?;
+                    self.replace_supplied_state(at, supplied, state)?;
                 }
             }
         }
@@ -74,6 +83,7 @@ impl Engine {
                 && let Some(AuthResult { after, .. }) = meta.under_full_state
                 && (is_guess || meta.has_known_full_state())
                 && (own_state_after(&meta, self.row_of_join()).is_some()
+                    || meta.has_known_full_state() && !self.is_boundary_event(&event)
                     || self.has_more_since_join(after, supplied)?)
             {
                 states.push(after);

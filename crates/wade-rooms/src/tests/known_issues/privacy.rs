@@ -12,24 +12,7 @@ use crate::tests::{
     model::{FOUNDER, draft, member, message},
     removals::a_kick_beside_our_join,
     returns::under_full_state,
-    unused_states::{a_join_beside_branches, unchecked},
 };
-
-#[test]
-#[should_panic(expected = "known issue: in a large room a lie about the members is not checked")]
-fn a_state_beside_our_join_that_lacks_a_member_is_cross_checked() {
-    let (mut server, mut model, heads) = a_join_beside_branches(1);
-    let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
-    let mut lie = model[&said].before.clone();
-    lie.retain(|(_, key), _| key != FOUNDER);
-    server.push(&model, &said);
-    server.store_outliers(&model, [said.clone()]);
-
-    server.supply_state_as(&model, &said, &lie);
-
-    let is_checked = unchecked(&server).contains(&said);
-    assert!(is_checked, "known issue: in a large room a lie about the members is not checked");
-}
 
 /// It looks just like a true join that the resident has hidden.
 #[test]

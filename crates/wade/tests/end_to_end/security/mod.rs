@@ -11,6 +11,7 @@ mod false_joins;
 mod false_witnesses;
 mod floods;
 mod framing;
+mod guessed_states;
 mod hostile_members;
 mod impersonation;
 mod invites;
