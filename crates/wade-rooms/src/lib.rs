@@ -69,12 +69,13 @@ pub use wade_store::rooms::{
 
 #[cfg(all(fuzzing, not(test)))]
 pub use self::tests::play_random_room;
+pub use self::view::{Cut, Excerpt, Links};
 pub use self::{
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, History, KeySearch, MemberBatch, Members,
-        Placement, Reception, Removal, Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Gap, History, JoinTemplate, KeySearch,
+        MemberBatch, Members, Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

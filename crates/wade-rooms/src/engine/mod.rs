@@ -72,10 +72,11 @@ pub use self::{
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
-    send::{merge::is_dummy, removals::Removal},
+    send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
     backfill::{
+        excerpts::{Excerpted, excerpted_field},
         history::gap_field,
         states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },
