@@ -78,7 +78,10 @@ impl Search {
         in_lane: impl Fn(&ServerName) -> bool,
         sources: &Sources,
     ) -> Option<OwnedServerName> {
-        let witness = self.witnesses_to_come(sources).find(|it| in_lane(it))?.clone();
+        let goes_last =
+            |it: &&OwnedServerName| **it == self.origin && !self.may_ask_origin(lane, sources);
+        let witness =
+            self.witnesses_to_come(sources).filter(|it| in_lane(it)).min_by_key(goes_last)?.clone();
         self.attempts[lane as usize].tried.push(witness.clone());
         Some(witness)
     }
