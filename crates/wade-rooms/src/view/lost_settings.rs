@@ -91,6 +91,10 @@ impl View {
         };
         let line = self.member_line(last, MAX_PROFILE_CHANGES)?;
         let first = line.last().filter(|_| line.len() < MAX_PROFILE_CHANGES);
+        // An invite alone is no stay, and a peer's own check then suffices (ruling 16, who reads).
+        if first.is_some() && line.iter().all(|it| it.membership() != Some(Membership::Join)) {
+            return Ok(0..0);
+        }
         Ok(first.map_or(0, |it| it.depth())..end)
     }
 
