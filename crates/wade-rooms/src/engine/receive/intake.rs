@@ -54,7 +54,8 @@ impl Engine {
                 let bytes = events.iter().map(|event| event.size()).sum();
                 self.pending.quotas.check_fetched(origin, bytes)?;
                 self.take_fetched(events, origin)?;
-                self.make_room()
+                // It looks at every fetched event, so the answers of one turn share that if they can.
+                if self.pending.quotas.fetched_quarters() > 3 { self.make_room() } else { Ok(()) }
             }
         }
     }

@@ -407,6 +407,14 @@ impl Pending {
     pub(crate) fn stored(&mut self, id: &EventId) {
         self.stop_seeking(id);
         self.look_again(id);
+        // Its children have said all that they need of it, and it has yet to be added to the graph.
+        if self.only_waits_for_parents(id) {
+            let waiters = self.waiters.get(id).into_iter().flatten().filter_map(|it| self.get(it));
+            let is_auth = waiters.flat_map(|it| it.event.auth_events()).any(|cited| cited == id);
+            if !is_auth && self.get(id).is_some_and(|it| it.event.state_key().is_none()) {
+                return;
+            }
+        }
         self.release_waiters(id);
     }
 
@@ -419,7 +427,7 @@ impl Pending {
     pub(super) fn evictable(&self) -> Vec<(OwnedServerName, OwnedEventId)> {
         let may_go = |it: &&Waiting| !it.is_acknowledged();
         let mut all = Vec::from_iter(self.events.values().filter(may_go));
-        all.sort_unstable_by_key(|it| (it.event.depth(), it.event.hash()));
+        all.sort_by_cached_key(|it| (it.event.depth(), it.event.hash()));
         all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()
     }
 
