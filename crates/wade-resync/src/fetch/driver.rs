@@ -334,8 +334,15 @@ impl Driver {
             match effect {
                 missing_events::Effect::Ask(request) => {
                     let source = self.peer_clients.source(&self.room, request.server.clone());
+                    let is_in_a_crowd = self.resync.is_some()
+                        && self.wants.len() >= missing_events::CROWD
+                        && matches!(&request.question, Question::Event(id, _)
+                            if self.wants.get(id).is_some_and(|it| it.needed_as == NeededAs::Auth));
                     self.tasks.spawn(async move {
-                        let answer = source.ask(request.question.clone()).await;
+                        let mut answer = source.ask(request.question.clone()).await;
+                        if is_in_a_crowd && let Ok(answer) = &mut answer {
+                            source.add_earlier_memberships(&mut answer.events).await;
+                        }
                         Done::Asked(request, answer)
                     });
                 }

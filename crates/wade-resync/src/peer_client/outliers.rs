@@ -9,6 +9,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::OwnedEventId;
+use tokio::time;
 use wade_graph::{Body, Verified};
 use wade_keys::Route;
 use wade_net::Limits;
@@ -25,6 +26,9 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 const CHARGED_AT_ONCE: usize = 64;
 /// One server's key must not hold up a whole batch. Its events are then sought singly.
 const KEYS_OF_A_BATCH: Duration = Duration::from_millis(100);
+/// Beyond so many events, or after this long, a chain of memberships is left to the usual search.
+const MAX_FOLLOWED: usize = 8;
+const FOLLOWED_FOR: Duration = Duration::from_millis(700);
 
 impl PeerClient {
     /// Those of `ids` that the server gives us a good copy of.
@@ -45,6 +49,21 @@ impl PeerClient {
             self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
         }
         Ok(began.elapsed())
+    }
+
+    /// Follows a member event back to one that the room can store, as far as that is quick. By way of
+    /// the room, each step would wait for a turn of its writer, and all later events with it.
+    pub(crate) async fn add_earlier_memberships(&self, events: &mut Vec<Verified>) {
+        let walk = async {
+            while events.len() < MAX_FOLLOWED {
+                let last = std::slice::from_ref(events.last()?);
+                let [cited] = self.missing_links(last).await.ok()?.1.try_into().ok()?;
+                let answer = self.ask(Question::Event(cited, Copies::Intact)).await;
+                events.push(answer.ok()?.events.pop()?);
+            }
+            Some(())
+        };
+        time::timeout(FOLLOWED_FOR, walk).await.ok();
     }
 
     async fn fetch_auth_events(
