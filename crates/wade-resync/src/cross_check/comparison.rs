@@ -18,7 +18,7 @@ use wade_rooms::{CommonDescendant, Comparison, Room, SMALL_STATE, StateIds, View
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{Accounts, Heard, PeerClient, PeerClients},
+    peer_client::{Account, Accounts, Heard, PeerClient, PeerClients},
 };
 
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
@@ -189,7 +189,8 @@ impl Hearing {
         let hashes = self.room.read(move |view| view.hashes(supplied.into_iter())).await?;
         let ids = hashes.iter().map(EventHash::event_id).filter(|id| !self.told.contains_key(id));
         for some in Vec::from_iter(ids).chunks(ASKED_TOGETHER) {
-            self.told.extend(some.iter().map(|id| (id.clone(), None)));
+            let untold = || Account { ids: None, is_guess: false };
+            self.told.extend(some.iter().map(|id| (id.clone(), untold())));
             self.told.extend(self.source.states_before(some).await?.unwrap_or_default());
         }
         Ok(())
@@ -255,7 +256,7 @@ impl Hearing {
 
     /// `None` if the server does not know the state there.
     async fn ask(&self, event: &Event) -> Result<Option<Arc<StateIds>>, Failure> {
-        if let Some(Some(state)) = self.told.get(event.id()) {
+        if let Some(Account { ids: Some(state), is_guess: false }) = self.told.get(event.id()) {
             return Ok(Some(state.clone()));
         }
         match self.source.state_ids(event.id(), FIRST_BYTE).await {
