@@ -38,7 +38,7 @@ pub use self::{
     question::{Answer, Copies, Question},
     sighting::Sighting,
     state::{Heard, Precedent},
-    state_ids::Accounts,
+    state_ids::{Account, Accounts},
 };
 use crate::{large_answer::LargeAnswers, report::ResyncReports, snapshot::Snapshots};
 
