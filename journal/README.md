@@ -51,6 +51,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 
 ## Trust
 
@@ -64,6 +65,7 @@ is the machine's load average.
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
+- [Checking has an end](checking-has-an-end.md)
 - [Which states may decide who reads](told-states.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)

@@ -1,0 +1,51 @@
+# A newcomer that is short of CPU must not fall further behind
+
+## The problem
+
+In a full-size storm six of fifty newcomers were killed at 1 GiB before they had the state (W154). They were those that had
+only one core for a while. `lone-join` with its newcomer on one core, now the scenario `one-core-join`, shows the same.
+
+A profile of 0def56d0 (seed 51001, 150 s, never full, 671 MiB) has no single culprit, but it has a shape:
+
+| | share of the core |
+|---|---|
+| adding events to the graph, which is the work | 1.3% |
+| the rest of the writer: looking at pending events again, showing them early, ordering their rows | 52% |
+| of which reads from SQLite that the writer's caches were meant to spare | about 15% |
+| of which `FairList::insert`, which built a hash map for each waiting tip | 7% |
+| cold connections and requests for single member events | 9% |
+| the resync's own threads | 1% |
+
+Nearly every message lacks its sender's member event. That was asked of the sender's server, mostly on a new connection, and
+each earlier membership behind it took another request and another turn of the writer. In a busy room every later event descends
+from the one that waits, so the graph moves at the pace of the slowest of these. Once it stood still, every message took the dear
+way: stored, shown early, looked at about eight times. The resync yielded to all of that for a minute.
+
+## What we tried
+
+All on six cores of a busy machine, with data on tmpfs and the newcomer under `perf`. Each figure is one run.
+
+| | one core, seed 51001: full state | a raid of one minute, seed 52001: full state of its two newcomers |
+|---|---|---|
+| 0def56d0 | not in 150 s, 671 MiB | |
+| batches, and no map in `FairList::insert` | 46 s, 277 MiB | 88 and 51 s, both only after the raid; 358 MiB |
+| and the writer's shares, caches, heads and memo | | 25 and 17 s, during the raid; 289 MiB |
+
+## The choice
+
+- **Member events come in batches** from any Wade server in the room, with their earlier memberships. The slower we are, the larger
+  a batch becomes. The servers take turns of 10 s: by arithmetic, 25 newcomers would ask two residents for 50 Mbit/s. A batch's
+  timeout grows with the time that *our* room takes. My first version went by the last answer's time, which a slow peer could have stretched.
+- **From a plain server**, a sender's earlier memberships are followed in the task that fetched the first, while many events are missing.
+- **Shares of the writer.** Peers' events have 60 ms of a turn while one of our users or the resync waits. A re-authorization has as long as
+  the rest of the last turn took. I considered separate queues with turns of their own, and dropped that: the resync's next batch
+  arrives just after the commit, so its queue is empty whenever the writer looks.
+- **Woken events go before new ones.** With one queue, an event that had overtaken its parent went to the back, and all its descendants then
+  had to wait too. That only mattered once turns could leave a queue behind.
+- **The writer's caches grow with what is pending**, and there is one for rows of the log.
+- **Heads are resolved once a turn** for memberships that conflict with nothing. The prototype did that for all state. Levels, join rules and
+  a server's last member still take effect at once, since they decide soft failure and which heads are set aside, and they are rare.
+  `doubtful_heads` is still quadratic in at most 128 heads, but now runs once a turn.
+- **The writer keeps its memo**, for eight allowances of reads. It is dropped after a resolution that ran out, or each further attempt would get
+  further, until a costly merge ran on the writer.
+- **The resync yields for 5 s**, by when the user has spoken. Packing a snapshot still yields for a minute, since a resident has joins to answer.
