@@ -22,6 +22,8 @@ pub(crate) enum Finding {
     Estimate { is_allowed: bool },
     /// It was checked against a current state, as for a soft failure.
     CurrentState { is_allowed: bool },
+    /// The state at its arrival was partial or wrong, and the corrected one soft-fails it.
+    Evasion,
 }
 
 impl Engine {
@@ -31,7 +33,7 @@ impl Engine {
         let is_shown = row.is_some_and(|row| row.display != Display::Hidden);
         let full_verdict = meta.under_full_state.map(|it| it.verdict);
         let is_allowed = match (full_verdict, finding) {
-            (Some(Verdict::Rejected), _) => false,
+            (Some(Verdict::Rejected), _) | (_, Finding::Evasion) => false,
             // That has looked at its auth events anew, which may have been cleared since it failed them.
             (None, Finding::Exact { is_allowed }) => is_allowed,
             _ if meta.fails_auth_events => false,
@@ -77,6 +79,14 @@ impl Engine {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether clients have an event in `row`, and have had it in a room whose state was full.
+    pub(crate) fn is_shown_under_full_state(&self, row: Option<LogRow>) -> bool {
+        row.is_some_and(|row| {
+            let is_earlier = row.log_index.participation() < self.log.participation();
+            row.display != Display::Hidden && (is_earlier || !self.join.is_partial())
+        })
     }
 
     /// Whether it came with a join's answer, or is a parent of that join.

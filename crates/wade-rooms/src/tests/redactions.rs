@@ -33,7 +33,7 @@ fn authorize_all_again(server: &mut Server) {
 }
 
 #[test]
-fn a_redaction_that_crosses_its_senders_demotion_is_void_whichever_comes_first() {
+fn a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_applied_it() {
     for (is_partial, is_demotion_first) in [(false, false), (false, true), (true, false)] {
         let mut model = room();
         let mut server = ada_joins(&mut model);
@@ -47,19 +47,20 @@ fn a_redaction_that_crosses_its_senders_demotion_is_void_whichever_comes_first()
         let crossing = redact(&mut model, MALLORY, &targets[1]);
         let demotion = model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
 
+        let stays = !is_partial && !is_demotion_first;
         let mut order = [&crossing, &demotion];
         order.rotate_left(is_demotion_first.into());
         order.into_iter().for_each(|id| server.push(&model, id));
         server.resync(&model);
 
-        assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false]);
+        assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, stays]);
         authorize_all_again(&mut server);
-        assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false]);
+        assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, stays]);
     }
 }
 
 #[test]
-fn a_demotion_behind_a_gap_voids_only_what_it_proves_to_have_crossed() {
+fn a_demotion_behind_a_gap_voids_no_redaction_though_it_proves_to_have_crossed_one() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -80,7 +81,7 @@ fn a_demotion_behind_a_gap_voids_only_what_it_proves_to_have_crossed() {
     assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, true]);
     server.fetch_all(&model);
 
-    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false]);
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, true]);
 }
 
 /// A server that joins afterwards is given the levels without `invite`, which then is 0.
@@ -124,7 +125,6 @@ fn what_redacted_power_levels_allow_counts_whichever_comes_first() {
 
 /// Servers that get the demotion first cannot tell it from one that really crossed the redaction.
 #[test]
-#[should_panic(expected = "known issue: a backdated demotion brings a redacted message back")]
 fn a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
@@ -137,10 +137,9 @@ fn a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents() {
 
     follow(&mut server, &model, start);
 
-    assert!(
-        is_redacted(&server, &target[0]),
-        "known issue: a backdated demotion brings a redacted message back"
-    );
+    assert!(is_redacted(&server, &target[0]));
+    authorize_all_again(&mut server);
+    assert!(is_redacted(&server, &target[0]));
 }
 
 #[test]
@@ -192,4 +191,22 @@ fn power_levels_that_their_sender_had_no_right_to_cost_no_reauthorization() {
         assert!(!server.engine.has_work(), "{}", model[id].event.kind());
     }
     assert!(is_redacted(&server, &levels));
+}
+
+#[test]
+fn a_redaction_comes_into_force_if_the_demotion_that_it_crossed_loses() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let target = [model.add(message(FOUNDER, "Oops"))];
+    let redaction = redact(&mut model, MALLORY, &target[0]);
+    let demotion = model.add_after(model.levels(FOUNDER, json!({})), &target, &[]);
+    [&model.order[start], &demotion, &redaction].iter().for_each(|id| server.push(&model, id));
+    assert!(!is_redacted(&server, &target[0]));
+
+    let winner = model.add_after(model.levels(FOUNDER, json!({MALLORY: 60})), &target, &[]);
+    server.push(&model, &winner);
+
+    assert!(is_redacted(&server, &target[0]));
 }

@@ -1,7 +1,7 @@
 //! Redactions that have crossed a change of the power levels, and came first.
 //!
 //! Had they come second, they would have been [weighed](super::redaction) by the new levels. So they
-//! are weighed again, and every server ends with the same verdict.
+//! are weighed again. Under full state that can only bring one into force, if a demotion has lost.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,7 +9,7 @@ use wade_graph::{EventIndex, Graph, State};
 use wade_store::rooms::LogIndex;
 
 use super::redaction::{Levels, cited_levels, levels_before};
-use crate::{Result, engine::Engine, redactions::too_late_field};
+use crate::{Result, engine::Engine};
 
 /// The walk runs on the room's writer. A fork that is longer keeps the verdicts that it has.
 const MOST_TRACED: usize = 8192;
@@ -27,15 +27,7 @@ impl Engine {
             return Ok(());
         }
         for (redaction, levels) in self.crossed_redactions(heads, old, new)?.unwrap_or_default() {
-            let (redaction, cache) = (self.buffer.event(redaction)?, self.cache());
-            let was = cache.store.room_field(cache.number, &too_late_field(redaction.index))?;
-            if was.unwrap_or(false) != self.is_too_late(&redaction, levels)?
-                && let Some(row) = self.row_of(redaction.index)?
-            {
-                // A client can neither undo a redaction nor apply one that it was not given.
-                self.gap_notices.owe(row.log_index);
-            }
-            self.weigh_redaction(&redaction, levels)?;
+            self.weigh_redaction(&*self.buffer.event(redaction)?, levels)?;
         }
         Ok(())
     }

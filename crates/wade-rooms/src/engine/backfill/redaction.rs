@@ -37,14 +37,22 @@ impl Engine {
     }
 
     /// Checks a redaction that [claims power](Self::claims_power_to_redact) against the levels in
-    /// force.
+    /// force. One that was in time under full state stays so, since no client can undo it (ruling 25).
     pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
-        let (room, is_too_late) = (self.cache().number, self.is_too_late(redaction, in_force)?);
-        self.buffer.batch.set_room_field(room, &too_late_field(redaction.index), &is_too_late);
+        let (room, field) = (self.cache().number, too_late_field(redaction.index));
+        let (was, row) =
+            (self.cache().store.room_field(room, &field)?, self.row_of(redaction.index)?);
+        let stays = was == Some(false) && self.is_shown_under_full_state(row);
+        let is_too_late = !stays && self.is_too_late(redaction, in_force)?;
+        if let Some(row) = row.filter(|_| was == Some(!is_too_late)) {
+            // A client can neither undo a redaction nor apply one that it was not given.
+            self.gap_notices.owe(row.log_index);
+        }
+        self.buffer.batch.set_room_field(room, &field, &is_too_late);
         self.review_if_levels_are_redacted_by(redaction)
     }
 
-    pub(super) fn is_too_late(&self, redaction: &Event, in_force: Levels) -> Result<bool> {
+    fn is_too_late(&self, redaction: &Event, in_force: Levels) -> Result<bool> {
         let cited = cited_levels(&self.buffer, redaction)?;
         let others = redaction.auth.iter().copied().filter(|&index| Some(index) != cited);
         let actual = AuthEvents::load(&self.buffer, &Vec::from_iter(others.chain(in_force)))?;
