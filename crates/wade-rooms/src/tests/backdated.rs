@@ -460,19 +460,17 @@ fn a_message_that_a_banned_server_pushes_under_partial_state_is_withdrawn_whatev
 }
 
 #[test]
-#[should_panic(expected = "known issue: a banned user of a listed server writes to a newcomer")]
-fn so_it_is_if_that_server_is_listed() {
+fn a_banned_users_message_under_partial_state_is_withdrawn_though_their_server_is_listed() {
     let stays = stays_if_pushed_during_the_resync(7, &[server_name!("rogue").to_owned()]);
-    assert!(!stays, "known issue: a banned user of a listed server writes to a newcomer");
+    assert!(!stays);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old date is overlooked in an event that is deep")]
-fn so_it_is_if_it_is_dated_before_our_join() {
+fn a_banned_users_message_under_partial_state_is_withdrawn_though_it_is_dated_before_our_join() {
     let stays_at = |depth| {
         let listed = [server_name!("rogue").to_owned()];
         stays_if_it_claims(&[("origin_server_ts", 1), ("depth", depth)], &listed)
     };
     assert!(!stays_at(7));
-    assert!(!stays_at(1000), "known issue: an old date is overlooked in an event that is deep");
+    assert!(!stays_at(1000));
 }

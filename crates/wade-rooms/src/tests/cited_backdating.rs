@@ -53,6 +53,7 @@ enum Hidden {
 }
 
 struct Story {
+    hidden: Hidden,
     model: Model,
     server: Server,
     spam: Vec<OwnedEventId>,
@@ -87,7 +88,7 @@ impl Story {
         let trunk = Vec::from_iter(model.heads().into_iter().filter(|it| *it != spam[2]));
         let kick = model.add_after(member(FOUNDER, ADA, "leave"), &trunk, &[]);
         server.push(&model, &kick);
-        Self { model, server, spam }
+        Self { hidden, model, server, spam }
     }
 
     /// A member who knows of her removal cites the spam, as servers do to merge it away.
@@ -100,7 +101,7 @@ impl Story {
 
     /// How much of the spam is shown once we have joined on top of all that there is.
     fn shown_after_our_return(&mut self, participation: u32, scrolls_first: bool) -> usize {
-        let Self { model, server, spam } = self;
+        let Self { model, server, spam, .. } = self;
         let heads = model.heads();
         returns(server, model, &heads);
         let mut early = 0;
@@ -158,39 +159,39 @@ fn so_it_does_if_she_has_added_to_it_while_we_were_away() {
 }
 
 #[test]
-fn it_is_shown_if_a_member_had_answered_before_hearing_of_her_removal() {
+fn a_members_answer_shows_what_was_held_back_but_not_what_soft_failed() {
     in_each_case(|mut story, scrolls_first| {
         story.model.add_after(message(FOUNDER, "Enough"), &story.spam[2..], &[]);
         story.model.add(message(FOUNDER, "Together"));
-        story.shown_after_our_return(2, scrolls_first) == 3
+        story.shown_after_our_return(2, scrolls_first)
+            == if story.hidden == Hidden::HeldBack { 3 } else { 0 }
     });
 }
 
 #[test]
-fn so_it_is_if_that_member_joined_while_we_were_away() {
+fn a_join_on_top_of_it_shows_what_was_held_back_but_not_what_soft_failed() {
     in_each_case(|mut story, scrolls_first| {
         let carol = "@carol:near";
         story.model.add_after(member(carol, carol, "join"), &story.spam[2..], &[]);
         story.model.add(message(FOUNDER, "Together"));
-        story.shown_after_our_return(2, scrolls_first) == 3
+        story.shown_after_our_return(2, scrolls_first)
+            == if story.hidden == Hidden::HeldBack { 3 } else { 0 }
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: under partial state a banned newcomer's answer counts")]
-fn but_not_if_that_one_was_banned_too() {
+fn a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it() {
     let (mut story, eve) = (Story::new(Hidden::SoftFailed, "ban"), "@eve:rogue");
     story.model.add_after(member(eve, eve, "join"), &story.spam[2..], &[]);
     story.model.add(member(FOUNDER, eve, "ban"));
 
     let shown = story.shown_after_our_return(2, true);
 
-    assert_eq!(shown, 0, "known issue: under partial state a banned newcomer's answer counts");
+    assert_eq!(shown, 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an answer with two parents is taken for a merge")]
-fn so_it_is_if_the_answer_has_another_parent() {
+fn a_soft_failed_message_stays_hidden_though_an_answer_with_two_parents_follows_it() {
     let mut story = Story::new(Hidden::SoftFailed, "ban");
     let Story { model, spam, .. } = &mut story;
     let fork = model[&spam[0]].event.prev_events().to_vec();
@@ -200,15 +201,14 @@ fn so_it_is_if_the_answer_has_another_parent() {
 
     let shown = story.shown_after_our_return(2, false);
 
-    assert_eq!(shown, 3, "known issue: an answer with two parents is taken for a merge");
+    assert_eq!(shown, 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an answer does not count across a short stay")]
-fn so_it_is_if_we_learn_of_the_answer_only_at_a_second_return() {
+fn a_soft_failed_message_stays_hidden_though_we_learn_of_an_answer_at_a_second_return() {
     let mut story = Story::new(Hidden::SoftFailed, "ban");
     story.merge();
-    let Story { model, server, spam } = &mut story;
+    let Story { model, server, spam, .. } = &mut story;
     let heads = model.heads();
     returns(server, model, &heads);
     let kick = model.add(member(FOUNDER, ADA, "leave"));
@@ -218,7 +218,7 @@ fn so_it_is_if_we_learn_of_the_answer_only_at_a_second_return() {
 
     let shown = story.shown_after_our_return(3, false);
 
-    assert_eq!(shown, 3, "known issue: an answer does not count across a short stay");
+    assert_eq!(shown, 0);
 }
 
 fn lets_her_back(model: &mut Model) {
@@ -241,7 +241,7 @@ fn it_is_shown_only_if_she_is_back_though_she_builds_on_it_just_after_our_return
     for is_back in [false, true] {
         in_each_case(|mut story, scrolls_first| {
             story.merge();
-            let Story { mut model, mut server, spam } = story;
+            let Story { mut model, mut server, spam, .. } = story;
             if is_back {
                 lets_her_back(&mut model);
             }

@@ -5,7 +5,7 @@ use serde_json::json;
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
-    returns::under_full_state,
+    returns::{leaves, returns, under_full_state},
 };
 use crate::Display;
 
@@ -199,4 +199,109 @@ fn a_message_is_shown_once_its_senders_leave_has_lost_though_to_another_join_tha
     server.push(&model, &winner);
 
     assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+/// The specification demands the soft failure.
+#[test]
+fn a_message_that_crosses_its_senders_mute_is_held_but_hidden() {
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+    levels.content.insert("events_default".into(), ruma::int!(50).into());
+    model.add(levels);
+    let hello = model.add_after(message(BOB, "Hello"), &fork, &[]);
+    model.add(message(FOUNDER, "Announcements only"));
+
+    follow(&mut server, &model, start);
+
+    assert!(server.view().is_in_graph(model[&hello].event.hash()).unwrap());
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+}
+
+/// Without the lost event, nothing tells it from a message that was signed after the leave.
+#[test]
+fn a_message_is_hidden_if_its_senders_leave_came_first_across_a_lost_event() {
+    let (mut server, mut model, _) = under_full_state();
+    let join = model.add(member(BOB, BOB, "join"));
+    server.push(&model, &join);
+    let hello = model.add(message(BOB, "Hello"));
+    model.add(message(FOUNDER, "Lost"));
+    let leave = model.add(member(BOB, BOB, "leave"));
+    server.push(&model, &leave);
+    server.supply_state(&model, &leave);
+
+    server.push(&model, &hello);
+
+    assert!(server.view().is_in_graph(model[&hello].event.hash()).unwrap());
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+fn a_message_stays_hidden_if_its_senders_ban_loses_while_we_are_out() {
+    let (mut server, mut model, _) = under_full_state();
+    let start = model.order.len();
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    model.add(member(MALLORY, BOB, "ban"));
+    let hello = model.add_after(message(BOB, "Hello"), &fork, &[]);
+    follow(&mut server, &model, start);
+    leaves(&mut server, &mut model, ADA);
+    model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    let heard = [model.add(message(FOUNDER, "She had no right"))];
+
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+
+    server.assert_agrees(&model);
+    assert!(model.current().values().any(|it| *it == fork[0]));
+    assert!(server.view().is_in_graph(model[&hello].event.hash()).unwrap());
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+}
+
+/// Bob's join is missing from the state that a peer tells before his message, which rejects that.
+fn is_shown_after_a_wrong_rejection(is_banned: bool) -> bool {
+    let (mut server, mut model, fork) = under_full_state();
+    let (without_bob, start) = (model[&fork[0]].after.clone(), model.order.len());
+    let join = [model.add(member(BOB, BOB, "join"))];
+    if is_banned {
+        model.add(member(FOUNDER, BOB, "ban"));
+    }
+    follow(&mut server, &model, start);
+    let late = [model.add_after(message(BOB, "Late"), &join, &[])];
+    let hello = model.add_after(message(BOB, "Hello"), &late, &[]);
+    server.push(&model, &hello);
+    server.supply_state_as(&model, &hello, &without_bob);
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+
+    server.push(&model, &late[0]);
+
+    server.assert_agrees(&model);
+    server.shown(Display::Quiet).contains(&hello)
+}
+
+#[test]
+fn a_message_that_was_wrongly_rejected_is_shown_only_if_its_sender_was_in_when_it_came() {
+    assert_eq!([false, true].map(is_shown_after_a_wrong_rejection), [true, false]);
+}
+
+#[test]
+fn under_partial_state_what_evades_a_ban_is_withdrawn_until_the_ban_loses() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    let fork = [model.add(member(BOB, BOB, "join"))];
+    let in_time = model.add(message(BOB, "Before"));
+    model.add_after(member(MALLORY, BOB, "ban"), &fork, &[]);
+    let too_late = model.add_after(message(BOB, "After"), &fork, &[]);
+    follow(&mut server, &model, start);
+
+    server.resync(&model);
+    server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+    server.run();
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&in_time) && !shown.contains(&too_late));
+    let demotion = model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    server.push(&model, &demotion);
+    assert!(server.shown(Display::Quiet).contains(&too_late));
 }

@@ -32,6 +32,8 @@ pub(crate) struct Backdated {
     held_back: Flags,
     /// Those that an earlier participation hid, whatever rows they have got since.
     carried_over: Flags,
+    /// Those of them that had soft-failed as news. Nobody can vouch for these (ruling 25).
+    soft_failed: Flags,
     lists: Saved<Lists>,
     /// The current state that they were last checked against.
     checked: Option<State>,
@@ -47,8 +49,9 @@ struct Lists {
 impl Backdated {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let lists = Saved::load(cache, "backdated")?;
-        let [held_back, carried_over] = ["held back", "hidden before"].map(Flags::named);
-        Ok(Self { held_back, carried_over, lists, checked: None })
+        let [held_back, carried_over, soft_failed] =
+            ["held back", "hidden before", "soft-failed before"].map(Flags::named);
+        Ok(Self { held_back, carried_over, soft_failed, lists, checked: None })
     }
 }
 
@@ -56,6 +59,7 @@ impl Part for Backdated {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.held_back.save(cache, batch);
         self.carried_over.save(cache, batch);
+        self.soft_failed.save(cache, batch);
         self.lists.save(cache, batch);
     }
 }
@@ -119,9 +123,18 @@ impl Engine {
         self.backdated.carried_over.has(&self.buffer.cache, event)
     }
 
+    /// For an event that [was hidden before](super::hidden_before).
+    pub(super) fn was_soft_failed(&mut self, event: EventIndex) -> Result<bool> {
+        Ok(self.backdated.soft_failed.has(&self.buffer.cache, event)?
+            || !self.is_held_back(event)? && !self.is_unanchored(event)?)
+    }
+
     /// Puts an event that [was hidden before](super::hidden_before) under this rule. A partial state
     /// cannot say that its sender is back.
     pub(crate) fn keep_holding_back(&mut self, event: &Event) -> Result<()> {
+        if self.was_soft_failed(event.index)? {
+            self.backdated.soft_failed.add(&self.buffer.cache, event.index)?;
+        }
         self.unanchor(event.index)?;
         self.backdated.carried_over.add(&self.buffer.cache, event.index)?;
         if self.join.is_partial() { self.mark_held_back(event) } else { Ok(()) }
@@ -148,6 +161,7 @@ impl Engine {
             }
         }
         self.backdated.carried_over.remove(&self.buffer.cache, event.index)?;
+        self.backdated.soft_failed.remove(&self.buffer.cache, event.index)?;
         let was_marked = self.backdated.held_back.remove(&self.buffer.cache, event.index)?;
         if was_marked && event.is_redaction() {
             let room = self.cache().number;
@@ -194,7 +208,9 @@ impl Engine {
     }
 
     fn is_backdated(&mut self, event: &Event) -> Result<bool> {
-        if !self.is_unanchored(event.index)? {
+        if !self.is_unanchored(event.index)?
+            && !self.backdated.soft_failed.has(&self.buffer.cache, event.index)?
+        {
             return Ok(false);
         }
         let row = self.row_of(event.index)?.map_or(self.log.end(), |row| row.log_index);

@@ -2,7 +2,8 @@
 //!
 //! Honest servers cite what they hide, so our next join may descend from it. That is no reason to think
 //! better of it. It does not count among the join's [ancestors](super::ancestry), and is
-//! [held back](super::backdated), unless a member has built on it before hearing of the removal.
+//! [held back](super::backdated), until its sender is back. If it seemed older than the earlier join, it is
+//! also enough that a member has built on it before hearing of the removal.
 
 use ruma::{EventId, api::Direction::Backward};
 use wade_graph::{Event, Graph, State};
@@ -55,8 +56,10 @@ impl Engine {
         before: Option<State>,
         parent: &EventId,
     ) -> Result<bool> {
-        let had_them_in = match before.zip(self.buffer.find(parent)?) {
-            Some((before, parent)) => {
+        let Some(parent) = self.buffer.find(parent)? else { return Ok(false) };
+        let had_them_in = match before {
+            _ if self.was_soft_failed(parent)? => return Ok(false),
+            Some(before) => {
                 let parent = self.buffer.event(parent)?;
                 !matches!(self.standing_in(before, &parent)?, Standing::ShutOut(_))
             }

@@ -270,11 +270,19 @@ impl Engine {
             for parent in event.prev_events() {
                 if let Some(index) = self.buffer.find(parent)? {
                     // One that is not ready shows in the join's own outcome.
-                    let _ = self.reauthorize_event(&*self.buffer.event(index)?, row.log_index)?;
+                    let _ =
+                        self.reauthorize_event(&*self.buffer.event(index)?, row.log_index, None)?;
                 }
             }
         }
-        let auth_result = match self.reauthorize_event(&event, row.log_index)? {
+        let is_untested = self.is_untested(&event, row)?;
+        let (is_allowed, mut evaded) =
+            (is_untested && self.every_head_allows(&reauth.heads, &event)?, None);
+        if is_untested && !is_allowed {
+            let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
+            evaded = self.has_evaded(&event, current)?.then_some(current);
+        }
+        let auth_result = match self.reauthorize_event(&event, row.log_index, evaded)? {
             Ok(auth_result) => auth_result,
             // That participation ended under partial state.
             Err(Before::Unknown) if row.log_index < self.log.floor() => return Ok(()),
@@ -318,7 +326,11 @@ impl Engine {
         }
         let counts = is_accepted && !meta.below_join;
         let is_behind = reauth.behind.contains(&event.hash());
-        if counts && !is_behind && !self.every_head_lets_in(&reauth.heads, &event, auth_result)? {
+        if counts
+            && !is_behind
+            && !is_allowed
+            && !self.every_head_lets_in(&reauth.heads, &event, auth_result)?
+        {
             let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
             if !self.lets_in(AuthMode::Full, current, &event)? {
                 return self.keep_outside(&event);
@@ -363,11 +375,13 @@ impl Engine {
         Ok(state)
     }
 
-    /// Authorizes `event` by the full state before it, and has it shown or hidden accordingly.
+    /// Authorizes `event` by the full state before it, and has it shown or hidden accordingly. It may
+    /// have [`evaded`](Self::has_evaded) a state.
     fn reauthorize_event(
         &mut self,
         event: &Event,
         log_index: LogIndex,
+        evaded: Option<State>,
     ) -> Result<Result<AuthResult, Before>> {
         let before = match self.full_state_before(event)? {
             Before::Known(state) => state,
@@ -381,7 +395,12 @@ impl Engine {
         let auth_result = self.authorize(AuthMode::Full, event, Basis::firm(before), log_index)?;
         let earlier_state = earlier.map_or(before, |it| it.before);
         let (verdict, earlier) = (auth_result.verdict, earlier.map(|it| it.verdict));
-        self.reconcile(event, Finding::Verdict { verdict, earlier })?;
+        if let Some(corrected) = evaded.filter(|_| verdict == Verdict::Accepted) {
+            self.note_evasion(event, log_index, corrected)?;
+            self.reconcile(event, Finding::Evasion)?;
+        } else {
+            self.reconcile(event, Finding::Verdict { verdict, earlier })?;
+        }
         self.owe_notice_if_opened(event, earlier_state, before)?;
         if (earlier, verdict) == (Some(Verdict::Accepted), Verdict::Rejected) {
             // It is no longer a head, and what follows it may well be rejected too.

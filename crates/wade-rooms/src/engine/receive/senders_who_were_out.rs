@@ -49,19 +49,22 @@ impl HiddenRows {
 }
 
 impl Engine {
-    /// `event` has soft-failed, and is about to get its row.
-    pub(super) fn note_if_sender_is_out(&mut self, event: &Event) -> Result<()> {
-        self.find_rows_hidden_by_an_older_build()?;
-        let member = self.current.state().get(&self.buffer, Slot::member(event.sender()))?;
+    /// The `event` in `row` has soft-failed against `state`.
+    pub(super) fn note_if_sender_is_out(
+        &mut self,
+        event: &Event,
+        row: LogIndex,
+        state: State,
+    ) -> Result<()> {
+        let member = state.get(&self.buffer, Slot::member(event.sender()))?;
         if event.state_key().is_none() && !is_joined(member) {
-            self.soft_failures.while_out.get_or_insert_default().add(event, self.log.end());
+            self.soft_failures.while_out.get_or_insert_default().add(event, row);
         }
         Ok(())
     }
 
     /// At the end of a resync. Anything may have happened while we were out of the room.
     pub(crate) fn reconsider_all_who_were_out(&mut self) -> Result<()> {
-        self.find_rows_hidden_by_an_older_build()?;
         let senders = self.soft_failures.while_out.iter().flat_map(|rows| rows.0.keys().copied());
         Vec::from_iter(senders).into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
     }
@@ -72,7 +75,6 @@ impl Engine {
         sender: Slot,
         replaced: Option<Entry>,
     ) -> Result<()> {
-        self.find_rows_hidden_by_an_older_build()?;
         let rows = self.soft_failures.while_out.as_ref().and_then(|rows| rows.0.get(&sender));
         let Some(rows) = rows.filter(|_| !is_joined(replaced)).cloned() else { return Ok(()) };
         let current = self.current.state();
@@ -96,10 +98,11 @@ impl Engine {
                 && self.has_only_left(sender, state)?;
             if !(may_be_behind && then.has_exit_unknown_to(&now))
                 && evaded_nothing(&cited, &then, &now, follows_leave)
-                && (self.is_open_to(sender)? || !self.had_been_removed(sender, state)?)
                 && (self.would_pass_if_joined(&message, state)?
                     || !may_be_behind && self.have_levels_lost(state)?)
                 && self.would_pass_if_joined(&message, current)?
+                // Whoever is kept out can make up any line (ruling 25: what was hidden stays so).
+                && (self.is_open_to(sender)? || self.precedes_senders_exit(&message, state)?)
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
                 self.soft_failures.while_out.get_or_insert_default().remove(sender, index);
@@ -174,26 +177,6 @@ impl Engine {
         let Some((message, then)) = self.hidden_message(row)?.zip(then) else { return Ok(None) };
         let member = then.state().get(&self.buffer, Slot::member(message.sender()))?;
         Ok((!is_joined(member)).then_some((message, then.state())))
-    }
-
-    /// It kept only the row of the last soft failure.
-    fn find_rows_hidden_by_an_older_build(&mut self) -> Result<()> {
-        let last = *self.soft_failures.last_row;
-        if self.soft_failures.while_out.is_some() || last == LogIndex::default() {
-            return Ok(());
-        }
-        let floor = match last >= self.log.start() {
-            true => self.log.floor(),
-            false => LogIndex::start_of(last.participation()),
-        };
-        let mut found = HiddenRows::default();
-        for index in (floor.0.max(last.0.saturating_sub(MAX_ROWS as u64))..=last.0).map(LogIndex) {
-            if let Some((message, _)) = self.hidden_while_out(index)? {
-                found.add(&message, index);
-            }
-        }
-        *self.soft_failures.while_out = Some(found);
-        Ok(())
     }
 
     fn line_from(&self, mut next: Option<Arc<Event>>) -> Result<Line> {

@@ -6,19 +6,23 @@
 //! `/messages` after all if it turns out that they evaded nothing: their sender
 //! [is let in](super::senders_who_were_out), or was put out [only after them](super::filled_gaps).
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use wade_graph::{
     AuthEvents, Event, EventIndex, Graph, Membership, Slot, State, repeats_first_join,
 };
 use wade_store::{
     Batch,
-    rooms::{AuthResult, Display, LogIndex},
+    rooms::{AuthResult, Display, LogIndex, LogRow},
 };
 
-use super::{authorize::AuthMode, senders_who_were_out::HiddenRows};
+use super::{authorize::AuthMode, heads::Heads, senders_who_were_out::HiddenRows};
 use crate::{
     Result,
+    ancestry::{Descent, descends},
     cache::ReadCache,
     engine::{
         Engine,
@@ -33,7 +37,6 @@ const MAX_APPLIED: usize = 32;
 pub(crate) struct SoftFailures {
     /// The row of the last event that soft-failed.
     pub(super) last_row: Saved<LogIndex>,
-    /// `None` until it is first needed, since older builds did not keep it.
     pub(super) while_out: Saved<Option<HiddenRows>>,
 }
 
@@ -61,10 +64,65 @@ impl Engine {
             && current != auth_result.before
             && self.soft_fails_against(event, current)?;
         if fails {
-            self.note_if_sender_is_out(event)?;
-            *self.soft_failures.last_row = self.log.end();
+            self.note_soft_failure(event, self.log.end(), current)?;
         }
         Ok(fails)
+    }
+
+    fn note_soft_failure(&mut self, event: &Event, row: LogIndex, current: State) -> Result<()> {
+        *self.soft_failures.last_row = row.max(*self.soft_failures.last_row);
+        self.note_if_sender_is_out(event, row, current)
+    }
+
+    /// Whether the `event` in `row` has escaped the test, by coming under partial state or by being
+    /// rejected. What seems older than our join is [held back](crate::engine::backfill) instead.
+    pub(crate) fn is_untested(&mut self, event: &Event, row: LogRow) -> Result<bool> {
+        let meta = self.buffer.meta(event.index)?;
+        Ok((row.state.is_partial() || meta.is_rejected())
+            && meta.log_index == Some(row.log_index)
+            && event.sender().server_name() != self.identity.server_name
+            && !(meta.below_join && self.is_boundary_event(event))
+            && !self.precedes_join(event)
+            && !(event.is_redaction() && self.is_shown_under_full_state(Some(row))))
+    }
+
+    /// Spares a re-authorization the resolution of its `heads` for nearly every event.
+    pub(crate) fn every_head_allows(&mut self, heads: &Heads, event: &Event) -> Result<bool> {
+        for state in BTreeSet::from_iter(heads.states()) {
+            if self.soft_fails_against(event, state)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether an [untested](Self::is_untested) event fails the `corrected` state at its arrival, and
+    /// not merely because of an exit that descends from it (ruling 25).
+    pub(crate) fn has_evaded(&mut self, event: &Event, corrected: State) -> Result<bool> {
+        Ok(self.soft_fails_against(event, corrected)?
+            && !self.precedes_senders_exit(event, corrected)?)
+    }
+
+    /// Whether `state` forbids `event` only by an exit of its sender's that descends from it.
+    pub(super) fn precedes_senders_exit(&mut self, event: &Event, state: State) -> Result<bool> {
+        let sender = Slot::member(event.sender());
+        let Some(exit) = state.event(&self.buffer, sender)? else { return Ok(false) };
+        Ok(self.would_pass_if_joined(event, state)?
+            && (is_removal(&exit) || self.has_only_left(sender, state)?)
+            && descends(&mut self.buffer, &exit, event)? == Descent::Yes)
+    }
+
+    /// From now on `row` is that of any event that has soft-failed against the `corrected` state.
+    pub(crate) fn note_evasion(
+        &mut self,
+        event: &Event,
+        row: LogIndex,
+        corrected: State,
+    ) -> Result<()> {
+        if let Some(row) = self.buffer.log_row(row)? {
+            self.buffer.set_log_row(LogRow { state: AuthMode::Full.knowing(corrected), ..row });
+        }
+        self.note_soft_failure(event, row, corrected)
     }
 
     pub(crate) fn soft_fails_against(&mut self, event: &Event, current: State) -> Result<bool> {
