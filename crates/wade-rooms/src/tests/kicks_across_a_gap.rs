@@ -94,8 +94,31 @@ fn and_what_they_did_during_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a later kick undoes what its target did during a gap")]
-fn so_does_a_kick_that_comes_later_while_the_gap_is_open() {
-    let is_kept = keeps_what_bo_did(RoomVersion::V11, 0, 1);
-    assert!(is_kept, "known issue: a later kick undoes what its target did during a gap");
+fn a_later_kick_leaves_what_its_target_did_during_a_gap_that_is_still_open() {
+    for (version, heard) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, 0), (v, 1)]) {
+        assert!(keeps_what_bo_did(version, heard, 3), "{version:?}, {heard}");
+    }
+}
+
+#[test]
+fn a_later_kick_undoes_a_change_in_the_gap_that_is_seen_to_have_crossed_our_head() {
+    let mut scene = Scene::new(RoomVersion::V11);
+    let Scene { server, model } = &mut scene;
+    let mut last = model.heads();
+    let head = model.add(message(FOUNDER, "Beside"));
+    server.push(model, &head);
+    let kick = member(FOUNDER, BO, "leave");
+    let branch = [topic(BO, "Lathes"), message(BO, "Withheld"), message(BO, "After"), kick];
+    let [change, _, bridge, kick] = branch.map(|draft| {
+        last = vec![model.add_after(draft, &last, &[])];
+        last[0].clone()
+    });
+
+    server.push(model, &bridge);
+    server.supply_state(model, &bridge);
+    server.push(model, &kick);
+
+    assert!(
+        scene.state() == scene.model.current() && !scene.state().values().any(|id| *id == change)
+    );
 }

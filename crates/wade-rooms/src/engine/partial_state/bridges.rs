@@ -2,7 +2,7 @@
 //!
 //! That parent is still sought, and the peer-supplied state is used only until it turns up.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,25 @@ impl Engine {
     /// Whether a child of `parent` was added to the graph without it.
     pub(crate) fn is_bridged(&self, parent: EventHash) -> bool {
         self.bridged_children(parent).next().is_some()
+    }
+
+    /// Those of the `most` recent bridges that precede `row` in its participation, and still lack a parent.
+    pub(crate) fn open_bridges_before(
+        &mut self,
+        row: LogIndex,
+        most: usize,
+    ) -> Result<Vec<Arc<Event>>> {
+        let bridges = BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child));
+        let (earlier, mut open) = (LogIndex::start_of(row.participation())..row, Vec::new());
+        for &bridge in bridges.iter().rev().take(most) {
+            let bridge = self.buffer.event(bridge)?;
+            if self.buffer.meta(bridge.index)?.log_index.is_some_and(|it| earlier.contains(&it))
+                && self.parents(AuthMode::Full, &bridge)?.is_none()
+            {
+                open.push(bridge);
+            }
+        }
+        Ok(open)
     }
 
     fn bridged_children(&self, parent: EventHash) -> impl Iterator<Item = EventIndex> {

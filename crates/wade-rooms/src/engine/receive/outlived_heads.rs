@@ -19,7 +19,7 @@ use wade_store::rooms::LogIndex;
 use super::{authorize::AuthMode, heads::Heads, resolve::Merge};
 use crate::{
     Result,
-    ancestry::{Descent, any_descends},
+    ancestry::{Descent, any_descends, descends},
     engine::Engine,
     join_boundary::seems_newer,
 };
@@ -28,6 +28,8 @@ use crate::{
 const MOST_CHANGES: usize = 4096;
 /// Each may stay for good, and is looked at for every event.
 const MOST_BRIDGES: usize = 8;
+/// Each costs a walk.
+const MOST_UNDONE: usize = 8;
 
 /// The [bridges](crate::engine::partial_state::bridges) that have outlived heads, with those heads.
 pub(crate) type Outlived = BTreeMap<EventIndex, Vec<EventHash>>;
@@ -43,26 +45,39 @@ impl Engine {
     ) -> Result<()> {
         if self.buffer.meta(event.index)?.supplied_state.is_some() && !self.is_boundary_event(event)
         {
-            return self.drop_outlived_by(event, heads, heads.with_states().collect());
+            return self.drop_outlived_by(event, event, heads, heads.with_states().collect());
         }
         for bridge in Vec::from_iter(self.outlived.keys().copied()) {
             let its_row = self.buffer.meta(bridge)?.log_index;
             if its_row.is_some_and(|it| it < row && it.participation() == row.participation()) {
                 let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
-                self.drop_outlived_by(&*self.buffer.event(bridge)?, heads, new)?;
+                let bridge = self.buffer.event(bridge)?;
+                self.drop_outlived_by(&bridge, &bridge, heads, new)?;
+            }
+        }
+        if event.slot().is_some_and(|slot| is_power_event(event, slot))
+            && heads.contains(event.index)
+            && heads.indexes().count() > 1
+        {
+            for bridge in self.open_bridges_before(row, MOST_BRIDGES)? {
+                if descends(&mut self.buffer, event, &bridge)? != Descent::No {
+                    self.drop_outlived_by(&bridge, event, heads, heads.with_states().collect())?;
+                }
             }
         }
         Ok(())
     }
 
+    /// Compares the `candidates` with the state after `latest`, which is `bridge` or follows it.
     fn drop_outlived_by(
         &mut self,
         bridge: &Event,
+        latest: &Event,
         heads: &mut Heads,
         candidates: Vec<(EventIndex, State)>,
     ) -> Result<()> {
-        let Some(result) = self.buffer.meta(bridge.index)?.under_full_state else { return Ok(()) };
-        // The bridge may be the power event itself, such as a kick of whoever set the topic in the gap.
+        let Some(result) = self.buffer.meta(latest.index)?.under_full_state else { return Ok(()) };
+        // That may be the power event itself, such as a kick of whoever set the topic in the gap.
         let (mut earlier, mut states) = (Vec::new(), vec![result.after]);
         for (head, state) in candidates {
             let head = self.buffer.event(head)?;
@@ -85,6 +100,11 @@ impl Engine {
         }
         let mut past = Vec::new();
         for (head, power_events) in earlier {
+            if latest.index != bridge.index
+                && self.undoes_only_what_crossed(&head, result.after, resolved)?
+            {
+                continue;
+            }
             for entry in power_events {
                 if resolved.get(&self.buffer, entry.slot)? == Some(entry)
                     && !self.is_seen_to_cross(entry.event, &head)?
@@ -138,6 +158,22 @@ impl Engine {
             power_events.extend(is_power_event(&event, new.slot).then_some(new));
         }
         Ok(Some(power_events).filter(|found| !found.is_empty()))
+    }
+
+    /// Whether all that `state` loses by being `resolved` with `head` is seen to be on a branch beside it.
+    fn undoes_only_what_crossed(
+        &mut self,
+        head: &Event,
+        state: State,
+        resolved: State,
+    ) -> Result<bool> {
+        let changes = state.diff(&self.buffer, resolved, Prefix::ALL)?;
+        for undone in changes.iter().filter_map(|it| it.old).take(MOST_UNDONE) {
+            if !self.is_seen_to_cross(undone.event, head)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn is_seen_to_cross(&mut self, event: EventIndex, head: &Event) -> Result<bool> {
