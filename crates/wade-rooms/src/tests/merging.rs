@@ -2,12 +2,16 @@
 
 use ruma::api::Direction;
 use serde_json::json;
+use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, draft, member, message, topic},
+    server::Server,
 };
 use crate::{Display, LogIndex};
+
+const EVE: &str = "@eve:gone";
 
 #[test]
 fn a_shallow_branch_counts_once_it_is_merged_whatever_its_clock_says() {
@@ -119,4 +123,94 @@ fn a_change_on_a_branch_that_is_shallower_than_our_join_counts() {
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
     server.restart();
     assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}
+
+/// A branch below our join undoes Bob's ban, and ends in a message of `last_sender`. Bob joins on top
+/// of it, and a witness counts that. Says whether we do, before a member's event follows the join.
+fn a_join_counts_after_a_shallow_branch_that_ends_with(last_sender: &str) -> bool {
+    const BOB: &str = "@bob:far";
+    let mut model = room();
+    let fork = [model.add(member(EVE, EVE, "join"))];
+    model.add(member(MALLORY, BOB, "ban"));
+    model.add(member(EVE, EVE, "leave"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let demotion = [model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
+    let last = model.add_after(message(last_sender, "She had no right"), &demotion, &[]);
+    let join = model.add(member(BOB, BOB, "join"));
+    assert!(model.current().values().any(|id| *id == join));
+
+    follow(&mut server, &model, start);
+    server.resync(&model);
+    server.cite_on_a_witnesses_word(&mut model, &last);
+    server.cite_on_a_witnesses_word(&mut model, &join);
+
+    let state = server.whole(&model, server.engine.status().state.known());
+    let welcome = model.add(message(FOUNDER, "Welcome"));
+    server.push(&model, &welcome);
+    server.assert_agrees(&model);
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+    state.values().any(|id| *id == join)
+}
+
+#[test]
+fn a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_has_left() {
+    assert!(a_join_counts_after_a_shallow_branch_that_ends_with(FOUNDER));
+    assert!(a_join_counts_after_a_shallow_branch_that_ends_with(EVE));
+}
+
+/// The others set the change aside, since it does not follow from the membership that they have.
+#[test]
+fn servers_agree_on_a_user_whose_change_of_name_crossed_their_ban_and_unban() {
+    let mut model = room();
+    let (mut ours, fork) = (ada_joins(&mut model), model.heads());
+    ours.resync(&model);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut theirs = Server::founding(&store, "home", &model);
+    follow(&mut theirs, &model, 1);
+    let name = json!({"membership": "join", "displayname": "Countess"});
+    let change = ours.send(&mut model, draft(ADA, "m.room.member", Some(ADA), name)).unwrap();
+    let ban = [model.add_after(member(FOUNDER, ADA, "ban"), &fork, &[])];
+    let unban = model.add_after(member(FOUNDER, ADA, "leave"), &ban, &[]);
+
+    for server in [&mut ours, &mut theirs] {
+        [&ban[0], &change, &unban].into_iter().for_each(|id| server.push(&model, id));
+    }
+    if let Some(merge) = ours.merge_any_fork(&mut model) {
+        theirs.push(&model, &merge);
+    }
+
+    let [ours, theirs] =
+        [ours, theirs].map(|it| it.whole(&model, it.engine.status().state.known()));
+    assert!(ours == theirs);
+}
+
+/// Resolved with the present, the old message would have the join rule of its time win, since that is
+/// dated later than the opening. Ada would then be out.
+#[test]
+fn an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_out() {
+    for has_history in [false, true] {
+        let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+        let mut model = room();
+        let now = std::mem::replace(&mut model.clock, 1_000_000);
+        model.add(rule("invite"));
+        model.clock = now;
+        let old = model.add(message(FOUNDER, "Old"));
+        chatter(&mut model);
+        model.add(rule("public"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        server.push(&model, &old);
+        server.resync(&model);
+        if has_history {
+            scroll_back(&mut server, &model);
+        }
+
+        server.cite_on_a_witnesses_word(&mut model, &old);
+
+        assert!(server.view().is_joined(ADA.try_into().unwrap()).unwrap(), "{has_history}");
+        server.assert_agrees(&model);
+    }
 }

@@ -20,7 +20,7 @@ use wade_store::rooms::{AuthResult, LogIndex, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
-    heads::{Author, Heads, MAX_PARENTS, Predecessors},
+    heads::{Heads, MAX_PARENTS, Predecessors},
     resolve::Merge,
 };
 use crate::{Result, engine::Engine, fair_list::LastingTips};
@@ -205,7 +205,6 @@ impl Engine {
                 && (self.has_server_of(state, &tip)?
                     || (self.follows_a_head(&tip)?
                         || self.enters_as_it_would_now(state, &tip)?
-                        || self.author(&tip) == Author::Ours && tip.author().is_some()
                         || self.is_unsigned_in_a_members_name(state, &tip)?)
                         && self.lets_in(AuthMode::Full, state, &tip)?)
                 && self.outsiders.readmitted.1.insert(tip.index)
@@ -278,17 +277,23 @@ impl Engine {
 
     /// The parents for a dummy event. A branch below our join must pass the test too, whoever names it.
     pub(crate) fn parents_to_merge(&mut self) -> Result<Vec<EventIndex>> {
-        let (mode, state, mut parents) = (self.mode(), self.current.state(), Vec::new());
+        let mut parents = self.branches_to_merge()?;
+        parents.extend(self.heads.to_cite());
+        parents.truncate(MAX_PARENTS);
+        self.add_harmless(parents, Vec::from_iter(self.heads.uncounted()))
+    }
+
+    /// The uncounted heads that a dummy event cites whatever they change.
+    pub(crate) fn branches_to_merge(&mut self) -> Result<Vec<EventIndex>> {
+        let (mode, state, mut branches) = (self.mode(), self.current.state(), Vec::new());
         for head in Vec::from_iter(self.heads.uncounted()) {
             if !self.buffer.is_from_outside(head)?
                 && self.lets_in(mode, state, &*self.buffer.event(head)?)?
             {
-                parents.push(head);
+                branches.push(head);
             }
         }
-        parents.extend(self.heads.to_cite());
-        parents.truncate(MAX_PARENTS);
-        self.add_harmless(parents, Vec::from_iter(self.heads.uncounted()))
+        Ok(branches)
     }
 
     /// The `parents` of a new event, and those tips from outside that it can merge away.

@@ -7,16 +7,24 @@
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId, ServerName, events::StateEventType,
 };
-use wade_graph::{AuthEvents, Draft, EventIndex, Graph, Membership, Pdu, RoomVersion, Slot, State};
+use wade_graph::{
+    AuthEvents, Draft, EventIndex, Graph, Membership, Pdu, Prefix, RoomVersion, Slot, State,
+};
 use wade_store::rooms::Verdict;
 
-use crate::{Arrival, Error, NeededAs, Result, engine::Engine};
+use crate::{
+    Arrival, Error, NeededAs, Result,
+    ancestry::{Descent, any_descends},
+    engine::Engine,
+};
 
 /// The type that Synapse gives the events with which it merges heads, and hides from its clients.
 const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 
 /// How many of our members are tried as the sender, beside our moderators.
 const MAX_SENDERS: usize = 8;
+/// How many changes behind a head from outside are looked at. Each may cost a request for a state.
+const MAX_CHANGES: usize = 16;
 
 /// Whether it is a dummy event, which no client is shown.
 pub fn is_dummy(event: &Pdu) -> bool {
@@ -37,7 +45,9 @@ pub(crate) fn moderators_in<G: Graph>(
 impl Engine {
     /// See [`crate::Room::merge_heads`].
     pub(crate) fn merge_heads(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<OwnedEventId> {
+        self.drop_uncounted_ancestors()?;
         let parents = self.parents_to_merge()?;
+        let mut may_send = false;
         let mut refusal = Error::invalid("this server has no member in the room");
         for sender in self.possible_senders()? {
             if self.cache().store.account(&sender)?.is_some_and(|account| account.is_deactivated) {
@@ -49,9 +59,40 @@ impl Engine {
                 Err(error @ Error::Unauthorized(_)) => refusal = error,
                 outcome => return outcome.map(|event| event.id().to_owned()),
             }
+            may_send |= self.build_after(&self.heads.to_cite(), &draft, now).is_ok();
         }
-        self.count_without_merging(&parents)?;
+        // Otherwise the branches themselves would silence our users. An ancestor of our join that is
+        // resolved with the present can do that, and then we would be out here alone.
+        if !may_send || self.are_uncounted_seen_to_be_heads()? {
+            self.count_without_merging(&parents)?;
+        }
         Err(refusal)
+    }
+
+    /// A witness may have named an event whose descendants it lacked, or those may have come since.
+    fn drop_uncounted_ancestors(&mut self) -> Result<()> {
+        for head in Vec::from_iter(self.heads.uncounted()) {
+            if self.descent_from_uncounted(head)? == Descent::Yes {
+                self.heads.retain_uncounted(|it| it != head);
+            }
+        }
+        Ok(())
+    }
+
+    fn are_uncounted_seen_to_be_heads(&mut self) -> Result<bool> {
+        for head in self.branches_to_merge()? {
+            if self.descent_from_uncounted(head)? != Descent::No {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether any head descends from `uncounted`, or any other branch that a merge is sure to cite.
+    fn descent_from_uncounted(&mut self, uncounted: EventIndex) -> Result<Descent> {
+        let (event, mut others) = (self.buffer.event(uncounted)?, self.branches_to_merge()?);
+        others.retain(|&other| other != uncounted);
+        any_descends(&mut self.buffer, self.heads.indexes().chain(others), &event)
     }
 
     /// None of our users may send. The branches below our join that we would have cited become heads
@@ -100,6 +141,37 @@ impl Engine {
         head: EventIndex,
         witness: &ServerName,
     ) -> Result<()> {
+        for change in self.members_changes_behind(head)? {
+            self.add_branch(change, witness)?;
+        }
+        self.add_branch(head, witness)
+    }
+
+    /// A `head` from outside the room is not merged, but what members did before it must count. Its
+    /// parents may be ancestors of our join. So only those changes are taken that our state cannot
+    /// have replaced, since it would then cite them and be numbered after them.
+    fn members_changes_behind(&mut self, head: EventIndex) -> Result<Vec<EventIndex>> {
+        let (mode, current, mut found) = (self.mode(), self.current.state(), Vec::new());
+        let Some(result) = self.buffer.meta(head)?.under_full_state else { return Ok(found) };
+        if self.lets_in(mode, current, &*self.buffer.event(head)?)? {
+            return Ok(found);
+        }
+        let changes = current.diff(&self.buffer, result.before, Prefix::ALL)?;
+        let newer = changes.iter().filter_map(|change| {
+            let (new, old) = (change.new?, change.old.map(|old| old.event));
+            let is_cited =
+                new.slot.is_member() || new.slot == Slot::of(StateEventType::RoomPowerLevels);
+            (is_cited && Some(new.event) > old).then_some(new.event)
+        });
+        for change in newer.take(MAX_CHANGES) {
+            found.extend(
+                self.lets_in(mode, current, &*self.buffer.event(change)?)?.then_some(change),
+            );
+        }
+        Ok(found)
+    }
+
+    fn add_branch(&mut self, head: EventIndex, witness: &ServerName) -> Result<()> {
         match self.buffer.meta(head)?.under_full_state {
             Some(result) if result.verdict == Verdict::Accepted => self.heads.add_uncounted(head),
             Some(_) => {}

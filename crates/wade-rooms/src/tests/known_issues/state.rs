@@ -2,7 +2,6 @@
 
 use serde_json::json;
 use wade_graph::{Listed, RoomVersion};
-use wade_store::{Sqlite, Store};
 
 use crate::{
     Credence,
@@ -15,8 +14,6 @@ use crate::{
         server::Server,
     },
 };
-
-const EVE: &str = "@eve:gone";
 
 /// No witness names the change as a head, and we lack the history that would show it to be one.
 #[test]
@@ -35,46 +32,6 @@ fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
     assert!(
         server.whole(&model, server.engine.status().state.known()) == model.current(),
         "known issue: a change on a shallow branch does not count by itself"
-    );
-}
-
-/// A branch below our join undoes Bob's ban, and ends in a message of `last_sender`. Bob joins on top
-/// of it, and a witness counts that. Says whether we do, before a member's event follows the join.
-fn a_join_counts_after_a_shallow_branch_that_ends_with(last_sender: &str) -> bool {
-    const BOB: &str = "@bob:far";
-    let mut model = room();
-    let fork = [model.add(member(EVE, EVE, "join"))];
-    model.add(member(MALLORY, BOB, "ban"));
-    model.add(member(EVE, EVE, "leave"));
-    chatter(&mut model);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    let start = model.order.len();
-    let demotion = [model.add_after(model.levels(FOUNDER, json!({})), &fork, &[])];
-    let last = model.add_after(message(last_sender, "She had no right"), &demotion, &[]);
-    let join = model.add(member(BOB, BOB, "join"));
-    assert!(model.current().values().any(|id| *id == join));
-
-    follow(&mut server, &model, start);
-    server.resync(&model);
-    server.cite_on_a_witnesses_word(&mut model, &last);
-    server.cite_on_a_witnesses_word(&mut model, &join);
-
-    let state = server.whole(&model, server.engine.status().state.known());
-    let welcome = model.add(message(FOUNDER, "Welcome"));
-    server.push(&model, &welcome);
-    server.assert_agrees(&model);
-    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
-    state.values().any(|id| *id == join)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a join on a leaver's shallow branch is set aside")]
-fn a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_has_left() {
-    assert!(a_join_counts_after_a_shallow_branch_that_ends_with(FOUNDER));
-    assert!(
-        a_join_counts_after_a_shallow_branch_that_ends_with(EVE),
-        "known issue: a join on a leaver's shallow branch is set aside"
     );
 }
 
@@ -154,36 +111,4 @@ fn a_change_that_crossed_its_senders_kick_is_undone_though_the_kicks_parent_is_l
 
     assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
     assert!(!state.contains(&change), "known issue: a change outlasts a kick whose parent is lost");
-}
-
-/// The others set the change aside, since it does not follow from the membership that they have.
-#[test]
-#[should_panic(
-    expected = "known issue: only our own server counts a change of name that an unban lets in"
-)]
-fn servers_agree_on_a_user_whose_change_of_name_crossed_their_ban_and_unban() {
-    let mut model = room();
-    let (mut ours, fork) = (ada_joins(&mut model), model.heads());
-    ours.resync(&model);
-    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
-    let mut theirs = Server::founding(&store, "home", &model);
-    follow(&mut theirs, &model, 1);
-    let name = json!({"membership": "join", "displayname": "Countess"});
-    let change = ours.send(&mut model, draft(ADA, "m.room.member", Some(ADA), name)).unwrap();
-    let ban = [model.add_after(member(FOUNDER, ADA, "ban"), &fork, &[])];
-    let unban = model.add_after(member(FOUNDER, ADA, "leave"), &ban, &[]);
-
-    for server in [&mut ours, &mut theirs] {
-        [&ban[0], &change, &unban].into_iter().for_each(|id| server.push(&model, id));
-    }
-    if let Some(merge) = ours.merge_any_fork(&mut model) {
-        theirs.push(&model, &merge);
-    }
-
-    let [ours, theirs] =
-        [ours, theirs].map(|it| it.whole(&model, it.engine.status().state.known()));
-    assert!(
-        ours == theirs,
-        "known issue: only our own server counts a change of name that an unban lets in"
-    );
 }
