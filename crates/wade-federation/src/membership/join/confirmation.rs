@@ -45,6 +45,8 @@ const NOT_LET_IN: &str = "The other servers in the room have not accepted the jo
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Testimony {
     InGraph,
+    /// It knows the state there, but its template ignores the join. It may have set that aside.
+    OnlyHeld,
     NotInGraph,
     Abstains,
 }
@@ -140,13 +142,17 @@ impl Remote {
         let (event, panel) = room.read(prepare).await?;
         let heard =
             join_all(panel.iter().map(|server| self.hear(server, room, &event, test))).await;
-        let (mut confirmers, mut deniers) = (0, Vec::new());
+        let (mut confirmers, mut holders, mut deniers) = (0, 0, Vec::new());
         for (server, testimony) in iter::zip(panel, heard) {
             match testimony? {
                 Testimony::InGraph => confirmers += 1,
                 Testimony::NotInGraph => deniers.push(server),
+                Testimony::OnlyHeld => holders += 1,
                 Testimony::Abstains => {}
             }
+        }
+        if deniers.is_empty() {
+            confirmers += holders;
         }
         tracing::debug!(room = %room.id(), event = %event.id(), confirmers, ?deniers, "asked who has it in their graph");
         Ok((confirmers, deniers))
@@ -182,8 +188,12 @@ impl Remote {
             Testimony::InGraph
         } else if is_barred && room.read(lets_members_join_again).await? {
             Testimony::NotInGraph
-        } else {
+        } else if self.peer_clients.keys.shares(server, Extension::Heads) {
             self.ask_if_we_are_in(server, room).await
+        } else if is_barred {
+            Testimony::InGraph
+        } else {
+            Testimony::OnlyHeld
         };
         // Only the start of the answer is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
@@ -202,9 +212,6 @@ impl Remote {
 
     /// Only a Wade server can say that we are out. A plain one refuses us the state instead.
     async fn ask_if_we_are_in(&self, server: &ServerName, room: &Room) -> Testimony {
-        if !self.peer_clients.keys.shares(server, Extension::Heads) {
-            return Testimony::InGraph;
-        }
         let source = self.peer_clients.source(room, server.to_owned());
         match source.heads(&self.identity.server_name).await {
             Ok(answer) if answer.is_caller_out => Testimony::NotInGraph,
@@ -258,11 +265,13 @@ impl Remote {
                 Prospect::Unknown => {}
             }
         }
+        // To join again would replace a state that we have worked out by a witness's word. That is for
+        // our users to choose, once they see that they are out.
+        if was_confirmed {
+            kept_out += std::mem::take(&mut joins).len();
+        }
         if kept_out == members.len() {
-            leave_all(room, event, &members).await?;
-        } else if was_confirmed {
-            // To join again would replace a state that we have worked out by a witness's word.
-            return Ok(());
+            return leave_all(room, event, &members).await;
         }
         // The first of them ends this watch, and drops the others from our state.
         let (remote, room) = (self.clone(), room.clone());

@@ -171,6 +171,31 @@ async fn a_user_whose_join_was_set_aside_joins_again_if_the_room_would_let_them(
     has_membership(&hub.user, room, &home.user, "join").await;
 }
 
+/// The plain server tells the state at the join, which it has set aside like the hub.
+#[tokio::test]
+async fn a_plain_server_that_only_holds_our_join_does_not_outweigh_a_witness_that_denies_it() {
+    let scene @ Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
+    let plain = &Member::new(world, Speaks::PlainMatrix).await;
+    plain.user.join(room, hub.name()).await;
+    restrict(scene).await;
+    let rule = hub.user.get(&format!("/rooms/{room}/state/m.room.join_rules")).await.ok();
+    plain.user.join(rule["allow"][0]["room_id"].as_str().unwrap(), hub.name()).await;
+    for member in [other, plain] {
+        promote(&hub.user, room, &member.user.id).await;
+    }
+    for member in [other, plain] {
+        converge(&member.user, &hub.user, room).await;
+    }
+    [other, plain, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &other.user).await.ok();
+    home.user.join(room, other.name()).await;
+    has_membership(&plain.user, room, &home.user, "join").await;
+
+    [hub, other, plain, home].into_iter().for_each(|member| member.gate.release());
+
+    has_membership(&hub.user, room, &home.user, "join").await;
+}
+
 /// Three servers would confirm the join at once, if to know its state were enough.
 #[tokio::test]
 async fn so_they_do_if_the_others_fail_at_first_to_say_whether_we_are_out() {
@@ -286,8 +311,7 @@ async fn nor_if_that_user_has_made_the_room_admit_nobody() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a user who would be let in again stays joined at home")]
-async fn nor_if_the_others_would_authorise_another_join() {
+async fn a_user_whose_confirmed_join_is_set_aside_is_out_at_home_though_they_could_join_again() {
     let agrees = agrees_once_a_confirmed_join_is_set_aside(Entry::Authorised, None).await;
-    assert!(agrees, "known issue: a user who would be let in again stays joined at home");
+    assert!(agrees);
 }
