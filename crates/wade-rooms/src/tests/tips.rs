@@ -384,3 +384,20 @@ fn a_join_of_ours_that_only_a_failed_attempt_has_left_here_is_pushed() {
     let outbox = view.outbox(Default::default()..view.status().outbox_end).unwrap();
     assert!(outbox.iter().any(|event| event.id() == attempt));
 }
+
+#[test]
+fn a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large() {
+    let mut model = room();
+    let fork = model.heads();
+    let change = model.add(super::model::topic(MALLORY, "Knitting"));
+    let mut server = ada_joins(&mut model);
+    let filler = (0..2100).map(|_| model.sign_after(message(FOUNDER, "Old"), &fork, &[]));
+    server.engine.store_outliers(filler.collect(), crate::engine::Demand::Seldom).unwrap();
+    let join = model.add_after(member(ADA, ADA, "join"), &fork, &[]);
+    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    assert!(server.tips_for("hub").contains(&change));
+}

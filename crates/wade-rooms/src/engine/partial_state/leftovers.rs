@@ -3,24 +3,21 @@
 //! They came in a resident's answer or as history, and so never were tips. If that resident has
 //! since been lost with the events that follow them, nothing leads to them, and ours may be the only copy.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
-use wade_graph::{EventIndex, Graph, State};
+use wade_graph::{Event, EventIndex, Graph, Prefix, State};
+use wade_store::rooms::LogIndex;
 
 use crate::{Horizon, Result, engine::Engine};
 
-/// Finding them means reading every stored event, which happens on the room's writer.
+/// They are read on the room's writer. A resident's answer without members is far smaller.
 const MOST_SEARCHED: u32 = 2000;
 
 impl Engine {
     /// Makes tips of the stored events that neither another event nor the state `at_join` leads to.
     pub(super) fn add_leftovers_to_tips(&mut self, at_join: State) -> Result<()> {
-        let EventIndex(count) = self.buffer.events_end();
-        if count > MOST_SEARCHED || *self.horizon != Horizon::default() {
-            return Ok(());
-        }
-        let events = (0..count).map(|index| self.buffer.event(EventIndex(index)));
-        let events = events.collect::<Result<Vec<_>>>()?;
+        let Some(join) = self.buffer.log_row(self.log.start())? else { return Ok(()) };
+        let events = self.possible_leftovers(join.event, at_join)?;
         let cited = events.iter().flat_map(|it| it.prev_events().iter().chain(it.auth_events()));
         let cited = HashSet::<_>::from_iter(cited.map(|id| &**id));
         for event in events.iter().filter(|event| !cited.contains(event.id())) {
@@ -31,7 +28,10 @@ impl Engine {
             };
             let is_accounted_for = is_in_state
                 || meta.log_index.is_some_and(|row| row >= self.log.floor())
-                || self.pending.get(event.id()).is_some();
+                // Its children may have expired.
+                || meta.log_index.is_some_and(|row| row < self.horizon.shown_from)
+                || self.pending.get(event.id()).is_some()
+                || !self.buffer.citers(event.index, event.index)?.is_empty();
             if !is_accounted_for && !meta.is_rejected() && !self.is_in_doubt(event) {
                 self.add_lasting_tip(event)?;
                 // Our own events do not wait for repair. This one only a resident has ever had.
@@ -42,5 +42,30 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// In a small room, every event. In a large one, those that were stored just before `join`, and
+    /// those of the state at our previous join that the room has lost since.
+    fn possible_leftovers(&mut self, join: EventIndex, at_join: State) -> Result<Vec<Arc<Event>>> {
+        let EventIndex(count) = self.buffer.events_end();
+        let end = if count > MOST_SEARCHED { join.0 + 1 } else { count };
+        let first = EventIndex(end.saturating_sub(MOST_SEARCHED));
+        let mut found = Vec::from_iter((first.0..end).map(EventIndex));
+        // Old messages and states may be gone from the disk.
+        if *self.horizon != Horizon::default() {
+            found = self.cache().still_stored(found)?;
+        }
+        let previous = self.log.participation().saturating_sub(1);
+        if LogIndex::start_of(previous) >= self.horizon.kept_from
+            && let Some(earlier) = self.state_at_start_of(previous)?
+        {
+            for change in earlier.known().diff(&self.buffer, at_join, Prefix::ALL)? {
+                // A member event is numbered after the one that it replaces.
+                let next = change.new.filter(|new| new.slot.is_member()).map(|new| new.event);
+                let old = change.old.map(|old| old.event);
+                found.extend(old.filter(|&old| old < first && next < Some(old)));
+            }
+        }
+        found.into_iter().map(|index| self.buffer.event(index)).collect()
     }
 }
