@@ -167,7 +167,7 @@ fn place_of_depth(view: &View, depth: u64) -> Result<LogIndex> {
     let (mut low, mut high) = (LogIndex::MIN, view.status().log_end);
     while low < high {
         let middle = LogIndex(low.0.midpoint(high.0));
-        match next_entry(view, middle)?.filter(|entry| entry.event.depth() <= depth) {
+        match next_entry(view, middle)?.filter(|entry| entry.event.stated_depth() <= depth) {
             Some(entry) => low = entry.log_index.next(),
             None => high = middle,
         }

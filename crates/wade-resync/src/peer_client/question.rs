@@ -153,8 +153,8 @@ impl PeerClient {
         let earliest = heads.iter().map(|head| head.event_id()).collect();
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
-        request.min_depth =
-            UInt::new_saturating(self.room.status().join_boundary.depth.saturating_sub(BELOW_JOIN));
+        let join_depth = UInt::new_saturating(self.room.status().join_boundary.depth);
+        request.min_depth = join_depth.saturating_sub(UInt::new_saturating(BELOW_JOIN));
         let request = |limit| {
             let mut request = request.clone();
             request.limit = limit;
