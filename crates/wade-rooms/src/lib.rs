@@ -90,7 +90,7 @@ pub use self::{
         CatchingUp, CaughtUp, Forgeries, MissingEvent, NeededAs, Resync, StateEpoch, Status, Tips,
         Unchecked,
     },
-    tuning::SMALL_STATE,
+    tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,

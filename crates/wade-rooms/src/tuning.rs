@@ -4,6 +4,9 @@
 /// state is cross-checked.
 pub const SMALL_STATE: u32 = 200;
 
+/// With this many heads, no more hidden ones are taken in unasked. The peak makes 77 at most.
+pub const CROWD: usize = 128;
+
 pub(crate) struct Tuning {
     /// How many events and nodes a state resolution may read on the writer's thread. A costlier one
     /// runs in the background.

@@ -6,13 +6,14 @@
 //! Every server with full state is ready to, and they wait different times so that few do.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{Error, Result, Room, Status, View, is_dummy};
+use wade_rooms::{CROWD, Error, Result, Room, Status, View, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -130,11 +131,28 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
         && room.lag().lasts_until().is_none()
         && room.read(|view| view.fork()).await?.is_some()
     {
+        let uncited = HashSet::<_>::from_iter(heads(&room.status()));
         let event = room.merge_heads().await?;
         tracing::info!(room = %room.id(), %event, "merged a lasting fork");
+        // If anybody else has cited one of them, the rest is left to that server.
+        if fork.iter().all(|head| uncited.contains(&head.index)) {
+            merge_crowd(room).await?;
+        }
         return Ok(Outcome::Merged);
     }
     Ok(Outcome::Gone)
+}
+
+/// Events may be waiting for the heads to become fewer, and until then the order of arrival decides
+/// which of them count. So there is no rest. Each of these merges costs a member nine events or more.
+async fn merge_crowd(room: &Room) -> Result<()> {
+    loop {
+        let status = room.until(|status| status.is_steady).await;
+        if status.heads.len() < CROWD || !may_merge(&status) {
+            return Ok(());
+        }
+        room.merge_heads().await?;
+    }
 }
 
 fn may_merge(status: &Status) -> bool {

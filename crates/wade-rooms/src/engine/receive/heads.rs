@@ -25,6 +25,7 @@ use crate::{
         buffer::WriteBuffer,
         saved::{Part, Saved},
     },
+    tuning::CROWD,
 };
 
 /// The most parents that the specification allows.
@@ -32,8 +33,6 @@ pub(crate) const MAX_PARENTS: usize = 20;
 /// As many as Synapse cites. More are cited only to merge states that differ.
 const USUAL_PARENTS: usize = 10;
 
-/// With this many heads, no more hidden ones are taken in unasked. The peak makes 77 at most.
-const CROWD: usize = 128;
 /// With this many, no more heads of any kind are taken in unasked.
 const MAX_HEADS: usize = 1024;
 /// What has waited leaves room for so many, or a flood would take all that each merge makes.

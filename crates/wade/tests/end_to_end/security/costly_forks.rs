@@ -4,7 +4,7 @@ use serde_json::json;
 use wade_protocol::heads;
 
 use super::attacker::{Member, Signed, event, push, until_refused};
-use crate::harness::{Puppet, Victim};
+use crate::harness::{Puppet, Victim, eventually};
 
 /// The join of yet another user of the member's server.
 pub(super) fn another_join(member: &Member, room: &str, parent: &str, depth: usize) -> Signed {
@@ -57,6 +57,29 @@ async fn twenty_thousand_joins_on_one_parent_hold_up_nobody() {
     let parent = victim.ada.say(room, "Go on").await;
     let join = || another_join(&member, room, &parent, 1000);
     victim.withstands(until_refused(&member.server, &victim, (50, 20_000), join)).await;
+}
+
+#[tokio::test]
+async fn servers_soon_agree_on_more_heads_than_they_take_in_at_once() {
+    let victim = Victim::new().await;
+    let Victim { server, bobs_server, room, ada, bob, .. } = &victim;
+    let member = Member::join(&victim).await;
+    let parent = ada.say(room, "Go on").await;
+    bob.sees(room, &parent).await;
+    let mut joins = Vec::from_iter((0..1200).map(|_| another_join(&member, room, &parent, 1000)));
+    let all = ada.state(room).await.len() + joins.len();
+
+    for to in [server, bobs_server] {
+        for some in joins.chunks(50) {
+            push(&member.server, to.name(), some.to_vec()).await.ok();
+        }
+        joins.reverse();
+    }
+
+    for user in [ada, bob] {
+        let has_all = async || (user.state(room).await.len() == all).then_some(());
+        eventually("every join counts", has_all).await;
+    }
 }
 
 /// Its events are valid on the state before the ban, so each is a head, a tip, or waits to be one.
