@@ -3,7 +3,7 @@
 ## The problem
 
 Limit 3 says that a message from a user whom nobody removed is shown. But if the power levels silence its sender while it is on its way, it is
-soft-failed, as the specification demands. `a_message_that_crosses_a_change_of_levels_is_shown_since_nobody_removed_its_sender` shows that.
+soft-failed, as the specification demands. `a_message_that_crosses_its_senders_mute_is_held_but_hidden` shows that.
 
 ## Why there is no fix
 

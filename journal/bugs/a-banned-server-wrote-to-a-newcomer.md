@@ -10,4 +10,6 @@
 
 **The cost.** A true message that crossed its sender's ban just before our join is withdrawn, unless a member has built on it. So is one whose sender's join has lost to the room's closing. Servers with full state hide it too.
 
-**What is left.** A banned user whose server has another member can still do this, and so can any in a public room, by joining first (`so_it_is_if_that_server_is_listed`). A change of state [stays too](a-banned-users-change-of-name-stayed.md#what-is-left). To mark every event under partial state would cost a second pass over all of them.
+**What is left.** A banned user whose server has another member can still do this, and so can any in a public room, by joining first (`a_banned_users_message_under_partial_state_is_withdrawn_though_their_server_is_listed`). A change of state [stays too](a-banned-users-change-of-name-stayed.md#what-is-left). To mark every event under partial state would cost a second pass over all of them.
+
+The rule has changed since: [what was hidden or redacted stays so](../what-was-hidden-stays-so.md).

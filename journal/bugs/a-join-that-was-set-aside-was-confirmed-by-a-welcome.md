@@ -12,4 +12,6 @@
 **The cost.** One more request to such a server in each round.
 
 **What is left.** A join that was confirmed before it was set aside is not made again, since that would replace a state that we have worked out by a witness's word. If the others would let that user in anew, they stay joined at home
-(`nor_if_the_others_would_authorise_another_join`).
+(`a_user_whose_confirmed_join_is_set_aside_is_out_at_home_though_they_could_join_again`).
+
+That has been [mended since](../walking-ancestry.md#what-followed-from-it).

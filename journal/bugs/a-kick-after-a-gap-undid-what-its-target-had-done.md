@@ -13,10 +13,12 @@ If the ban and the topic were in the gap too, that parent was our head from the 
 
 ## What is left
 
-A head from before a gap is tested only when the gap is bridged. If the kick comes later, and nothing has merged the two ends by then, it still undoes what its target did during the gap (`so_does_a_kick_that_comes_later_while_the_gap_is_open`).
+A head from before a gap is tested only when the gap is bridged. If the kick comes later, and nothing has merged the two ends by then, it still undoes what its target did during the gap (`a_later_kick_leaves_what_its_target_did_during_a_gap_that_is_still_open`).
 A demotion or a closing is replayed first in the same way. Filling the gap mends that, unless an event of ours has cited both ends meanwhile.
 
 We tried testing the heads from before each open gap again at every power event, against the state after that. It mended this story in room versions 10 to 12, and under partial state.
 But any member can keep a gap open, and we then cannot see whether a power event after it has crossed a head. A member renamed the room beside our user's message, withheld one event, and was kicked on that branch.
 We kept the name, which every other server undid, and our user's next message [skipped their last](a-member-made-our-messages-skip-their-last.md). Both hold without the change, so we took it out.
 The two stories differ only in whether the event that we lack descends from our head.
+
+That has been [mended since](../walking-ancestry.md#what-followed-from-it).

@@ -11,4 +11,4 @@ the state that was in force when each of those came, which its row has.
 
 **The cost.** In a room that is not public, a kicked user's true message stays hidden if their new invite had lost when it came, and counts again only after they have left.
 
-**What is left.** A knock that we have no row for, or that came before the kick and outlasts it, still hides the kick (`nor_is_a_kicked_user_whose_knock_came_before_the_kick_and_outlasts_it`).
+**What is left.** A knock that we have no row for, or that came before the kick and outlasts it, still hides the kick (`a_kicked_users_message_stays_hidden_though_an_earlier_knock_outlasts_the_kick`).

@@ -7,7 +7,7 @@
 **The fix.** When the levels change, the room goes back from its heads to where the change descends from everything, and weighs the redactions on the way again
 (`backfill/crossed_redactions.rs`). Each meets the newest levels that do not descend from it, as in [backfill](../authorizing-history.md). A gap decides nothing until it is filled. The next sync is `limited`.
 
-**Tests.** `a_redaction_that_crosses_its_senders_demotion_is_void_whichever_comes_first`, `a_demotion_behind_a_gap_voids_only_what_it_proves_to_have_crossed`.
+**Tests.** `a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_applied_it`, `a_demotion_behind_a_gap_voids_no_redaction_though_it_proves_to_have_crossed_one`.
 
 **The cost.** A redacted message can come back, unless its content has been erased. Whoever may demote its redactor can cause that on purpose, by citing old parents. A change of the levels reads up to 8,192 events if there is a fork, and a longer fork keeps its verdicts.
 
@@ -16,4 +16,6 @@ on older parents. The signer chooses the parents, the depth and the time, so the
 either every former moderator can redact all history for ever, or whoever may demote can undo a redaction. A rule that reads the order of arrival is this bug again. We leave the power with the one who still has rank.
 
 We also thought of letting a redaction stand once somebody who may still redact has built on it without having seen the demotion. That needs a second moderator who speaks in time,
-so it would narrow the hole and not close it. It was not built. `a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents` is expected to fail.
+so it would narrow the hole and not close it. It was not built. 
+
+The rule has changed since: [what was hidden or redacted stays so](../what-was-hidden-stays-so.md).

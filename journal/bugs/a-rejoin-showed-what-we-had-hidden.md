@@ -15,11 +15,13 @@ If the join itself cites such an event, one page of history is fetched unasked.
 
 **What is left.** An event that we did not have before the join. [Nothing tells it from a true one](../which-old-events-are-history.md#what-no-rule-can-tell).
 
-An answer with several parents, whose state backfill cannot work out, is taken for a merge, so a true message stays hidden (`so_it_is_if_the_answer_has_another_parent`).
+An answer with several parents, whose state backfill cannot work out, is taken for a merge, so a true message stays hidden (`a_soft_failed_message_stays_hidden_though_an_answer_with_two_parents_follows_it`).
 To search its other parents for the removal was tried and dropped: it did not always settle the question, and after a second ban it let true merges pass.
 
-Nor does an answer always count if we learn of it at a second return, after a stay that ended under partial state and in which nobody scrolled back (`so_it_is_if_we_learn_of_the_answer_only_at_a_second_return`).
+Nor does an answer always count if we learn of it at a second return, after a stay that ended under partial state and in which nobody scrolled back (`a_soft_failed_message_stays_hidden_though_we_learn_of_an_answer_at_a_second_return`).
 To take a parent that an anchored event awaits for an ancestor mended that only where the state was full before the scroll.
 
 An accomplice who joins on top of a hidden message counts as having answered it. Under partial state that is so even if they have been banned, or their join has lost to a closing, and full state does not
-hide the message again (`but_not_if_that_one_was_banned_too`). To count no stranger hid true messages for good.
+hide the message again (`a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it`). To count no stranger hid true messages for good.
+
+The rule has changed since: [what was hidden or redacted stays so](../what-was-hidden-stays-so.md).

@@ -20,8 +20,8 @@ and each path that a membership could take needed a case of its own.
 **The cost.** One record for each room, in place of two. It has up to 2,048 rows, and is written whole when it changes. It is filled once from the rows before an older build's last soft failure.
 
 **What is left.** A kicked user's message stays hidden if the join that it cites never counts, since anybody can make such a join on old parents. So does a message whose sender's ban lost while we were out,
-as it always has: the state at our return does not say whether the ban has lost or is only missing (`a_message_is_shown_if_its_senders_ban_loses_while_we_are_out`).
-Power levels are followed back through 32 changes, so a mute that lost before those is taken to have stood (`nor_has_one_stood_that_lost_before_all_those_changes`).
+as it always has: the state at our return does not say whether the ban has lost or is only missing (`a_message_stays_hidden_if_its_senders_ban_loses_while_we_are_out`).
+Power levels are followed back through 32 changes, so a mute that lost before those is taken to have stood (`a_message_stays_hidden_if_its_senders_mute_lost_many_changes_of_levels_ago`).
 
 ## A stay that is made up
 
@@ -29,3 +29,5 @@ A user's server chooses which member event their knock or leave cites. So it can
 
 That [no longer undoes a kick](a-made-up-stay-undid-a-kick.md). It still works for a user whom nobody removed (`a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay`). To count only a join or an invite that is
 in force would stop that. But the very same events are made by an honest user who got in as the room closed, spoke and left, and their message would be lost, which is worse.
+
+The rule has changed since: [what was hidden or redacted stays so](../what-was-hidden-stays-so.md).

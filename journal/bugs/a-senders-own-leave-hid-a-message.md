@@ -20,7 +20,7 @@ the second join before the first, and the leave won. The message that came next 
 
 ## What is left
 
-A message stays hidden if it comes after its sender's join has lost in resolution, and they are never let in again (`a_message_is_shown_though_its_senders_join_has_lost_for_good`). In seed 726267 a join lost to a
+A message stays hidden if it comes after its sender's join has lost in resolution, and they are never let in again (`a_message_stays_hidden_if_it_comes_after_its_senders_join_has_lost_for_good`). In seed 726267 a join lost to a
 change of the join rule, and all that its server sent afterwards was set aside, its leave included. No fix was tried. To show whatever cites a join that was once in force would let a user who is out of a closed room write in it for ever.
 
 The first part does not help if the room was closed to the sender at our join, and the second not if the message is over 2,048 rows after the leave.

@@ -11,3 +11,5 @@
 **The cost.** One re-authorization from that event. A witness that names an ancestor of our join as a head now misleads us even where we may not send.
 In the simulator's 752046 this seems to have put our only user out, here alone and with no liar: the merge was refused only because its own state had her out.
 It might do to count the branch only if the present state forbids us to send. That has not been tried, and there is no test.
+
+That has been [mended since](../walking-ancestry.md#what-followed-from-it).

@@ -20,7 +20,7 @@ and the story `a_failed_join_keeps_the_only_copy`.
 Listing those servers reads every member's entry, at most once in 10 s and 10 ms for each member, which is half an hour in the largest room.
 
 **What is left.** If nothing that a member holds cites the event, nobody knows its ID. A plain server shows its heads only in a template, which it refuses once it is out, and it pushes only its own events.
-So no request finds such an event there (`and_one_that_passes_nothing_on_is_asked_for_it`, and seed 340882).
+So no request finds such an event there (`an_event_that_a_plain_leaver_does_not_name_comes_once_its_own_server_is_in_reach`, and seed 340882).
 
 ## What the requests reveal
 

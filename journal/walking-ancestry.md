@@ -1,0 +1,67 @@
+# Ancestry is walked, and the walk may say "unknown"
+
+## The problem
+
+Whether one event descends from another decides which heads count. A review found about twenty walks over `prev_events`, most with a bound of their own.
+Several stopped at a row of the log or at a depth, and took that for "no". Both mislead: a gap is filled late, and a depth is a claim.
+Eleven known issues, none of which needs an attacker, were put down to such guesses.
+
+## Options
+
+| | |
+|---|---|
+| Stop at the ancestor's row (built, replaced) | Cheap, and wrong after any filled gap. It also ignored outliers, which often prove the answer. |
+| Go back from both ends, deepest first, until they meet (built for one caller, replaced) | A false depth made an ancestor pass for a head. |
+| An index of reachability, such as a chain cover (not built) | A write for every event, and repairs whenever a gap is filled, for a question that is seldom asked. |
+| **Go back from both ends, and stop only at proven ancestors of the older** | The graph has no cycle, so that is a proof. The order of reading affects only the cost. |
+
+[ancestry.rs](../crates/wade-rooms/src/ancestry.rs) reads the latest row of the log first, since no peer chooses that. It reads 1,024 events from each end on the writer, and 4,096 in a view.
+On 29 random graphs in which every depth and time is a lie it gives the true answer for every pair, and with a fifth of the events missing it never gives the opposite one.
+
+## What followed from it
+
+**An ancestor that a witness names is not merged (W79).** The earlier guess was that an old topic had been taken for a head. The log of seed 752046 shows more: by the time of the merge the server held
+every event from its head back to that topic. Nothing looked, because heads are superseded only through rows of the graph, and one of those events had come as history.
+A merge now walks first. If the answer is unknown, and the branch would itself silence our users, it is left to the servers that count it.
+
+**A later kick can outlive a head (W71).** This had been [tried and taken out](bugs/a-kick-after-a-gap-undid-what-its-target-had-done.md#what-is-left), because a change beside our head was then kept.
+The walk tells those two stories apart whenever the undone change's own ancestors are held, which its being in a told state often brings about. Where it cannot, the head gives way, since a server that was merely
+away is far commoner than a member who hides two events. The head is a tip meanwhile, and counts again when the gap is filled or a merge cites it.
+
+**Our own tips have no privilege (W64).** They used to count as soon as the state allowed them. Whoever does count such a tip has a fork and merges it, so the privilege only made us differ.
+
+**What members did behind a leaver's head is merged (W78).** We first dropped ruling 3's test for a head that a witness names, reasoning that its next event would cite it anyway.
+That let 50 of the attacks in `tests/outsiders` through a latecomer. The head's parents will not do either, since an attack's parents are ancestors of our join.
+So we merge the memberships and levels in its state that were stored after ours, if their own senders pass the test.
+
+**A join that the witnesses have set aside ends at home (W63, W215).** In seed 8320448 the two "confirmers" were plain servers whose templates ignored our join, and which merely told the state there.
+That now counts only while nobody denies the join. We did not make it an abstention, or a join among plain peers could stay in doubt for good after a change that we lack.
+A confirmed join that is denied by a server which could kick its user ends in a leave, whether or not they could join again.
+
+**A crowd of heads is merged without a rest (W76).** Only a server that has seen nobody else cite those heads goes on at once, or a flood would have every server sign.
+We did not refuse the state meanwhile: any member could then stop all encrypted sending. [No rule](bugs/a-valid-head-waited-for-the-whole-crowd.md#what-cannot-be-fixed) makes two servers agree before the merges.
+
+**Leftovers of failed joins are found in large rooms too (W160).** A cursor over every stored event would read 400,000 at each return to the largest room. They can only be among the events that were stored just before the join,
+or in the state at the previous one, so only those are read.
+
+## The greatest depth
+
+At 2^53 - 1 every event states the same depth. Nothing then seemed older than our join, so one crossing message had 20,000 old ones fetched, in over 1,000 requests, and counted as unread.
+About ninety other places compare or sort depths.
+
+| | |
+|---|---|
+| Let a tie at the cap pass in `JoinBoundary` (not built) | It mends the one case, and leaves the order of history, of one sender's messages, outlived heads and expiry. |
+| A type for depths, with a comparison that may be unknown (not built) | Each of those places would need an answer for "unknown", and most only order work. |
+| **At the cap, a depth goes on with the event's time** | One function. The engine must already withstand false depths, and a wrong clock is one more. |
+
+Three things need care. The wire and the boundary's record keep the stated depth, since a larger number cannot be signed. "So many generations later" has no meaning there, and
+`depth_after` answers "any time later". And depth and time are no longer two claims, so a clock that is behind ours makes news seem old. An event that follows our join is therefore news whatever it claims.
+If its parent is missing too, it is still taken for a boundary event, and its parents come by backfill.
+
+## What failed
+
+A sender's order was first judged by the plain walk. An ancestor of our join always has missing parents, so the answer was "unknown", and two tests showed it after its sender's later message.
+That caller now asks only for a way through events that are not older than our join.
+
+We deleted the tie-break by time in the replay of a told state, as no longer needed. A test holds every depth one below the cap, so it is back.

@@ -1,0 +1,35 @@
+# What was hidden or redacted stays so
+
+## The problem
+
+We tried to make what clients see a function of the events alone, and so revised soft failures and redactions in both directions. Each revision was a way for a banned user to be shown (W13, W106, W108, W214),
+or for redacted content to come back (W9). The specification lets the order of arrival decide both, and no client can undo a redaction.
+
+## Options
+
+| | |
+|---|---|
+| Soft failure is final | A review tried it: 19 tests broke, by hiding honest messages. |
+| Show a message once its sender may speak | The same review: it cured 4 tests and broke 13, mostly by showing evaders. |
+| Keep today's conditions, and demand that the sender is joined (built, replaced) | It cured both tests of W106, and hid the honest message in 4 others. |
+| **Keep them, and demand that the sender is joined or could join unasked** | It cures the same two, and breaks none. |
+
+Whoever is invited, or finds the room public, can meet the stricter rule by joining. So that rule stopped nobody more, and only lost the messages of honest users who had left again.
+Under either, a message is also shown if the exit that hid it [is seen to descend](walking-ancestry.md) from it.
+
+## The other three
+
+**An event that escaped the test meets it during re-authorization (W13, W214).** That pass already has the heads as they were at each row, with corrected states. If every head allows the event, nothing is resolved,
+and ruling 3's test, which made the same round, is spared. An event that fails has its row's state replaced by the corrected one. It is then like any other that soft-failed, and comes back by the same rules if the ban loses or
+proves forged. The test comes before the verdict is reconciled, or a wrongly rejected message would be shown for as long as a resolution took.
+
+**A redaction that was applied under full state stays (W9).** We [had held](bugs/a-redaction-that-crosses-a-demotion-splits-servers.md) that reading the order of arrival was itself the bug. It is the price:
+after a true race one server has the content and another has not, as with Synapse. The walk over crossed redactions stays, since a demotion that loses must still bring one into force.
+
+**No answer brings out a soft-failed message after our return (W108).** During a stay none did. An accomplice's join is such an answer, and cannot be told from an honest member's.
+Answers still count for an event that was only [held back](which-old-events-are-history.md) as old. Its new row no longer says which it was, so that takes a set of flags.
+
+## What failed
+
+We deleted the rule that treats whatever an unlisted server pushes under partial state as unanchored, since the new test hides the same messages. But it also lets a resync end without the state
+before a banned user's backdated event (`nor_for_what_a_banned_user_has_backdated_and_followed_with_news`), so it is back.
