@@ -29,6 +29,9 @@ const SPREAD: Duration = Duration::from_secs(3);
 /// merge doubles the rest before our next, up to this, and the rest starts over after twice as long.
 const LONGEST_REST: Duration = Duration::from_mins(5);
 
+/// Enough merges for all the heads that a room takes in at once.
+const MOST_IN_A_ROW: usize = 64;
+
 /// Longer than any server waits to merge a fork.
 const OVERLOOKED_AFTER: Duration = Duration::from_mins(6);
 
@@ -146,13 +149,14 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
 /// Events may be waiting for the heads to become fewer, and until then the order of arrival decides
 /// which of them count. So there is no rest. Each of these merges costs a member nine events or more.
 async fn merge_crowd(room: &Room) -> Result<()> {
-    loop {
+    for _ in 0..MOST_IN_A_ROW {
         let status = room.until(|status| status.is_steady).await;
         if status.heads.len() < CROWD || !may_merge(&status) {
-            return Ok(());
+            break;
         }
         room.merge_heads().await?;
     }
+    Ok(())
 }
 
 fn may_merge(status: &Status) -> bool {

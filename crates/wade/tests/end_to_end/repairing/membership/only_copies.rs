@@ -1,10 +1,7 @@
 //! Events that only one server has, though it is out of the room or has rejected them.
 
-use std::time::Duration;
-
 use ruma::api::federation::event::get_event;
 use serde_json::json;
-use tokio::time;
 
 use super::{Scene, has_left};
 use crate::{
