@@ -104,9 +104,15 @@ pub(super) fn join_late(case: &Case, steps: u32, peers: Peers) {
     assert!(shown.iter().all(|id| model[id].accepted));
     let withdrawn = server.view().withdrawn(StreamPosition(0), store.position()).unwrap();
     assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
-    // What was set aside comes back, but our own never goes.
+    // What was set aside or has soft-failed comes back, but our own never goes.
     let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
-    assert!(back.all(|id| peers != Peers::Supply && !own.contains(id)));
+    let has_soft_failed = |id: &OwnedEventId| {
+        let view = server.view();
+        let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
+        let at_arrival = entry.state.full().map(|it| server.whole(&model, it.state()));
+        at_arrival.is_some_and(|state| !model.oracle.ruma_allows(&model[id], &state))
+    };
+    assert!(back.all(|id| (peers != Peers::Supply || has_soft_failed(id)) && !own.contains(id)));
     // Nobody bans Ada, so nothing that she was told is saved may be lost.
     assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
 }
