@@ -8,7 +8,7 @@ use wade_store::rooms::{EventMeta, LogIndex};
 /// The depth and time of our join. The default is before everything. Both are only claims, so they
 /// must never decide a verdict or a head.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Stated", into = "Stated")]
+#[serde(from = "StatedBoundary", into = "StatedBoundary")]
 pub struct JoinBoundary {
     /// As [`Pdu::depth`] gives it.
     pub depth: u64,
@@ -17,12 +17,12 @@ pub struct JoinBoundary {
 
 /// A boundary on disk and on the wire, where no number may exceed the greatest depth.
 #[derive(Serialize, Deserialize)]
-struct Stated {
+struct StatedBoundary {
     depth: u64,
     time: Option<MilliSecondsSinceUnixEpoch>,
 }
 
-impl From<JoinBoundary> for Stated {
+impl From<JoinBoundary> for StatedBoundary {
     fn from(JoinBoundary { depth, time }: JoinBoundary) -> Self {
         // Past the greatest depth both fields are times, and an old event is before both.
         let excess = depth.checked_sub(GREATEST_DEPTH).map_or(UInt::MAX, UInt::new_saturating);
@@ -31,8 +31,8 @@ impl From<JoinBoundary> for Stated {
     }
 }
 
-impl From<Stated> for JoinBoundary {
-    fn from(Stated { depth, time }: Stated) -> Self {
+impl From<StatedBoundary> for JoinBoundary {
+    fn from(StatedBoundary { depth, time }: StatedBoundary) -> Self {
         Self { depth: extended_depth(depth, time.map_or(0, |time| time.0.into())), time }
     }
 }
