@@ -186,7 +186,7 @@ impl Hearing {
         if self.is_small || !self.source.has_digests() || supplied.len() < 2 {
             return Ok(());
         }
-        let hashes = self.room.read(move |view| view.hashes(supplied.into_iter())).await?;
+        let hashes = self.room.read(move |view| view.hashes(supplied)).await?;
         let ids = hashes.iter().map(EventHash::event_id).filter(|id| !self.told.contains_key(id));
         for some in Vec::from_iter(ids).chunks(ASKED_TOGETHER) {
             let untold = || Account { ids: None, is_guess: false };
