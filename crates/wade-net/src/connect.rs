@@ -1,9 +1,17 @@
 //! Opening one HTTPS connection.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, TryFutureExt, future, stream::FuturesUnordered};
 use http::{HeaderValue, Request, Response, header};
 use http_body_util::Full;
 use hyper::{body::Incoming, client::conn::http1};
@@ -18,7 +26,7 @@ use wade_tasks::{shake_hands, spawn_worker};
 use crate::{
     Error, Network, Settings, SetupError, Stream,
     address::AddressPolicy,
-    dns::{Dns, ip_literal},
+    dns::{Dns, Search, ip_literal},
     tls,
 };
 
@@ -27,6 +35,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The head start that each address has over the next (RFC 8305).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// The further head start of one that has accepted, so that a distant server seldom shakes hands twice.
+const HANDSHAKE_DELAY: Duration = Duration::from_millis(750);
 
 /// Leaves most of a process's 20,000 files to incoming connections.
 pub(crate) const MAX_CONNECTIONS: usize = 8192;
@@ -64,9 +75,9 @@ pub(crate) struct Connector {
 }
 
 impl Connector {
-    pub(crate) fn new(settings: &Settings) -> Result<Self, SetupError> {
+    pub(crate) fn new(settings: &Settings, search: Search) -> Result<Self, SetupError> {
         Ok(Self {
-            dns: Dns::new(settings.name_servers.clone()),
+            dns: Dns::new(settings.name_servers.clone(), search),
             policy: AddressPolicy::allowing(settings.allow_ips.clone()),
             tls: tls::connector(&settings.extra_ca)?,
             sockets: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
@@ -80,20 +91,20 @@ impl Connector {
             None => CertificateName::try_from(route.host).map_err(Error::unreachable)?,
         };
 
-        let secured = async {
-            let tcp = self.first_to_accept(&route.addresses).await?;
-            tcp.set_nodelay(true).map_err(Error::unreachable)?;
-            let tls = self.tls.clone();
-            let secured = shake_hands(async move { tls.connect(name, tcp).await }).await;
-            secured.map_err(Error::unreachable)
+        let secure = |tcp: TcpStream| {
+            let (tls, name) = (self.tls.clone(), name.clone());
+            shake_hands(async move {
+                tcp.set_nodelay(true)?;
+                tls.connect(name, tcp).await
+            })
         };
-        self.open(secured, authority).await
+        self.open(self.first_to_work(&route.addresses, secure), authority).await
     }
 
     /// Never for federation. A push gateway may be on the same machine.
     pub(crate) async fn connect_without_tls(&self, route: Route) -> Result<Connection, Error> {
         let authority = HeaderValue::try_from(route.authority).map_err(Error::unreachable)?;
-        self.open(self.first_to_accept(&route.addresses), authority).await
+        self.open(self.first_to_work(&route.addresses, future::ok), authority).await
     }
 
     pub(crate) async fn connect_over(
@@ -128,16 +139,31 @@ impl Connector {
     }
 
     /// Every connection is opened here, so the policy sees the very address that is dialled.
-    async fn first_to_accept(&self, addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
+    /// An address has won only once `prepare` has succeeded there.
+    async fn first_to_work<S, F: Future<Output = io::Result<S>>>(
+        &self,
+        addresses: &[SocketAddr],
+        prepare: impl Fn(TcpStream) -> F,
+    ) -> Result<S, Error> {
         let mut failure = Error::unreachable(match addresses {
             [] => "it has no address".to_owned(),
             [first, ..] => format!("{} is private and not in allow_ips", first.ip()),
         });
         let mut untried = addresses.iter().filter(|address| self.policy.permits(address.ip()));
+        let (has_accepted, prepare) = (&AtomicBool::new(false), &prepare);
+        let attempt = |address: SocketAddr| async move {
+            let tcp = TcpStream::connect(address).await?;
+            has_accepted.store(true, Relaxed);
+            prepare(tcp).await
+        };
         let mut attempts = FuturesUnordered::new();
         loop {
-            attempts.extend(untried.next().map(TcpStream::connect));
-            match time::timeout(ATTEMPT_DELAY, attempts.next()).await {
+            attempts.extend(untried.next().copied().map(attempt));
+            let mut ended = time::timeout(ATTEMPT_DELAY, attempts.next()).await;
+            if has_accepted.swap(false, Relaxed) && ended.is_err() {
+                ended = time::timeout(HANDSHAKE_DELAY, attempts.next()).await;
+            }
+            match ended {
                 Ok(Some(Ok(stream))) => return Ok(stream),
                 Ok(Some(Err(error))) => failure = Error::unreachable(error),
                 Ok(None) => return Err(failure),

@@ -1,25 +1,33 @@
 //! Address and SRV look-ups.
 
 use std::{
-    net::{IpAddr, SocketAddr},
+    fmt::Display,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    pin::pin,
     sync::OnceLock,
     time::Duration,
 };
 
+use futures_util::future::{Either, select};
 use hickory_resolver::{
     Hosts, TokioResolver,
-    config::{LookupIpStrategy, NameServerConfig, ResolverConfig},
+    config::{NameServerConfig, ResolverConfig, ResolverOpts},
     net::{NetError, runtime::TokioRuntimeProvider},
     proto::{
         op::Query,
         rr::{Name, RData, RecordType, rdata::SRV},
     },
+    system_conf::read_system_conf,
 };
 use tokio::time::timeout;
 
 use crate::Error;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long IPv6 addresses are awaited once there is an IPv4 address. Some name servers and
+/// firewalls drop every query for them.
+const WAIT_FOR_IPV6: Duration = Duration::from_millis(200);
 
 /// A host that is in the hosts file must be reachable without a name server. It may still have SRV
 /// records, so a name server that answers promptly is heard.
@@ -28,16 +36,27 @@ const SRV_TIMEOUT_IF_LISTED: Duration = Duration::from_millis(500);
 /// More targets than this are a way to make us query and connect, not a way to be reached.
 const MAX_SRV_TARGETS: usize = 8;
 
+/// When the system's search domains are appended to a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Search {
+    /// Only if a name with a dot does not exist as it stands. A homeserver's name is absolute, and a
+    /// search domain with a wildcard record would capture them all.
+    Last,
+    /// As the system says, since the operator may have given a bridge or a gateway a short name.
+    AsConfigured,
+}
+
 pub(crate) struct Dns {
     name_servers: Vec<SocketAddr>,
+    search: Search,
     resolver: OnceLock<TokioResolver>,
     hosts_file: OnceLock<Hosts>,
 }
 
 impl Dns {
     /// Asks `name_servers`, or the system's if there are none.
-    pub(crate) fn new(name_servers: Vec<SocketAddr>) -> Self {
-        Self { name_servers, resolver: OnceLock::new(), hosts_file: OnceLock::new() }
+    pub(crate) fn new(name_servers: Vec<SocketAddr>, search: Search) -> Self {
+        Self { name_servers, search, resolver: OnceLock::new(), hosts_file: OnceLock::new() }
     }
 
     /// The addresses of `host`, which may be an IP literal.
@@ -46,12 +65,41 @@ impl Dns {
         if !known.is_empty() {
             return Ok(known.into_iter().map(|ip| SocketAddr::new(ip, port)).collect());
         }
-        let lookup = async { self.resolver()?.lookup_ip(host).await };
+        let lookup = async {
+            if self.search == Search::Last && host.contains('.') && !host.ends_with('.') {
+                match self.both_kinds(&format!("{host}.")).await {
+                    Err(error) if error.is_no_records_found() => {}
+                    found => return found,
+                }
+            }
+            self.both_kinds(host).await
+        };
         let found = lookup.await.map_err(|error| match error.is_no_records_found() {
             true => Error::unreachable(format!("{host} has no address in DNS")),
             false => Error::unreachable(format!("cannot resolve {host}: {error}")),
         })?;
-        Ok(found.iter().map(|ip| SocketAddr::new(ip, port)).collect())
+        Ok(found.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
+    }
+
+    async fn both_kinds(&self, name: &str) -> Result<Vec<IpAddr>, NetError> {
+        let resolver = self.resolver()?;
+        let ask = |kind| async move {
+            let found = resolver.lookup(name, kind).await?;
+            Ok::<_, NetError>(Vec::from_iter(
+                found.answers().iter().filter_map(|it| it.data.ip_addr()),
+            ))
+        };
+        let found = match select(pin!(ask(RecordType::A)), pin!(ask(RecordType::AAAA))).await {
+            Either::Left((Ok(v4), v6)) if !v4.is_empty() => {
+                (Ok(v4), timeout(WAIT_FOR_IPV6, v6).await.unwrap_or(Ok(Vec::new())))
+            }
+            Either::Left((v4, v6)) => (v4, v6.await),
+            Either::Right((v6, v4)) => (v4.await, v6),
+        };
+        match found {
+            (Err(v4), Err(v6)) => Err(if v4.is_no_records_found() { v6 } else { v4 }),
+            (v4, v6) => Ok([v4, v6].into_iter().flatten().flatten().collect()),
+        }
     }
 
     /// The targets of `service` at `host`, in the order to try them.
@@ -90,18 +138,33 @@ impl Dns {
         if let Some(resolver) = self.resolver.get() {
             return Ok(resolver);
         }
-        let mut builder = if self.name_servers.is_empty() {
-            TokioResolver::builder_tokio()?
-        } else {
-            let servers = self.name_servers.iter().map(name_server).collect();
-            let config = ResolverConfig::from_name_servers(servers);
-            TokioResolver::builder_with_config(config, TokioRuntimeProvider::default())
+        let (config, options) = match self.name_servers.is_empty() {
+            true => or_this_machine(read_system_conf()),
+            false => asking(&self.name_servers),
         };
+        let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
+        let mut builder = builder.with_options(options);
         builder.options_mut().timeout = QUERY_TIMEOUT;
-        builder.options_mut().ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
         let resolver = builder.build()?;
         Ok(self.resolver.get_or_init(|| resolver))
     }
+}
+
+type Configuration = (ResolverConfig, ResolverOpts);
+
+/// The C library asks this machine if `resolv.conf` is absent or names no server.
+fn or_this_machine(system: Result<Configuration, impl Display>) -> Configuration {
+    system.unwrap_or_else(|error| {
+        tracing::info!("the name server on this machine will be asked: {error}");
+        asking(&[(Ipv4Addr::LOCALHOST, 53).into()])
+    })
+}
+
+fn asking(servers: &[SocketAddr]) -> Configuration {
+    (
+        ResolverConfig::from_name_servers(servers.iter().map(name_server).collect()),
+        ResolverOpts::default(),
+    )
 }
 
 fn name_server(address: &SocketAddr) -> NameServerConfig {
@@ -129,11 +192,38 @@ mod tests {
     use tokio::net::UdpSocket;
 
     use super::*;
+    use crate::tests::world::World;
+
+    #[test]
+    fn a_system_that_names_no_name_server_means_this_machine() {
+        let (config, _) = or_this_machine(Err("no nameservers found in config"));
+        assert_eq!(config.name_servers()[0].ip, Ipv4Addr::LOCALHOST);
+    }
+
+    #[tokio::test]
+    async fn a_search_domain_does_not_capture_a_name_that_exists() {
+        let world = World::new().await;
+        world.address_record("peer.example", [192, 0, 2, 1].into());
+        world.address_record("peer.example.pod.test", [192, 0, 2, 2].into());
+        world.address_record("synapse.chat.pod.test", [192, 0, 2, 3].into());
+        let servers = world.settings.name_servers.iter().map(name_server).collect();
+        let config = ResolverConfig::from_parts(None, vec!["pod.test".parse().unwrap()], servers);
+        let mut builder =
+            TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
+        builder.options_mut().ndots = 5;
+        let dns = Dns::new(Vec::new(), Search::Last);
+        dns.resolver.get_or_init(|| builder.build().unwrap());
+
+        for (name, address) in [("peer.example", "192.0.2.1:1"), ("synapse.chat", "192.0.2.3:1")] {
+            assert_eq!(dns.addresses(name, 1).await.unwrap(), [address.parse().unwrap()]);
+        }
+    }
 
     #[tokio::test]
     async fn a_host_in_the_hosts_file_needs_no_name_server() {
         let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let (dns, mut hosts) = (Dns::new(vec![silent.local_addr().unwrap()]), Hosts::default());
+        let (dns, mut hosts) =
+            (Dns::new(vec![silent.local_addr().unwrap()], Search::Last), Hosts::default());
         hosts.read_hosts_conf(&b"192.0.2.7 peer.example\n"[..]).unwrap();
         dns.hosts_file.set(hosts).unwrap();
 

@@ -35,6 +35,7 @@ use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},
     discovery::{DefaultPorts, Discovery},
+    dns::Search,
     own_answer::{self, LastAnswers},
     pool::{Length, Pool, Turn},
     x_matrix,
@@ -212,7 +213,7 @@ impl Transport {
         settings: Settings,
         ports: DefaultPorts,
     ) -> Result<Self, SetupError> {
-        let connector = Arc::new(Connector::new(&settings)?);
+        let connector = Arc::new(Connector::new(&settings, Search::Last)?);
         let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
         let (network, pool) = (settings.network, Pool::new());
         let arriving = Leases::new(members::ARRIVING_ANSWER_BYTES);
@@ -448,12 +449,16 @@ impl Transport {
         }
         // The status is worth having even if the body cannot be read.
         let answer = body::read(response, MAX_REFUSAL_BYTES, |_| {}).await;
-        if answer.is_ok() {
-            self.keep(turn, connection);
-        }
+        let is_read = answer.is_ok();
         let (head, body) = answer.unwrap_or_default().into_parts();
         let refusal = Refusal::new(status, &head.headers, body);
-        last_answers.note(server, Err(last_answers.judge(server, target.path(), refusal)))
+        let error = last_answers.judge(server, target.path(), refusal);
+        // The server may have moved away from this proxy, which only a new connection would show.
+        let may_have_moved = matches!(error, Error::Bare(_)) && status != 429;
+        if is_read && !may_have_moved {
+            self.keep(turn, connection);
+        }
+        last_answers.note(server, Err(error))
     }
 
     fn idle_connection(&self, turn: &Turn) -> Option<Connection> {

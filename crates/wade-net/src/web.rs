@@ -16,6 +16,7 @@ use wade_graph::escaping::unescape;
 use crate::{
     BodyStart, Error, Limits, Refusal, Settings, SetupError, body, check_receipt,
     connect::{Connection, Connector, Route},
+    dns::Search,
 };
 
 /// Nearly all requests go to the few gateways of the popular apps.
@@ -34,7 +35,10 @@ struct Shared {
 
 impl WebClient {
     pub fn new(settings: &Settings) -> Result<Self, SetupError> {
-        Ok(Self(Arc::new(Shared { connector: Connector::new(settings)?, idle: Mutex::default() })))
+        Ok(Self(Arc::new(Shared {
+            connector: Connector::new(settings, Search::AsConfigured)?,
+            idle: Mutex::default(),
+        })))
     }
 
     /// Returns the [receipt](check_receipt). The request may arrive twice.

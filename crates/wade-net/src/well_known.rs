@@ -1,6 +1,10 @@
 //! Fetching and remembering `/.well-known/matrix/server`.
 
-use std::{future, mem, sync::Arc, time::Duration};
+use std::{
+    future,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use http::{HeaderMap, Request, Response, StatusCode, header};
@@ -21,7 +25,9 @@ use crate::{
     connect::{Connector, Route},
 };
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Generous, since a website that always takes longer cuts its server off. Nobody waits for it who
+/// can find the server without.
+const FETCH_TIMEOUT: Duration = Duration::from_mins(1);
 const MAX_BYTES: u64 = 50 * 1024;
 const MAX_REDIRECTS: usize = 5;
 const MAX_SERVERS: usize = 16_384;
@@ -30,6 +36,9 @@ const DEFAULT_LIFETIME: Duration = Duration::from_hours(24);
 const MIN_LIFETIME: Duration = Duration::from_mins(1);
 const MAX_LIFETIME: Duration = Duration::from_hours(48);
 const ERROR_LIFETIME: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(1));
+
+/// For how long after its expiry a delegate is still tried, if the website gives no valid answer.
+const MAX_STALENESS: Duration = Duration::from_hours(7 * 24);
 
 /// How soon a look-up that has failed is made again, if the server was not to be found without it.
 const LIFETIME_IF_UNREACHABLE: Duration = Duration::from_secs(2);
@@ -45,14 +54,20 @@ pub(crate) struct WellKnown {
 
 #[derive(Default)]
 struct Answer {
-    delegate: Option<OwnedServerName>,
-    /// While the website is down we try its last delegate and the name itself by turns. This is
-    /// the last delegate, when it is the name's turn.
-    spare: Option<OwnedServerName>,
+    /// The last that the website has named, and until when that was valid.
+    delegate: Option<(OwnedServerName, Instant)>,
     expires: Option<Instant>,
     failures: u32,
     /// When the look-up began, if one is under way.
     asked: Option<Instant>,
+}
+
+/// Where a server's federation traffic goes.
+pub(crate) enum Delegate {
+    None,
+    Named(OwnedServerName),
+    /// Its website named this one, and gives no valid answer now. The server may have moved since.
+    Former(OwnedServerName),
 }
 
 /// What a website says of its delegate.
@@ -66,8 +81,7 @@ impl WellKnown {
         Self { connector, https_port, answers: Cache::new(MAX_SERVERS).into() }
     }
 
-    /// The name that `server` has delegated its federation traffic to, if any.
-    pub(crate) async fn delegate(&self, server: &ServerName) -> Option<OwnedServerName> {
+    pub(crate) async fn delegate(&self, server: &ServerName) -> Delegate {
         let (answer, now) = (self.answer(server), Instant::now());
         let is_ours_to_ask = answer.send_if_modified(|answer| {
             let is_due = answer.asked.is_none() && answer.expires.is_none_or(|it| it <= now);
@@ -83,10 +97,17 @@ impl WellKnown {
                 answer.send_modify(|it| it.record(outcome.unwrap_or(Err(Error::TimedOut))));
             });
         }
-        answer.subscribe().wait_for(|answer| answer.asked.is_none()).await.ok()?.delegate.clone()
+        let mut answer = answer.subscribe();
+        match answer.wait_for(|answer| answer.asked.is_none()).await.as_deref() {
+            Ok(Answer { delegate: Some((name, _)), failures: 0, .. }) => {
+                Delegate::Named(name.clone())
+            }
+            Ok(Answer { delegate: Some((name, _)), .. }) => Delegate::Former(name.clone()),
+            _ => Delegate::None,
+        }
     }
 
-    /// Our best guess at the delegate, once a look-up that is under way has had its head start.
+    /// The former delegate, if any, once a look-up that is under way has had its head start.
     /// Otherwise it never ends.
     pub(crate) async fn guess_if_slow(&self, server: &ServerName) -> Option<OwnedServerName> {
         let answer = self.answers.lock().get(server).cloned();
@@ -95,7 +116,7 @@ impl WellKnown {
             if let Some(asked) = asked {
                 time::sleep_until(asked + HEAD_START).await;
                 if answer.borrow().asked.is_some() {
-                    return answer.borrow().delegate.clone();
+                    return answer.borrow().delegate.clone().map(|(name, _)| name);
                 }
             }
         }
@@ -108,7 +129,6 @@ impl WellKnown {
         let Some(answer) = self.answers.lock().get(server).cloned() else { return };
         answer.send_modify(|answer| {
             if answer.failures > 0 {
-                mem::swap(&mut answer.delegate, &mut answer.spare);
                 answer.expires = answer.expires.min(Some(Instant::now() + LIFETIME_IF_UNREACHABLE));
                 answer.failures = 1;
             }
@@ -129,13 +149,16 @@ impl Answer {
         let expires = Some(now + ERROR_LIFETIME.nth(failures));
         let nothing = Self { expires, failures: failures.saturating_add(1), ..Self::default() };
         *self = match outcome {
-            Ok(Said::Delegate(name, lifetime)) => {
-                Self { delegate: Some(name), expires: Some(now + lifetime), ..Self::default() }
-            }
+            Ok(Said::Delegate(name, lifetime)) => Self {
+                delegate: Some((name, now + lifetime)),
+                expires: Some(now + lifetime),
+                ..Self::default()
+            },
             Ok(Said::HasNone) => nothing,
             Err(error) => {
                 tracing::debug!(%error, "no delegation found");
-                Self { delegate: self.delegate.take(), spare: self.spare.take(), ..nothing }
+                let delegate = self.delegate.take_if(|(_, until)| now < *until + MAX_STALENESS);
+                Self { delegate, ..nothing }
             }
         };
     }
@@ -191,7 +214,16 @@ pub(crate) fn lifetime(headers: &HeaderMap) -> Duration {
             other => other.strip_prefix("max-age=")?.parse().ok(),
         })
         .min();
-    stated.map_or(DEFAULT_LIFETIME, Duration::from_secs).clamp(MIN_LIFETIME, MAX_LIFETIME)
+    let stated = stated.map(Duration::from_secs).or_else(|| until_it_expires(headers));
+    stated.unwrap_or(DEFAULT_LIFETIME).clamp(MIN_LIFETIME, MAX_LIFETIME)
+}
+
+/// By the website's own clock. A date that cannot be read is in the past (RFC 9111).
+fn until_it_expires(headers: &HeaderMap) -> Option<Duration> {
+    let date = |name| httpdate::parse_http_date(headers.get(name)?.to_str().ok()?).ok();
+    let now = date(header::DATE).unwrap_or_else(SystemTime::now);
+    let left = date(header::EXPIRES).and_then(|expiry| expiry.duration_since(now).ok());
+    headers.contains_key(header::EXPIRES).then_some(left.unwrap_or_default())
 }
 
 #[cfg(test)]
@@ -207,5 +239,18 @@ mod tests {
         assert_eq!(stated("max-age=99999999"), MAX_LIFETIME);
         assert_eq!(stated("no-store"), MIN_LIFETIME);
         assert_eq!(stated("public"), DEFAULT_LIFETIME);
+    }
+
+    #[test]
+    fn expires_counts_from_the_websites_date_unless_there_is_a_max_age() {
+        let mut headers = HeaderMap::from_iter([
+            (header::DATE, "Sun, 06 Nov 1994 08:00:00 GMT".parse().unwrap()),
+            (header::EXPIRES, "Sun, 06 Nov 1994 08:10:00 GMT".parse().unwrap()),
+        ]);
+        assert_eq!(lifetime(&headers), Duration::from_mins(10));
+        headers.insert(header::EXPIRES, "0".parse().unwrap());
+        assert_eq!(lifetime(&headers), MIN_LIFETIME);
+        headers.insert(header::CACHE_CONTROL, "max-age=300".parse().unwrap());
+        assert_eq!(lifetime(&headers), Duration::from_mins(5));
     }
 }

@@ -221,3 +221,98 @@ async fn a_silent_website_is_not_waited_for_and_its_late_answer_still_counts() {
     assert_eq!(found.name, delegate);
     assert_eq!(host_header(&transport, "peer.example").await.unwrap(), delegate);
 }
+
+/// A website that names its delegate after `delay`. Gives that delegate.
+async fn slow_website(world: &mut World, delay: Duration) -> String {
+    world.address_record("matrix.example", HOME);
+    let delegate = format!("matrix.example:{}", world.homeserver("matrix.example").await.port());
+    let document = Json(json!({ "m.server": delegate }));
+    let answer = async move || {
+        time::sleep(delay).await;
+        document
+    };
+    website(world, Router::new().route(WELL_KNOWN, get(answer))).await;
+    delegate
+}
+
+#[tokio::test]
+async fn a_website_that_takes_six_seconds_still_delegates() {
+    let mut world = World::new().await;
+    let delegate = slow_website(&mut world, Duration::from_secs(6)).await;
+
+    assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), delegate);
+}
+
+#[tokio::test]
+async fn a_web_server_on_the_default_port_does_not_win_against_a_slow_delegation() {
+    let mut world = World::new().await;
+    let delegate = slow_website(&mut world, Duration::from_secs(2)).await;
+    world.ports.federation = world.authority.serve("peer.example", Router::new()).await.port();
+
+    assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), delegate);
+}
+
+#[tokio::test]
+async fn a_server_that_has_left_its_provider_is_found_though_the_provider_still_answers() {
+    let mut world = World::new().await;
+    world.address_record("provider.example", HOME);
+    let provider = world.authority.serve("provider.example", Router::new()).await;
+    let document = json!({ "m.server": format!("provider.example:{}", provider.port()) });
+    let is_deleted = Arc::new(AtomicBool::new(false));
+    let answer = async move || match is_deleted.swap(true, SeqCst) {
+        true => "<html>Welcome</html>".to_owned(),
+        false => document.to_string(),
+    };
+    website(&mut world, Router::new().route(WELL_KNOWN, get(answer))).await;
+    world.ports.federation = world.homeserver("peer.example").await.port();
+    let transport = world.transport();
+    assert!(matches!(host_header(&transport, "peer.example").await, Err(Error::Bare(_))));
+
+    pass(Duration::from_hours(25)).await;
+
+    assert_eq!(host_header(&transport, "peer.example").await.unwrap(), "peer.example");
+}
+
+#[tokio::test]
+async fn a_delegate_is_forgotten_once_the_website_has_been_down_for_over_a_week() {
+    let mut world = World::new().await;
+    let (is_up, transport) = (flaky_website(&mut world).await, world.transport().in_passing());
+    is_up.store(true, SeqCst);
+    host_header(&transport, "peer.example").await.unwrap();
+
+    is_up.store(false, SeqCst);
+    pass(Duration::from_hours(9 * 24)).await;
+
+    let found = transport.locate("peer.example".try_into().unwrap()).await.unwrap();
+    assert_eq!(found.name, "peer.example");
+}
+
+#[tokio::test]
+async fn an_address_whose_handshake_fails_or_hangs_does_not_hide_the_next() {
+    let world = World::new().await;
+    let hanging = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ports = [
+        world.homeserver("stale.example").await.port(),
+        hanging.local_addr().unwrap().port(),
+        world.homeserver("peer.example").await.port(),
+    ];
+    for (priority, port) in (0..).zip(ports) {
+        world.service_record("_matrix-fed._tcp.peer.example", priority, port);
+    }
+
+    assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), "peer.example");
+}
+
+#[tokio::test]
+async fn a_query_for_ipv6_addresses_that_is_dropped_is_not_waited_out() {
+    let world = World::new().await;
+    world.address_record("drops-aaaa.example", HOME);
+    let (transport, name) = (world.transport(), "drops-aaaa.example:1".try_into().unwrap());
+
+    let found = time::timeout(Duration::from_secs(4), transport.locate(name)).await;
+
+    assert_eq!(
+        found.expect("the query fails only after 6 s").unwrap().addresses,
+        [(HOME, 1).into()]
+    );
+}

@@ -4,4 +4,4 @@ mod answers;
 mod discovery;
 mod own_answers;
 mod web;
-mod world;
+pub(crate) mod world;

@@ -5,7 +5,7 @@ use std::{net::Ipv4Addr, sync::Arc};
 use axum::{Json, Router, routing::get};
 use hickory_resolver::proto::{
     op::{Message, OpCode},
-    rr::{RData, Record, rdata::SRV},
+    rr::{RData, Record, RecordType, rdata::SRV},
 };
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ use crate::{
     testing::{Authority, Site},
 };
 
-pub(super) struct World {
-    pub(super) settings: Settings,
+pub(crate) struct World {
+    pub(crate) settings: Settings,
     pub(super) ports: DefaultPorts,
     pub(super) identity: Arc<Identity>,
     pub(super) authority: Authority,
@@ -29,7 +29,7 @@ pub(super) struct World {
 }
 
 impl World {
-    pub(super) async fn new() -> Self {
+    pub(crate) async fn new() -> Self {
         let authority = Authority::generate();
         let records = Arc::default();
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -48,7 +48,7 @@ impl World {
         Transport::with_ports(self.identity.clone(), self.settings.clone(), self.ports).unwrap()
     }
 
-    pub(super) fn address_record(&self, name: &str, ip: Ipv4Addr) {
+    pub(crate) fn address_record(&self, name: &str, ip: Ipv4Addr) {
         self.record(name, RData::A(ip.into()));
     }
 
@@ -73,9 +73,10 @@ impl World {
         let version = |headers: HeaderMap| async move {
             Json(json!({ "server": { "name": headers[header::HOST].to_str().unwrap() } }))
         };
-        self.authority
-            .serve(name, Router::new().route("/_matrix/federation/v1/version", get(version)))
-            .await
+        let routes = Router::new()
+            .route("/_matrix/federation/v1/version", get(version))
+            .route("/_matrix/key/v2/server", get(Json(json!({ "server_name": "peer.example" }))));
+        self.authority.serve(name, routes).await
     }
 }
 
@@ -91,6 +92,11 @@ async fn answer_queries(socket: UdpSocket, records: Arc<Mutex<Vec<Record>>>) {
     while let Ok((length, client)) = socket.recv_from(&mut buffer).await {
         let request = Message::from_vec(&buffer[..length]).unwrap();
         let query = request.queries[0].clone();
+        if query.query_type() == RecordType::AAAA
+            && query.name().to_ascii().starts_with("drops-aaaa.")
+        {
+            continue;
+        }
         let mut response = Message::response(request.metadata.id, OpCode::Query);
         let asked = |r: &&Record| r.name == *query.name() && r.record_type() == query.query_type();
         response.add_answers(records.lock().iter().filter(asked).cloned());
