@@ -18,6 +18,7 @@ use wade_store::{
 
 use crate::{
     block::{self, Block, Source, time_of},
+    mentions::Names,
     relations::Relation,
     words::{Field, WordFilter},
 };
@@ -42,7 +43,7 @@ type SharedProgress = Arc<Mutex<Option<Progress>>>;
 #[derive(Clone)]
 pub struct Indexer {
     store: Store,
-    progress: Arc<parking_lot::Mutex<HashMap<OwnedRoomId, SharedProgress>>>,
+    progress: Arc<parking_lot::Mutex<HashMap<OwnedRoomId, (SharedProgress, Names)>>>,
 }
 
 impl Indexer {
@@ -106,10 +107,11 @@ impl Indexer {
 
     /// Says whether there may be more to do.
     async fn step(&self, room: &Room) -> Result<bool> {
-        let shared = self.progress.lock().entry(room.id().to_owned()).or_default().clone();
+        let (shared, names) = self.progress.lock().entry(room.id().to_owned()).or_default().clone();
         let mut saved = shared.lock().await;
         let known = saved.clone();
-        let Step { batch, progress, blocks } = room.read(|view| Step::take(view, known)).await?;
+        let Step { batch, progress, blocks, .. } =
+            room.read(|view| Step::take(view, known, names)).await?;
         if !batch.is_empty() {
             self.store.commit(batch).await?;
         }
@@ -122,15 +124,16 @@ impl Indexer {
 struct Step {
     batch: Batch,
     progress: Progress,
+    names: Names,
     /// How many blocks it has read.
     blocks: usize,
 }
 
 impl Step {
-    fn take(view: &View, progress: Option<Progress>) -> Result<Self> {
+    fn take(view: &View, progress: Option<Progress>, names: Names) -> Result<Self> {
         let progress =
             progress.map_or_else(|| view.store().indexed_stretches(view.number()), Ok)?;
-        let mut step = Self { batch: Batch::default(), progress, blocks: 0 };
+        let mut step = Self { batch: Batch::default(), progress, names, blocks: 0 };
         for stretch in view.stretches()? {
             step.extend(view, stretch)?;
         }
@@ -207,6 +210,7 @@ impl Step {
                 words: WordFilter::of(texts).0,
             };
             self.batch.set_block_summary(view.number(), summary);
+            self.names.file(view, &rows, &mut self.batch)?;
         }
         Ok(())
     }

@@ -1,5 +1,5 @@
 //! Finding events in a room's log by something other than their place: by what they relate to, by
-//! their date, or by their words.
+//! their date, by their words, or by whom they mention.
 //!
 //! The [`Indexer`] follows each log in the background, outside the room's writer. What it writes
 //! only says where to look. Every answer is then read from the log itself, through a [`Reader`], so
@@ -11,6 +11,7 @@
 mod block;
 pub mod dates;
 mod indexer;
+pub mod mentions;
 mod reader;
 pub mod relations;
 pub mod search;

@@ -20,15 +20,15 @@ use self::room::RoomProgress;
 use crate::{
     evaluation::{CompiledRules, ParsedEvent, RoomContext},
     rules::PushRulesContent,
-    timeline::Timelines,
+    timeline::{Rows, Timelines},
     unread::{ReadUpTo, UnreadCounts},
 };
 
 /// Enough for 10,000 users in ten rooms each. Others are worked out again when they return.
 const USERS_BYTES: u64 = 256 << 20;
 
-/// How many events that a user has not been through are evaluated in one room. Older ones are not
-/// counted, so that a user who returns to a busy room costs a bounded time.
+/// How many events that a user has not been through are evaluated in one room. Of older ones only
+/// the mentions are, so that a user who returns to a busy room costs a bounded time.
 const MAX_EVENTS_PER_ROOM: u64 = 10_000;
 /// The same for all the rooms of one request. Once it is spent, each further room gets the minimum.
 const MAX_EVENTS_PER_REQUEST: u64 = 50_000;
@@ -175,17 +175,21 @@ impl Recipient<'_> {
         let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
         for index in room.unread.newest(start, limit).into_iter().filter(|&it| it < mark.log_end) {
             let one = Mark { log_end: index.next(), ..mark };
-            found.extend(room.list(self.timelines, self.user.preferences(), view, index, one)?);
+            let rows = Rows { earlier: Vec::new(), start: index };
+            found.extend(room.list(self.timelines, self.user.preferences(), view, rows, one)?);
         }
         Ok(found)
     }
 
-    /// The notifications among a room's latest events, read or not, oldest first.
+    /// The notifications among a room's latest events and the mentions before them, read or not,
+    /// oldest first.
     pub fn recent(&mut self, view: &View, mark: Mark) -> Result<Vec<Notification>> {
         self.advance(&[(view, mark)])?;
         let room = &self.user.rooms[view.id()];
         let start = spend(&mut self.budget, room.joined_at, mark.log_end);
-        room.list(self.timelines, self.user.preferences(), view, start, mark)
+        let preferences = self.user.preferences();
+        let rows = room.rows(&preferences.user_id, view, room.joined_at..start)?;
+        room.list(self.timelines, preferences, view, rows, mark)
     }
 
     /// The actions for an invite, if it notifies.
@@ -213,13 +217,14 @@ impl Recipient<'_> {
             })?;
         let budgeted = resumed.into_iter().map(|(view, mark, room)| {
             let start = room.evaluated_until.max(read(view).everywhere);
-            (view, mark, room, spend(&mut self.budget, start, mark.log_end))
+            (view, mark, room, start..spend(&mut self.budget, start, mark.log_end))
         });
-        let evaluated = store.map_in_parallel(budgeted, |(view, mark, mut room, start)| {
-            room.evaluate(self.timelines, preferences, view, start, mark)?;
-            room.unread.trim(read(view), room.evaluated_until);
-            Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
-        })?;
+        let evaluated =
+            store.map_in_parallel(budgeted, |(view, mark, mut room, passed_over)| {
+                room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
+                room.unread.trim(read(view), room.evaluated_until);
+                Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
+            })?;
         self.user.weight += evaluated.iter().map(|(_, room)| room.weight()).sum::<usize>();
         self.user.rooms.extend(evaluated);
         Ok(())

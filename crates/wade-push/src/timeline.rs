@@ -8,6 +8,7 @@ use ruma::{
 };
 use serde_json::Value;
 use wade_graph::{Event, Graph};
+use wade_index::mentions;
 use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
 use wade_store::rooms::RoomNumber;
 
@@ -28,6 +29,8 @@ pub(crate) struct TimelineEvent {
     pub thread: Option<OwnedEventId>,
     /// Whether it was redacted already when it was parsed.
     pub is_redacted: bool,
+    /// Whether it shows that its sender has read what came before.
+    pub is_speech: bool,
     /// Whether it came too late for the sync timeline.
     pub is_late: bool,
     /// Where the event is that it redacts, if it is a redaction that applies.
@@ -42,6 +45,12 @@ impl TimelineEvent {
     pub(crate) fn is_visible_to(&self, view: &View, user: &UserId) -> Result<bool> {
         self.restricted.as_ref().map_or(Ok(true), |it| view.user_may_see(user, LogIndex::MAX, it))
     }
+}
+
+/// All of a log's rows from `start` on, and a few before them.
+pub(crate) struct Rows {
+    pub earlier: Vec<LogIndex>,
+    pub start: LogIndex,
 }
 
 /// A withdrawal changes rows that were cached, so the number of withdrawals is part of the key.
@@ -62,14 +71,17 @@ impl Default for Timelines {
 }
 
 impl Timelines {
-    /// Visits the live events from `start` up to `mark`, oldest first.
+    /// Visits the live events in the `earlier` rows, and those from `start` up to `mark`, oldest first.
     pub(crate) fn visit(
         &self,
         view: &View,
-        start: LogIndex,
+        Rows { earlier, start }: Rows,
         mark: Mark,
         mut visit: impl FnMut(&Arc<TimelineEvent>) -> Result<()>,
     ) -> Result<()> {
+        for row in earlier {
+            read(view, row..row.next())?.iter().try_for_each(&mut visit)?;
+        }
         let range = start..mark.log_end;
         for number in start.0 / BLOCK_ROWS..mark.log_end.0.div_ceil(BLOCK_ROWS) {
             let block = self.block(view, number, mark)?;
@@ -111,6 +123,7 @@ fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
         time: event.origin_server_ts(),
         thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
         is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
+        is_speech: mentions::is_speech(event),
         is_late: view
             .store()
             .log_row(view.number(), *log_index)?

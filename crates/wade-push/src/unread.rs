@@ -10,8 +10,11 @@ use wade_store::receipts::Receipt;
 
 /// Notifications in further threads are counted with the main timeline's.
 const MAX_THREADS: usize = 256;
-/// Only this many rows of the log are remembered, which bounds a set at a few times 8 KiB.
+/// What does not highlight is remembered for this many rows of the log, which bounds a set at a few
+/// times 8 KiB.
 const MAX_SPAN: u64 = 100_000;
+/// Highlights are remembered at any age, up to this many in a thread.
+const MAX_HIGHLIGHTS: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
@@ -80,7 +83,8 @@ pub(crate) struct Unread(BTreeMap<Thread, Sets>);
 
 #[derive(Default)]
 struct Sets {
-    notifications: RoaringTreemap,
+    /// The notifications that do not highlight.
+    plain: RoaringTreemap,
     highlights: RoaringTreemap,
 }
 
@@ -89,15 +93,13 @@ impl Unread {
         let thread =
             if self.0.len() < MAX_THREADS || self.0.contains_key(thread) { thread } else { &None };
         let sets = self.0.entry(thread.clone()).or_default();
-        sets.notifications.insert(event.0);
-        if highlights {
-            sets.highlights.insert(event.0);
-        }
+        let set = if highlights { &mut sets.highlights } else { &mut sets.plain };
+        set.insert(event.0);
     }
 
     pub(crate) fn remove(&mut self, event: LogIndex) {
-        for Sets { notifications, highlights } in self.0.values_mut() {
-            notifications.remove(event.0);
+        for Sets { plain, highlights } in self.0.values_mut() {
+            plain.remove(event.0);
             highlights.remove(event.0);
         }
     }
@@ -110,15 +112,21 @@ impl Unread {
     pub(crate) fn trim(&mut self, read: &ReadUpTo, end: LogIndex) {
         let oldest = LogIndex(end.0.saturating_sub(MAX_SPAN));
         self.0.retain(|thread, sets| {
-            sets.remove_before(read.in_thread(thread).max(oldest));
+            sets.remove_before(read.in_thread(thread));
+            remove_below(&mut sets.plain, oldest.0);
+            let first_kept =
+                sets.highlights.select(sets.highlights.len().saturating_sub(MAX_HIGHLIGHTS));
+            remove_below(&mut sets.highlights, first_kept.unwrap_or(0));
             // In a busy room nearly every event notifies, and as runs they take a few bytes.
-            sets.notifications.optimize();
-            !sets.notifications.is_empty()
+            sets.plain.optimize();
+            !(sets.plain.is_empty() && sets.highlights.is_empty())
         });
     }
 
     pub(crate) fn contains(&self, event: LogIndex) -> bool {
-        self.0.values().any(|sets| sets.notifications.contains(event.0))
+        self.0
+            .values()
+            .any(|sets| sets.plain.contains(event.0) || sets.highlights.contains(event.0))
     }
 
     /// The newest `limit` highlights from `start` on, and as many of all notifications.
@@ -126,7 +134,7 @@ impl Unread {
         let mut found = RoaringTreemap::new();
         let (mut notifications, mut highlights) = (RoaringTreemap::new(), RoaringTreemap::new());
         for sets in self.0.values() {
-            notifications |= &sets.notifications;
+            notifications |= &sets.plain | &sets.highlights;
             highlights |= &sets.highlights;
         }
         for set in [notifications, highlights] {
@@ -137,11 +145,12 @@ impl Unread {
 
     pub(crate) fn counts(&self, read: &ReadUpTo) -> UnreadCounts {
         let mut all = UnreadCounts::default();
-        for (thread, Sets { notifications, highlights }) in &self.0 {
+        for (thread, Sets { plain, highlights }) in &self.0 {
             let unread = read.in_thread(thread).0..;
+            let highlight_count = highlights.range_cardinality(unread.clone());
             let counts = Counts {
-                notification_count: notifications.range_cardinality(unread.clone()),
-                highlight_count: highlights.range_cardinality(unread),
+                notification_count: plain.range_cardinality(unread) + highlight_count,
+                highlight_count,
             };
             match thread {
                 _ if counts.notification_count == 0 => {}
@@ -154,22 +163,40 @@ impl Unread {
 
     /// Roughly the bytes of memory that it holds.
     pub(crate) fn weight(&self) -> usize {
-        self.0.values().map(|sets| 512 + 2 * sets.notifications.serialized_size()).sum()
+        self.0
+            .values()
+            .map(|sets| {
+                512 + 2 * (sets.plain.serialized_size() + sets.highlights.serialized_size())
+            })
+            .sum()
     }
 }
 
 impl Sets {
     fn remove_before(&mut self, until: LogIndex) {
-        if self.notifications.min().is_some_and(|first| first < until.0) {
-            self.notifications.remove_range(..until.0);
-            self.highlights.remove_range(..until.0);
-        }
+        remove_below(&mut self.plain, until.0);
+        remove_below(&mut self.highlights, until.0);
+    }
+}
+
+fn remove_below(set: &mut RoaringTreemap, end: u64) {
+    if set.min().is_some_and(|first| first < end) {
+        set.remove_range(..end);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_highlight_stays_unread_however_many_rows_follow_it() {
+        let mut unread = Unread::default();
+        unread.add(&None, LogIndex(1), true);
+        unread.trim(&ReadUpTo::default(), LogIndex(100 * MAX_SPAN));
+        let expected = Counts { notification_count: 1, highlight_count: 1 };
+        assert_eq!(unread.counts(&ReadUpTo::default()).main, expected);
+    }
 
     /// A user who is dropped from the cache has thousands of events evaluated again at each sync.
     #[test]

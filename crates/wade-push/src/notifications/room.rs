@@ -1,14 +1,17 @@
 //! How far one user's rules have been applied to one room's log.
 
+use std::ops::Range;
+
 use ruma::UserId;
 use serde_json::Value;
 use wade_graph::{EventIndex, Graph, Membership, RoomState, Slot};
+use wade_index::mentions;
 use wade_rooms::{LogIndex, Mark, Result, View};
 
 use super::{Notification, Preferences};
 use crate::{
     evaluation::{Glob, RoomContext, RoomRules, Rule},
-    timeline::{TimelineEvent, Timelines},
+    timeline::{Rows, TimelineEvent, Timelines},
     unread::Unread,
 };
 
@@ -16,6 +19,8 @@ use crate::{
 const MAX_PROFILE_CHANGES: usize = 16;
 /// Searching for a name costs its length at each place in a message.
 const MAX_DISPLAY_NAME_BYTES: usize = 256;
+/// How many mentions of each kind are sought among the events that are too many to evaluate.
+const MAX_OLD_MENTIONS: u64 = 500;
 
 pub(super) struct RoomProgress {
     pub unread: Unread,
@@ -24,6 +29,8 @@ pub(super) struct RoomProgress {
     pub joined_at: LogIndex,
     /// The newest late message that has notified them.
     pub last_late: LogIndex,
+    /// The end of the rows that were passed over, if their mentions had not all been filed by then.
+    unfiled_until: Option<LogIndex>,
     withdrawals: u64,
     /// The state in which `member` was last looked up.
     state: RoomState,
@@ -32,7 +39,8 @@ pub(super) struct RoomProgress {
 }
 
 impl RoomProgress {
-    /// Goes on from `known`, unless a withdrawal or a new join has made that untrue.
+    /// Goes on from `known`, unless a withdrawal or a new join has made that untrue, or the index
+    /// now has mentions that it lacked.
     pub(super) fn resume(
         known: Option<Self>,
         view: &View,
@@ -40,6 +48,11 @@ impl RoomProgress {
         mark: Mark,
     ) -> Result<Self> {
         let mut known = known.filter(|known| known.withdrawals >= mark.withdrawals);
+        if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
+            && mentions::filed_until(view, end)? >= end
+        {
+            known = None;
+        }
         let is_ahead = |known: &mut Self| known.evaluated_until > mark.log_end;
         if let Some(known) = known.take_if(|known| known.state == mark.state || is_ahead(known)) {
             return Ok(known);
@@ -60,16 +73,17 @@ impl RoomProgress {
         let first_live = LogIndex::start_of(mark.log_end.participation());
         let joined_at = join.and_then(|meta| meta.log_index).unwrap_or_default().max(first_live);
 
-        let (unread, evaluated_until, last_late) =
+        let (unread, evaluated_until, last_late, unfiled_until) =
             match known.filter(|it| it.joined_at == joined_at) {
-                Some(known) => (known.unread, known.evaluated_until, known.last_late),
-                None => (Unread::default(), joined_at, LogIndex::MIN),
+                Some(it) => (it.unread, it.evaluated_until, it.last_late, it.unfiled_until),
+                None => (Unread::default(), joined_at, LogIndex::MIN, None),
             };
         Ok(Self {
             unread,
             evaluated_until,
             joined_at,
             last_late,
+            unfiled_until,
             withdrawals: mark.withdrawals,
             state: mark.state,
             member,
@@ -77,21 +91,26 @@ impl RoomProgress {
         })
     }
 
-    /// Adds the events from `start` up to `mark`.
+    /// Adds the mentions among the rows that are `passed_over`, and all later events up to `mark`.
     pub(super) fn evaluate(
         &mut self,
         timelines: &Timelines,
         preferences: &Preferences,
         view: &View,
-        start: LogIndex,
+        passed_over: Range<LogIndex>,
         mark: Mark,
     ) -> Result<()> {
+        let start = passed_over.end;
+        if !passed_over.is_empty() && mentions::filed_until(view, start)? < start {
+            self.unfiled_until = Some(start);
+        }
         if start < mark.log_end {
+            let rows = self.rows(&preferences.user_id, view, passed_over)?;
             let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
-            timelines.visit(view, start, mark, |event| {
+            timelines.visit(view, rows, mark, |event| {
                 event.redacts.into_iter().for_each(|target| self.unread.remove(target));
                 // Whoever speaks has read what came before ("Receiving notifications").
-                if event.parsed.sender == preferences.user_id && is_speech(event) {
+                if event.parsed.sender == preferences.user_id && event.is_speech {
                     self.unread.read_thread(&event.thread, event.log_index);
                 } else if let Some(rule) = evaluator.notifying(event)? {
                     self.unread.add(&event.thread, event.log_index, rule.highlights);
@@ -106,18 +125,34 @@ impl RoomProgress {
         Ok(())
     }
 
-    /// The notifications from `start` up to `mark`, which must have been evaluated.
+    /// The rows after those that are `passed_over`, and any of those that may mention the user.
+    pub(super) fn rows(
+        &self,
+        user: &UserId,
+        view: &View,
+        passed_over: Range<LogIndex>,
+    ) -> Result<Rows> {
+        let (name, start) =
+            (self.display_name.as_ref().and_then(Glob::as_literal), passed_over.end);
+        let earlier = match passed_over.is_empty() {
+            true => Vec::new(),
+            false => mentions::rows_for(view, user, name, passed_over, MAX_OLD_MENTIONS)?,
+        };
+        Ok(Rows { earlier, start })
+    }
+
+    /// The notifications in `rows` up to `mark`, which must have been evaluated.
     pub(super) fn list(
         &self,
         timelines: &Timelines,
         preferences: &Preferences,
         view: &View,
-        start: LogIndex,
+        rows: Rows,
         mark: Mark,
     ) -> Result<Vec<Notification>> {
         let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
         let mut found: Vec<Notification> = Vec::new();
-        timelines.visit(view, start, mark, |event| {
+        timelines.visit(view, rows, mark, |event| {
             event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
             found.extend(evaluator.notifying(event)?.map(|rule| Notification {
                 log_index: event.log_index,
@@ -134,11 +169,6 @@ impl RoomProgress {
     pub(super) fn weight(&self) -> usize {
         2 * size_of::<Self>() + self.unread.weight()
     }
-}
-
-/// A change of profile or a moderator's redaction says nothing of what its sender has read.
-fn is_speech(event: &TimelineEvent) -> bool {
-    event.parsed.state_key.is_none() && event.parsed.event_type != "m.room.redaction"
 }
 
 /// One user's rules in one room.

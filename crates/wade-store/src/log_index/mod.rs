@@ -1,6 +1,7 @@
-//! The index of rooms' logs: which events relate to which, and where dates and words are.
+//! The index of rooms' logs: which events relate to which, and where dates, words and mentions are.
 
 mod blocks;
+mod mentions;
 mod relations;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -49,6 +50,7 @@ impl Batch {
     pub fn trim_index(&mut self, room: RoomNumber, end: LogIndex) {
         let block = end.0 / ROWS_PER_BLOCK;
         self.push("DELETE FROM relations WHERE room = ?1 AND log_index < ?2", params![room, end]);
+        self.push("DELETE FROM mentions WHERE room = ?1 AND log_index < ?2", params![room, end]);
         self.push("DELETE FROM log_blocks WHERE room = ?1 AND number < ?2", params![room, block]);
     }
 

@@ -83,6 +83,7 @@ const BY_NUMBER: &[Rows] = &[
     rows!("indexed_stretches" ("room, participation") where "room = ?1"),
     rows!("log" ("room, number") where "room = ?1"),
     rows!("log_blocks" ("room, number") where "room = ?1"),
+    rows!("mentions" ("room, name, log_index") where "room = ?1"),
     rows!("moved_rows" ("room, log_index, anchor, rank") where "room = ?1"),
     rows!("pending" ("room, name") where "room = ?1"),
     rows!("reinstatements" ("room, position, log_index") where "room = ?1"),

@@ -1,3 +1,4 @@
+use futures_util::{StreamExt, stream};
 use serde_json::json;
 
 use super::{Scene, counts, unread};
@@ -110,4 +111,36 @@ async fn open_invites_are_among_the_notifications() {
             .then_some(())
     };
     eventually("the invite is listed beside a message", lists_both).await;
+}
+
+#[tokio::test]
+async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
+    let mut scene = Scene::new().await;
+    let Scene { room, ada, bob, .. } = &scene;
+    let name = json!({ "displayname": "Rob the Weirkeeper" });
+    bob.put(&format!("/profile/{}/displayname", bob.id), name).await.ok();
+    let answered = scene.mention().await;
+    bob.say(room, "Here I am").await;
+    let mut mentions = vec![
+        answered,
+        scene.mention().await,
+        ada.say(room, "Has anybody seen Bob?").await,
+        ada.say(room, "Ask rob the weirkeeper.").await,
+        scene.send(json!({ "body": "Listen", "m.mentions": { "room": true } })).await,
+    ];
+    ada.say(room, "We need another weirkeeper").await;
+    let regretted = scene.mention().await;
+    ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
+    let chatter = json!({ "msgtype": "m.notice", "body": "Beep" });
+    stream::iter(0..10_100).map(|_| scene.send(chatter.clone())).buffer_unordered(16).count().await;
+
+    assert_eq!(unread(bob, room).await, [4, 4]);
+    scene.server.crash_and_restart().await;
+    let Scene { room, bob, .. } = &scene;
+    assert_eq!(unread(bob, room).await, [4, 4]);
+    bob.reads(room, "m.read", &mentions[2], json!({})).await.ok();
+    assert_eq!(unread(bob, room).await, [2, 2]);
+    let listed = bob.get("/notifications?only=highlight").await.ok();
+    mentions.reverse();
+    assert_eq!(texts(&listed["notifications"], "/event/event_id"), mentions);
 }

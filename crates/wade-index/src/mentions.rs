@@ -1,0 +1,155 @@
+//! Where in a log each of our users may be mentioned, so that one who was away need not read it all.
+//!
+//! A row is filed under each of our members whom its `m.mentions` lists, or under `@room`. A message
+//! without that field is filed under each of its words that stands for a member's name. Whether a
+//! row really notifies is left to the user's push rules. Whoever speaks has read what came before,
+//! so our members' own messages are filed too.
+
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use ruma::{UserId, events::TimelineEventType};
+use serde::Deserialize;
+use serde_json::Value;
+use wade_graph::{Event, Graph, Membership, Prefix};
+use wade_rooms::{LogIndex, Result, View};
+use wade_store::{Batch, rooms::LogRow};
+
+use crate::{block::Block, relations::Relation, words};
+
+const EVERYBODY: &str = "@room";
+
+/// Where the rows end whose mentions have been filed, in the participation of `row`.
+pub fn filed_until(view: &View, row: LogIndex) -> Result<LogIndex> {
+    let indexed = view.store().indexed_stretches(view.number())?.remove(&row.participation());
+    Ok(indexed.map_or(LogIndex::MIN, |it| Block::of(it.end).places().start))
+}
+
+/// The rows that may mention `user`, and those after them in which they spoke, oldest first. It
+/// gives the newest `limit` for each way of being mentioned, so that a name which is also a common
+/// word displaces no other mention.
+pub fn rows_for(
+    view: &View,
+    user: &UserId,
+    display_name: Option<&str>,
+    rows: Range<LogIndex>,
+    limit: u64,
+) -> Result<Vec<LogIndex>> {
+    let (store, room, mut found) = (view.store(), view.number(), Vec::new());
+    for name in names_of(user, display_name).chain([EVERYBODY.to_owned()]) {
+        found.extend(store.mentions(room, &name, rows.clone(), limit)?);
+    }
+    if let Some(&first) = found.iter().min() {
+        found.extend(store.mentions(room, &speech_of(user), first..rows.end, limit)?);
+    }
+    found.sort_unstable();
+    found.dedup();
+    Ok(found)
+}
+
+/// The names of our members of one room. They are read from its state once, and then follow its log.
+#[derive(Clone, Default)]
+pub(crate) struct Names(Arc<Mutex<Option<HashSet<String>>>>);
+
+impl Names {
+    /// Files the rows of a whole block.
+    pub(crate) fn file(
+        &self,
+        view: &View,
+        rows: &[(LogRow, Arc<Event>)],
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let is_history = |row: LogIndex| row < LogIndex::start_of(row.participation());
+        if rows.first().is_none_or(|(row, _)| is_history(row.log_index)) {
+            return Ok(());
+        }
+        let (mut names, mut last_spoken) = (self.0.lock(), HashMap::new());
+        let names = match &mut *names {
+            Some(names) => names,
+            unread => unread.insert(names_in_state(view)?),
+        };
+        for (LogRow { log_index, .. }, event) in rows {
+            if event.sender().server_name() == view.status().us {
+                names.extend(names_in(event));
+                if is_speech(event) {
+                    // The last in each thread says all, and the parent decides the thread.
+                    let parent = Relation::of(event).map(|it| it.parent);
+                    last_spoken.insert((event.sender(), parent), *log_index);
+                }
+            }
+            for name in mentioned_in(event, names) {
+                batch.add_mention(view.number(), name, *log_index);
+            }
+        }
+        for ((user, _), row) in last_spoken {
+            batch.add_mention(view.number(), &speech_of(user), row);
+        }
+        Ok(())
+    }
+}
+
+/// A change of profile or a moderator's redaction says nothing of what its sender has read.
+pub fn is_speech(event: &Event) -> bool {
+    event.slot().is_none() && *event.kind() != TimelineEventType::RoomRedaction
+}
+
+fn speech_of(user: &UserId) -> String {
+    format!("by {user}")
+}
+
+/// A text that has a name has its longest word, which is also the least likely to be a common one.
+fn names_of(user: &UserId, display_name: Option<&str>) -> impl Iterator<Item = String> + use<> {
+    let longest_word = |name: &str| {
+        words::split(&name.to_lowercase()).max_by_key(|it| it.len()).map(str::to_owned)
+    };
+    [Some(user.to_string()), longest_word(user.localpart()), display_name.and_then(longest_word)]
+        .into_iter()
+        .flatten()
+}
+
+/// The names that a join gives its sender.
+fn names_in(event: &Event) -> impl Iterator<Item = String> + use<> {
+    let content =
+        (event.membership() == Some(Membership::Join)).then(|| event.content_as::<Value>());
+    let names = content.flatten().map(|it| names_of(event.sender(), it["displayname"].as_str()));
+    names.into_iter().flatten()
+}
+
+fn names_in_state(view: &View) -> Result<HashSet<String>> {
+    let (status, mut names) = (view.status(), HashSet::new());
+    for entry in status.state.known().entries(view, Prefix::server(&status.us)) {
+        let entry = entry?;
+        if entry.membership == Some(Membership::Join) {
+            names.extend(names_in(&*view.event(entry.event)?));
+        }
+    }
+    Ok(names)
+}
+
+fn mentioned_in<'n>(event: &Event, names: &'n HashSet<String>) -> HashSet<&'n str> {
+    #[derive(Default, Deserialize)]
+    struct Content {
+        #[serde(default)]
+        body: Value,
+        #[serde(rename = "m.mentions")]
+        mentions: Option<Value>,
+    }
+    let Content { body, mentions } = event.content_as().unwrap_or_default();
+    let known = |name: &str| names.get(name).map(String::as_str);
+    let (mut found, is_for_all): (HashSet<_>, _) = if let Some(mentions) = mentions {
+        let users = mentions["user_ids"].as_array().into_iter().flatten();
+        (users.filter_map(Value::as_str).filter_map(known).collect(), mentions["room"] == true)
+    } else {
+        let text = body.as_str().unwrap_or_default().to_lowercase();
+        (words::split(&text).filter_map(known).collect(), text.contains(EVERYBODY))
+    };
+    // The default rules highlight an upgrade too.
+    if is_for_all || *event.kind() == TimelineEventType::RoomTombstone {
+        found.insert(EVERYBODY);
+    }
+    found
+}
