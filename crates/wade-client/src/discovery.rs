@@ -59,12 +59,16 @@ pub(crate) async fn well_known(
 }
 
 pub(crate) async fn versions(
-    (): (),
+    settings: Arc<Settings>,
     _: Anyone,
     _: get_supported_versions::Request,
 ) -> Result<get_supported_versions::Response> {
     let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
     response.unstable_features.extend(FEATURES.iter().map(|&name| (name.into(), true)));
+    // MatrixRTC. Clients ask for its transports, and offer calls, only if they find this.
+    if settings.livekit_service_url.is_some() {
+        response.unstable_features.insert("org.matrix.msc4143".into(), true);
+    }
     Ok(response)
 }
 

@@ -9,6 +9,7 @@ mod backup;
 mod catching_up;
 mod data_dir;
 mod doctor;
+mod duration;
 mod embedded;
 mod health;
 mod home;

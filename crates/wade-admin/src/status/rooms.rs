@@ -81,7 +81,7 @@ impl RoomLine {
 
 impl Corrections {
     fn of(view: &View) -> Result<Self> {
-        let withdrawn = view.mark(view.status().position)?.map_or(0, |mark| mark.withdrawals);
+        let withdrawn = view.store().count_withdrawals(view.number())?;
         let mut latest = Vec::new();
         if withdrawn > 0 {
             for id in view.store().latest_withdrawals(

@@ -181,6 +181,12 @@ impl Store {
         self.values(sql, params![room, since, until])
     }
 
+    /// How many events have been withdrawn.
+    pub fn count_withdrawals(&self, room: RoomNumber) -> Result<u64> {
+        let sql = "SELECT COUNT(DISTINCT event_id) FROM withdrawals WHERE room = ?1";
+        Ok(self.values(sql, params![room])?.pop().unwrap_or(0))
+    }
+
     /// The last that were withdrawn up to `until`, the newest first.
     pub fn latest_withdrawals(
         &self,

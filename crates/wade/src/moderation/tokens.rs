@@ -24,8 +24,8 @@ pub(crate) enum Command {
         /// How many accounts it makes.
         #[arg(long, default_value_t = 1)]
         uses: u32,
-        /// For how long it works.
-        #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
+        /// For how long it works, as in 30min, 12h, 2days or 6months.
+        #[arg(long, value_name = "TIME", default_value = "7days", value_parser = crate::duration::parse)]
         valid_for: Duration,
     },
     /// Delete a token. The accounts that it has made stay.

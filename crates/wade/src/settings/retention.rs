@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use humantime_serde::Serde;
 use wade_retention::{Budget, Policy};
 
 use super::source::Source;
+use crate::duration::Written;
 
 pub(super) fn read(source: &mut Source, uploads: Option<u64>) -> Result<Policy> {
-    let mut age = |name| anyhow::Ok(source.take::<Serde<Duration>>(name)?.map(Serde::into_inner));
+    let mut age = |name| anyhow::Ok(source.take::<Written>(name)?.map(|age| age.0));
     let messages_for = age("retention.messages_for")?;
     let remote_media_for = age("retention.remote_media_for")?;
     let redacted_for = age("retention.redacted_for")?.unwrap_or(Duration::from_hours(7 * 24));

@@ -101,3 +101,19 @@ fn no_variable_of_the_replicated_recipe_is_taken_for_a_misspelt_setting() {
         }
     }
 }
+
+#[test]
+fn an_age_that_can_be_misread_is_refused_with_the_spellings_that_cannot() {
+    for setting in ["messages_for", "remote_media_for", "redacted_for", "messages_at_least"] {
+        let about =
+            |age| complaint(&format!("server_name = 'a'\nretention.{setting} = {age}"), &[]);
+        for age in ["'6m'", "'6 M'", "'1y 6m'", "'6'", "6"] {
+            let said = about(age);
+            assert!([setting, "10min", "6months"].iter().all(|it| said.contains(it)), "{said}");
+        }
+        assert!(about("'0d'").contains("at once or never"));
+    }
+    for (age, seconds) in [("6min", 360), ("6months", 6 * 2_630_016), ("1d 12h", 129_600)] {
+        assert_eq!(crate::duration::parse(age), Ok(Duration::from_secs(seconds)));
+    }
+}

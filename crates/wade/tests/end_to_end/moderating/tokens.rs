@@ -17,7 +17,7 @@ async fn a_token_makes_no_more_accounts_than_it_may_and_none_once_it_has_expired
     let list = wade(&home, "tokens list").await;
     assert_eq!(Vec::from_iter(line_with(&list, &token).split_whitespace())[1..3], ["2", "2"]);
 
-    let (expired, deleted) = (create("--valid-for 0s").await, create("--uses 9").await);
+    let (expired, deleted) = (create("--valid-for 1ns").await, create("--uses 9").await);
     wade(&home, &format!("tokens delete {deleted}")).await;
     for token in [token, expired, deleted] {
         User::register_by_token(&client, "eve", &token).await.refused(401, "M_FORBIDDEN");
