@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 
 mod after_an_absence;
+mod ancestry;
 mod arrival;
 mod assumed_members;
 mod backdated;
@@ -24,6 +25,7 @@ mod forged_gaps;
 mod forks;
 mod full_pool;
 mod gaps;
+mod greatest_depth;
 mod grounds;
 mod hearsay;
 mod hidden_while_out;
