@@ -34,6 +34,10 @@ pub(super) struct Ask {
     pub unsent: Unsent,
     /// Where a sliding sync stood when we forgot what it had been sent. It may have the room from then.
     pub forgotten_at: Option<StreamPosition>,
+    /// Where a sliding sync went past a withdrawal in the room without being told of it.
+    pub untold_after: Option<StreamPosition>,
+    /// Whether a sliding sync wants the timeline to reach back over what it has been sent.
+    pub expands_timeline: bool,
     pub filter: FilterDefinition,
     pub format: Format,
     /// Only sliding sync narrows the state in this way.
@@ -98,6 +102,8 @@ impl Ask {
             latest_date: token.map_or(0, |it| it.latest_date),
             unsent,
             forgotten_at: None,
+            untold_after: None,
+            expands_timeline: false,
             required_state: None,
             style,
             timeout,
@@ -128,6 +134,8 @@ impl Ask {
             latest_date: 0,
             unsent: Unsent::default(),
             forgotten_at: None,
+            untold_after: None,
+            expands_timeline: false,
             style: Style::StateAfter,
             timeout: Duration::ZERO,
         }
@@ -140,7 +148,7 @@ impl Ask {
 
     /// The client has yet to hear of what was withdrawn after this.
     pub(super) fn withdrawals_after(&self) -> Option<StreamPosition> {
-        self.position().or(self.forgotten_at)
+        self.untold_after.or(self.position()).or(self.forgotten_at)
     }
 
     pub(super) fn is_lazy(&self) -> bool {

@@ -126,7 +126,7 @@ impl<'a> Joined<'a> {
     /// `None` if there is nothing to say.
     pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
         let Self { window: ref window @ Window { ask, at_since, end, .. }, is_return, now } = self;
-        if at_since == Some(end) && !ask.full_state && extras.is_empty() {
+        if at_since == Some(end) && !ask.full_state && !ask.expands_timeline && extras.is_empty() {
             return Ok(None);
         }
         let timeline = Timeline::of(window)?;
@@ -139,7 +139,11 @@ impl<'a> Joined<'a> {
         let is_told = has_withdrawals && (is_return || !window.was_joined_after_forgetting()?);
         let withdrawn_since = ask.withdrawals_after().filter(|_| is_told);
         let mut withdrawn = window.withdrawn(withdrawn_since, now)?;
-        if let (Some(since), Some(at_since), true) = (ask.position(), at_since, is_return) {
+        if let (Some(since), Some(at_since), true) = (
+            ask.position().or(ask.forgotten_at),
+            at_since.or(ask.forgotten_at.map(|_| end)),
+            is_return,
+        ) {
             // No notice reaches a client while the room is an invite, a knock or held back. That
             // may include notices from before the departure, so some are given a second time.
             let untold = at_since.withdrawals.min(MAX_UNTOLD);
@@ -281,7 +285,7 @@ impl Window<'_> {
         let latest_date = timeline.entries.iter().map(|it| it.event.origin_server_ts()).max();
         let events = timeline.entries.into_iter().map(|entry| entry.event);
         // A client that has missed nothing is shown every child, and aggregates them itself.
-        let events = match timeline.limited || ask.since.is_none() {
+        let events = match timeline.limited || ask.since.is_none() || ask.expands_timeline {
             true => viewer.present_bundled(events, Context::InRoom)?,
             false => viewer.present_each(events.collect(), Context::InRoom)?,
         };

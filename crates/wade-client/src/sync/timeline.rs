@@ -33,7 +33,10 @@ impl Timeline {
 
     pub(super) fn of(window: &Window) -> Result<Self> {
         let Window { ask, viewer, start, end, shown_outside, .. } = window;
-        let wanted_from = start.followed().map_or(LogIndex::MIN, |mark| mark.log_end);
+        let wanted_from = start
+            .followed()
+            .filter(|_| !ask.expands_timeline)
+            .map_or(LogIndex::MIN, |mark| mark.log_end);
         let shown_until = match *start {
             Start::Returning { shown_until, .. } => shown_until,
             _ => wanted_from,
@@ -68,7 +71,7 @@ impl Timeline {
         let mut timeline = Self { entries, limited: has_earlier || is_cut || has_notice, start };
         // A client that follows the room hears of other late messages with the next notice.
         let searched_from = if timeline.limited { start } else { floor };
-        if (has_notice || window.start.followed().is_none())
+        if (has_notice || ask.expands_timeline || window.start.followed().is_none())
             && let Some(place) = viewer.view.last_late_place(searched_from..end.log_end)?
         {
             timeline.begin_at(place.max(start));

@@ -1,5 +1,6 @@
 //! What there is to say about one of a user's rooms, by their membership. Both kinds of sync share it.
 
+use ruma::UserId;
 use wade_account_data::IgnoredUsers;
 use wade_graph::Membership;
 use wade_poll::{Source, UserRoom};
@@ -100,15 +101,15 @@ fn is_due(room @ UserRoom { record, .. }: &UserRoom, ask: &Ask) -> Result<bool> 
         Membership::Leave | Membership::Ban => {
             wants_all
                 && !record.is_forgotten
-                && (ask.filter.room.include_leave || was_removed(room, ask)?)
+                && (ask.filter.room.include_leave || was_removed(room, &ask.session.user_id)?)
         }
     })
 }
 
 /// As in Synapse, a member who was kicked or banned is told unasked, since they may not know yet.
-fn was_removed(room: &UserRoom, ask: &Ask) -> Result<bool> {
+pub(super) fn was_removed(room: &UserRoom, user: &UserId) -> Result<bool> {
     Ok(room.record.departure.is_some()
-        && outside::sender(room)?.is_some_and(|sender| sender != ask.session.user_id))
+        && outside::sender(room)?.is_some_and(|sender| sender != user))
 }
 
 /// Whether a correction has taken back events from a room that the user has left.

@@ -10,12 +10,16 @@ use std::{
 };
 
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::{Serialize, Serializer};
 use wade_http::{MatrixError, Result};
-use wade_store::{Store, StreamPosition, change_index::Cursor};
+use wade_poll::UserRoom;
+use wade_store::{
+    Store, StreamPosition,
+    change_index::{Cursor, Kind},
+};
 
-use super::request::Request;
+use super::{Context, request::Request};
 use crate::{reading::Token, sync::sent_members::SentMembers};
 
 /// Enough for 2,000 devices that each follow a hundred rooms.
@@ -23,15 +27,31 @@ const BYTES_IN_ALL: u64 = 128 << 20;
 
 pub(super) struct Pos {
     pub connection: u64,
+    /// The earliest in [`Connection::untold`], which thus outlasts the connection.
+    pub untold_after: Option<StreamPosition>,
     pub token: Token,
 }
 
+/// What a client's [`Pos`] says beside its token.
+#[derive(Clone, Copy)]
+pub(super) struct Resumed {
+    connection: u64,
+    untold_after: Option<StreamPosition>,
+}
+
 impl Pos {
-    pub(super) fn parse(text: &str, store: &Store) -> Result<(u64, Cursor)> {
+    pub(super) fn parse(text: &str, store: &Store) -> Result<(Resumed, Cursor)> {
         let parse = || {
             let (connection, token) = text.split_once('.')?;
             let cursor = Token::parse(Some(token), store).ok()??.cursor().ok()?;
-            (cursor.position <= store.position()).then_some((connection.parse().ok()?, cursor))
+            let (connection, untold_after) = match connection.split_once('-') {
+                Some((id, position)) => (id, Some(StreamPosition(position.parse().ok()?))),
+                None => (connection, None),
+            };
+            let resumed = Resumed { connection: connection.parse().ok()?, untold_after };
+            let is_past =
+                untold_after <= Some(cursor.position) && cursor.position <= store.position();
+            is_past.then_some((resumed, cursor))
         };
         parse().ok_or_else(|| MatrixError::bad_request("M_UNKNOWN_POS", "Sync again without `pos`"))
     }
@@ -39,7 +59,8 @@ impl Pos {
 
 impl Serialize for Pos {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&format_args!("{}.{}", self.connection, self.token))
+        let untold = self.untold_after.map(|after| format!("-{}", after.0)).unwrap_or_default();
+        serializer.collect_str(&format_args!("{}{untold}.{}", self.connection, self.token))
     }
 }
 
@@ -52,6 +73,10 @@ pub(super) struct Connection {
     pub asked: Option<u64>,
     /// The `pos` from which it was resumed without its rooms.
     pub forgotten_at: Option<StreamPosition>,
+    /// The joined rooms with withdrawals that the client has synced past, and where it did so.
+    untold: BTreeMap<OwnedRoomId, StreamPosition>,
+    /// For its first answer after it was forgotten: any room may have such withdrawals after this.
+    any_untold_after: Option<StreamPosition>,
     pub counts: Vec<usize>,
     pub rooms: Arc<BTreeMap<OwnedRoomId, SentRoom>>,
     pub members: SentMembers,
@@ -64,6 +89,44 @@ pub(super) struct Connection {
     pub unsent_receipts_after: Option<StreamPosition>,
 }
 
+impl Connection {
+    /// Where the withdrawals begin that the client is owed in a joined room, if there are any.
+    pub(super) fn untold_after(
+        &self,
+        room: &UserRoom,
+        context: &Context,
+    ) -> wade_rooms::Result<Option<StreamPosition>> {
+        let (Some(since), Some(graph)) = (context.since, room.joined()) else { return Ok(None) };
+        let (id, snapshot) = (&room.record.room_id, context.snapshot);
+        if let Some(&after) = self.untold.get(id) {
+            return Ok(Some(after));
+        }
+        let has_changed = snapshot.changed.in_room(id).has(Kind::Events);
+        let after = self.any_untold_after.or(has_changed.then_some(since.position));
+        let may_have_room = |_: &_| self.rooms.contains_key(id) || self.forgotten_at.is_some();
+        let Some(after) = after.filter(may_have_room) else { return Ok(None) };
+        Ok((!graph.view().withdrawn(after, snapshot.now.position)?.is_empty()).then_some(after))
+    }
+
+    /// Notes the withdrawals in the rooms that this answer does not bring up to date.
+    pub(super) fn note_untold(
+        &mut self,
+        context: &Context,
+        is_up_to_date: impl Fn(&RoomId) -> bool,
+    ) -> wade_rooms::Result<()> {
+        let mut untold = BTreeMap::new();
+        for (id, room) in context.snapshot.rooms.by_id.iter().filter(|(id, _)| !is_up_to_date(id)) {
+            untold.extend(self.untold_after(room, context)?.map(|after| (id.clone(), after)));
+        }
+        (self.untold, self.any_untold_after) = (untold, None);
+        Ok(())
+    }
+
+    pub(super) fn pos(&self, token: Token) -> Pos {
+        Pos { connection: self.id, untold_after: self.untold.values().min().copied(), token }
+    }
+}
+
 pub(super) type Followed = Arc<BTreeSet<OwnedRoomId>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +137,7 @@ pub(super) struct SentRoom {
     pub owed_after: Option<StreamPosition>,
     /// The fingerprint of its `required_state`.
     pub required_state: u64,
+    pub timeline_limit: u64,
 }
 
 type Key = (OwnedUserId, OwnedDeviceId, Option<String>);
@@ -91,10 +155,14 @@ impl Default for Connections {
 
 impl Connections {
     pub(super) fn recall(&self, request: &Request) -> Connection {
-        let Some((id, since)) = request.pos else { return Connection::default() };
+        let Some((resumed, since)) = request.pos else { return Connection::default() };
         let mut known = self.0.get(&key(request)).into_iter().flatten();
-        let forgotten = || Connection { forgotten_at: Some(since.position), ..<_>::default() };
-        known.find(|connection| connection.id == id).unwrap_or_else(forgotten)
+        let forgotten = || Connection {
+            forgotten_at: Some(since.position),
+            any_untold_after: resumed.untold_after,
+            ..<_>::default()
+        };
+        known.find(|connection| connection.id == resumed.connection).unwrap_or_else(forgotten)
     }
 
     pub(super) fn keep(&self, request: &Request, before: Connection, after: Connection) {

@@ -17,7 +17,11 @@ use super::{
     connection::Connection,
     request::{Body, List, RoomConfig},
 };
-use crate::sync::{hidden_stay, required_state::RequiredState, update::is_ignored_invite};
+use crate::sync::{
+    hidden_stay,
+    required_state::RequiredState,
+    update::{is_ignored_invite, was_removed},
+};
 
 pub(super) struct Selection<'s> {
     /// How many rooms each list has in all, in the order of the lists' names.
@@ -49,7 +53,9 @@ impl<'s> Selection<'s> {
             let mut count = 0;
             for room in &listed {
                 if list.filters.as_ref().map_or(Ok(true), |it| it.allow(room, &context.facts))? {
-                    if is_in_ranges(list, count) || is_owed_a_withdrawal(room, context, connection)?
+                    // A withdrawal does not wait for the room to come back into the window.
+                    if is_in_ranges(list, count)
+                        || connection.untold_after(room, context)?.is_some()
                     {
                         *lists_by_room.entry(&room.record.room_id).or_default() |= 1 << index;
                     }
@@ -118,10 +124,11 @@ fn last_activity(room: &UserRoom) -> StreamPosition {
     room.joined().map_or(room.record.position, |room| room.watch().borrow().position)
 }
 
-/// A ban stays in the lists until it is forgotten, so that the user can see what became of the room.
+/// A kick or ban stays in the lists until it is forgotten, so that the user sees what became of the room.
 fn is_listed(room: &UserRoom, context: &Context) -> Result<bool> {
-    Ok(room.record.membership != Membership::Leave
-        && !room.record.is_forgotten
+    Ok(!room.record.is_forgotten
+        && (room.record.membership != Membership::Leave
+            || was_removed(room, &context.request.session.user_id)?)
         && !is_ignored_invite(room, &context.ignored)?)
 }
 
@@ -132,19 +139,6 @@ fn has_news_after_leaving(room: &UserRoom, context: &Context) -> bool {
     let changed = || context.snapshot.changed.in_room(&room.record.room_id);
     has_left && room.record.position > since.position
         || room.left_early() && changed().has(Kind::Events)
-}
-
-/// That does not wait for the room to come back into the window, since a restart would forget the debt.
-fn is_owed_a_withdrawal(
-    room: &UserRoom,
-    context: &Context,
-    connection: &Connection,
-) -> Result<bool> {
-    let (Some(since), Some(graph)) = (context.since, room.joined()) else { return Ok(false) };
-    let id = &room.record.room_id;
-    Ok(context.snapshot.changed.in_room(id).has(Kind::Events)
-        && (connection.rooms.contains_key(id) || connection.forgotten_at.is_some())
-        && !graph.view().withdrawn(since.position, context.snapshot.now.position)?.is_empty())
 }
 
 fn is_in_ranges(list: &List, index: usize) -> bool {

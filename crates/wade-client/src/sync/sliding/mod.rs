@@ -121,9 +121,6 @@ fn answer(
     let names = request.body.lists.keys().cloned();
     let lists = names.zip(&counts).map(|(name, &count)| (name, ListResult { count })).collect();
     (connection.id, connection.counts) = (rand::random(), counts);
-    let pos = Pos {
-        connection: connection.id,
-        token: Token::Stream(snapshot.now, snapshot.cursor.memory),
-    };
+    let pos = connection.pos(Token::Stream(snapshot.now, snapshot.cursor.memory));
     Ok((is_empty, Response { pos, txn_id: request.body.txn_id.clone(), lists, rooms, extensions }))
 }

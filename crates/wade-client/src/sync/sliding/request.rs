@@ -12,7 +12,10 @@ use serde::Deserialize;
 use wade_http::{Incoming, MatrixError, Result};
 use wade_store::{Store, change_index::Cursor, encryption::Received};
 
-use super::{connection::Pos, filters::Filters};
+use super::{
+    connection::{Pos, Resumed},
+    filters::Filters,
+};
 use crate::{
     reading::{Token, Unsent},
     session::Session,
@@ -28,7 +31,7 @@ const MAX_ENTRIES: usize = 100;
 pub(super) struct Request {
     pub session: Session,
     /// The connection that `pos` names, and how far it has come.
-    pub pos: Option<(u64, Cursor)>,
+    pub pos: Option<(Resumed, Cursor)>,
     /// How far the device has acknowledged its to-device messages.
     pub to_device_since: Option<Received>,
     pub timeout: Duration,

@@ -51,6 +51,9 @@ pub(super) struct RoomResult {
     /// Tells the client to drop what it has of the room.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     initial: bool,
+    /// Tells it that the timeline reaches back over events that it has, as it has asked for more.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unstable_expanded_timeline: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_dm: bool,
     /// A time in milliseconds, so that it can be compared between rooms.
@@ -134,8 +137,10 @@ pub(super) fn results(
 ) -> Result<BTreeMap<OwnedRoomId, RoomResult>> {
     let read = newly_read(context)?;
     let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &read));
-    let visited = context.store.map_in_parallel(visits, |visit| visit.result(context))?;
+    let visited =
+        context.store.map_in_parallel(visits, |visit| visit.result(context, connection))?;
     let told = BTreeSet::from_iter(visited.iter().flatten().map(|room| &*room.id));
+    connection.note_untold(context, |id| selected.get(id).is_some_and(|it| !is_held_back(it)))?;
     record(context, selected, &told, connection);
 
     let mut results = BTreeMap::new();
@@ -180,8 +185,9 @@ fn record(
         changes.extend(has_stopped.then(|| (id.clone(), Some(SentRoom { until, ..*sent }))));
     }
     for (&id, room) in selected {
-        let required_state = room.wanted.state.fingerprint;
-        let sent = SentRoom { until: None, owed_after: None, required_state };
+        let (required_state, timeline_limit) =
+            (room.wanted.state.fingerprint, room.wanted.timeline_limit);
+        let sent = SentRoom { until: None, owed_after: None, required_state, timeline_limit };
         if is_held_back(room) {
             // All that is told of such a room is the end of an earlier stay, so it comes afresh.
             changes.extend(told.contains(id).then(|| (id.to_owned(), None)));
@@ -230,25 +236,36 @@ impl<'v> Visit<'v> {
         let wants_other_state =
             sent.is_some_and(|it| it.required_state != wanted.state.fingerprint);
         let wants_other_state = wants_other_state && record.membership == Membership::Join;
+        let wants_more_events = sent.is_some_and(|it| it.timeline_limit < wanted.timeline_limit)
+            && record.membership == Membership::Join
+            && !is_gone;
         let has_new_counts = newly_read.contains(id) || sent.is_some_and(|it| it.until.is_some());
         let owed_after = sent.and_then(|sent| sent.owed_after);
         let has_changed = owed_after.or(since).is_none_or(|since| record.position > since)
             || context.snapshot.changed.in_room(id).has(Kind::Events);
-        (has_changed || wants_other_state || has_new_counts).then(|| {
+        (has_changed || wants_other_state || wants_more_events || has_new_counts).then(|| {
             let since = since.map(|position| Cursor { position, ..Cursor::default() });
             let session = context.request.session.clone();
             let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
             (ask.full_state, ask.unsent.memberships_after) = (wants_other_state, owed_after);
-            ask.forgotten_at = connection.forgotten_at;
+            (ask.forgotten_at, ask.expands_timeline) = (connection.forgotten_at, wants_more_events);
             let may_be_behind = sent.is_none() && since.is_some();
             let sent = connection.members.in_room(id);
             Self { selected, ask, has_new_counts, may_be_behind, sent }
         })
     }
 
-    fn result(self, context: &Context) -> Result<Option<Visited>> {
-        let Self { selected: Selected { room, .. }, ask, has_new_counts, may_be_behind, mut sent } =
-            self;
+    fn result(self, context: &Context, connection: &Connection) -> Result<Option<Visited>> {
+        let Self {
+            selected: Selected { room, .. },
+            mut ask,
+            has_new_counts,
+            may_be_behind,
+            mut sent,
+        } = self;
+        if ask.since.is_none() {
+            ask.untold_after = connection.untold_after(room, context)?;
+        }
         let extras = |_| Ok(Extras { has_new_counts, ..Extras::default() });
         let (id, now) = (room.record.room_id.clone(), context.snapshot.now);
         let Some(update) = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?
@@ -270,6 +287,7 @@ impl<'v> Visit<'v> {
             }
             RoomUpdate::Joined(update) => {
                 result.initial = update.is_new;
+                result.unstable_expanded_timeline = ask.expands_timeline && !update.is_new;
                 result.bump_stamp = bump_stamp(&update, &ask, context)?;
                 result.naming = naming(&update)?;
                 let live = live_events(&update, context)?;

@@ -274,10 +274,9 @@ async fn so_it_is_if_it_has_synced_with_the_room_behind_its_window() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart loses a withdrawal in a room of no list")]
-async fn so_it_is_if_it_has_synced_with_the_room_in_none_of_its_lists() {
+async fn a_withdrawal_in_a_room_of_no_list_outlasts_a_restart() {
     let is_told = is_slid_one_redaction(1, false).await;
-    assert!(is_told, "known issue: a restart loses a withdrawal in a room of no list");
+    assert!(is_told, "a restart loses a withdrawal in a room of no list");
 }
 
 /// Bob syncs so many times between the withdrawal and the restart. Dan, who has left, never does.
@@ -335,10 +334,9 @@ async fn a_sliding_sync_is_told_of_a_withdrawal_that_fell_while_the_room_was_an_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restart loses a withdrawal in a room that was an invite")]
-async fn so_it_is_if_its_user_joins_behind_the_window_and_we_restart() {
+async fn a_withdrawal_in_a_room_that_was_an_invite_outlasts_a_restart() {
     let is_told = is_slid_a_redaction_after_an_invite(true).await;
-    assert!(is_told, "known issue: a restart loses a withdrawal in a room that was an invite");
+    assert!(is_told, "a restart loses a withdrawal in a room that was an invite");
 }
 
 async fn is_slid_a_redaction_after_an_invite(restarts: bool) -> bool {

@@ -291,3 +291,53 @@ async fn the_end_of_a_stay_is_told_once_while_the_next_is_kept_back() {
     gate.release();
     assert_eq!(eager.until(&room, |_| true).await["initial"], true);
 }
+
+#[tokio::test]
+async fn a_longer_timeline_limit_brings_the_earlier_events_at_once() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Weir" })).await;
+    bob.join(&room, server.name()).await;
+    bob.say(&room, "0").await;
+    for number in 1..8 {
+        ada.say(&room, &number.to_string()).await;
+    }
+    let mut slider = Slider::new(&ada, 1);
+    assert_eq!(bodies(&slider.now().await["rooms"][&room]).len(), 5);
+
+    let state = slider.body["lists"]["all"]["required_state"].clone();
+    slider.body["room_subscriptions"] =
+        json!({ &room: { "timeline_limit": 8, "required_state": state } });
+    let entry = slider.until(&room, |_| true).await;
+
+    assert_eq!(bodies(&entry), ["0", "1", "2", "3", "4", "5", "6", "7"]);
+    assert_eq!(
+        (&entry["unstable_expanded_timeline"], &entry["num_live"]),
+        (&json!(true), &json!(0))
+    );
+    assert!(texts(&entry["required_state"], "/state_key").contains(&bob.id), "{entry}");
+    ada.say(&room, "8").await;
+    assert_eq!(bodies(&slider.now().await["rooms"][&room]), ["8"]);
+}
+
+#[tokio::test]
+async fn a_new_connection_lists_a_room_that_its_user_was_kicked_from_and_none_that_they_left() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let (kicked, left) = (ada.create_public_room().await, ada.create_public_room().await);
+    for room in [&kicked, &left] {
+        bob.join(room, server.name()).await;
+    }
+    ada.act(&kicked, "kick", &bob).await.ok();
+    bob.leave(&left).await;
+
+    let answer = Slider::new(&bob, 10).now().await;
+
+    assert_eq!(rooms(&answer), [&*kicked]);
+    assert_eq!(
+        texts(&answer["rooms"][&kicked]["timeline"], "/content/membership").last().unwrap(),
+        "leave"
+    );
+    bob.post(&format!("/rooms/{kicked}/forget"), json!({})).await.ok();
+    assert_eq!(rooms(&Slider::new(&bob, 10).now().await), [""; 0]);
+}
