@@ -153,14 +153,14 @@ fn media(routes: Api) -> Api {
         .serve(media::reserve)
         .serve_with_unread_body(media::upload_reserved)
         .serve(media::config)
-        .serve(media::download)
-        .serve(media::download_as)
+        .serve_with_raw(media::download)
+        .serve_with_raw(media::download_as)
         .serve(media::thumbnail)
         .serve(media::previews::get)
         .serve(media::previews::get_deprecated)
         .serve(media::deprecated::config)
-        .serve(media::deprecated::download)
-        .serve(media::deprecated::download_as)
+        .serve_with_raw(media::deprecated::download)
+        .serve_with_raw(media::deprecated::download_as)
         .serve(media::deprecated::thumbnail)
 }
 

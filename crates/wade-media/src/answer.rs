@@ -1,13 +1,16 @@
 //! Sending a file to a client or to another server.
 
+use std::ops::RangeInclusive;
+
 use axum::{body::Body, response::Response};
 use bytes::{Bytes, BytesMut};
 use futures_util::{Stream, StreamExt, stream};
-use http::header;
+use http::{HeaderMap, HeaderValue, StatusCode, header, response::Builder};
+use http_range_header::parse_range_header;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio::{
     fs::File,
-    io::{self, AsyncReadExt},
+    io::{self, AsyncRead, AsyncReadExt, AsyncSeekExt, SeekFrom},
 };
 use wade_http::{MatrixError, Reply, Result};
 
@@ -32,20 +35,62 @@ impl MediaFile {
     pub fn named(self, filename: &str) -> Self {
         Self { labels: Labels::new(self.labels.content_type.as_deref(), Some(filename)), ..self }
     }
-}
 
-impl Reply for MediaFile {
-    fn render(self) -> Result<Response> {
+    /// The part that a request with these `headers` asks for. As RFC 9110 allows, it is all of the file
+    /// unless they name one range that can be served. We give out nothing that `If-Range` could match.
+    pub async fn part(mut self, headers: &HeaderMap) -> Result<FilePart> {
+        let range = |header: &HeaderValue| {
+            let ranges =
+                parse_range_header(header.to_str().ok()?).ok()?.validate(self.size).ok()?;
+            let [range]: [_; 1] = ranges.try_into().ok()?;
+            Some(range).filter(|range| *range.end() < self.size)
+        };
+        let range = headers
+            .get(header::RANGE)
+            .filter(|_| !headers.contains_key(header::IF_RANGE))
+            .and_then(range);
+        if let Some(range) = &range {
+            self.file.seek(SeekFrom::Start(*range.start())).await.map_err(MatrixError::internal)?;
+        }
+        Ok(FilePart { whole: self, range })
+    }
+
+    fn head(&self, length: u64) -> Builder {
         Response::builder()
             .header(header::CONTENT_TYPE, self.labels.content_type())
             .header(header::CONTENT_DISPOSITION, self.labels.content_disposition())
-            .header(header::CONTENT_LENGTH, self.size)
+            .header(header::CONTENT_LENGTH, length)
             .header(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
             .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
             .header("cross-origin-resource-policy", "cross-origin")
             .header(header::CACHE_CONTROL, "private, max-age=86400, immutable")
+    }
+}
+
+impl Reply for MediaFile {
+    fn render(self) -> Result<Response> {
+        self.head(self.size)
             .body(Body::from_stream(chunks(self.file)))
             .map_err(MatrixError::internal)
+    }
+}
+
+/// A file or a range of it, so that a player can seek and a download can resume.
+pub struct FilePart {
+    whole: MediaFile,
+    range: Option<RangeInclusive<u64>>,
+}
+
+impl Reply for FilePart {
+    fn render(self) -> Result<Response> {
+        let Self { whole, range } = self;
+        let length = range.as_ref().map_or(whole.size, |range| range.end() - range.start() + 1);
+        let mut head = whole.head(length).header(header::ACCEPT_RANGES, "bytes");
+        if let Some((first, last)) = range.map(RangeInclusive::into_inner) {
+            let range = format!("bytes {first}-{last}/{}", whole.size);
+            head = head.status(StatusCode::PARTIAL_CONTENT).header(header::CONTENT_RANGE, range);
+        }
+        head.body(Body::from_stream(chunks(whole.file.take(length)))).map_err(MatrixError::internal)
     }
 }
 
@@ -73,7 +118,7 @@ impl Reply for Multipart {
     }
 }
 
-fn chunks(file: File) -> impl Stream<Item = io::Result<Bytes>> {
+fn chunks(file: impl AsyncRead + Unpin) -> impl Stream<Item = io::Result<Bytes>> {
     stream::try_unfold(file, |mut file| async move {
         let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
         Ok((file.read_buf(&mut chunk).await? > 0).then(|| (chunk.freeze(), file)))

@@ -32,7 +32,7 @@ use wade_net::Transport;
 use wade_store::Store;
 
 pub use self::{
-    answer::{MediaFile, Multipart},
+    answer::{FilePart, MediaFile, Multipart},
     folder::path_of,
     import::copy_into,
     labels::Labels,

@@ -154,7 +154,7 @@ pub(crate) fn shrink(
     limits.max_alloc = Some(DECODED_IMAGE_BYTES);
     (limits.max_image_width, limits.max_image_height) = (Some(IMAGE_SIDE), Some(IMAGE_SIDE));
     let mut file = BufReader::new(file);
-    let is_baseline_jpeg = is_baseline_jpeg(&mut file).unwrap_or(false);
+    let coefficient_bytes = jpeg_coefficient_bytes(&mut file).unwrap_or(None);
     file.rewind()?;
     let frame_pixels = largest_webp_frame(&mut file)?;
     file.rewind()?;
@@ -163,12 +163,14 @@ pub(crate) fn shrink(
     // Any other format may be transparent.
     let format = reader.format().filter(|it| *it == ImageFormat::Jpeg).unwrap_or(ImageFormat::Png);
 
-    // The other decoders keep the whole image in a form of their own as well, of up to twice its size.
-    let copies = if is_baseline_jpeg || reader.format() == Some(ImageFormat::Png) { 1 } else { 3 };
+    let beside_pixels =
+        if reader.format() == Some(ImageFormat::Png) { Some(0) } else { coefficient_bytes };
 
     let mut decoder = reader.into_decoder()?;
     // A WebP frame is decoded before it is compared with the canvas, which may be far smaller.
-    limits.reserve(copies * decoder.total_bytes().max(3 * frame_pixels))?;
+    let pixel_bytes = decoder.total_bytes().max(3 * frame_pixels);
+    // The other decoders keep the whole image in a form of their own as well, of up to twice its size.
+    limits.reserve(pixel_bytes + beside_pixels.unwrap_or(2 * pixel_bytes))?;
     let orientation = decoder.orientation()?;
     let mut small = size.before(orientation).apply(&DynamicImage::from_decoder(decoder)?);
     small.apply_orientation(orientation);
@@ -214,22 +216,34 @@ fn largest_webp_frame(file: &mut BufReader<impl Read + Seek>) -> io::Result<u64>
     Ok(largest)
 }
 
-/// Whether the first frame header among a JPEG's segments is the one for baseline coding.
-fn is_baseline_jpeg(file: &mut BufReader<impl Read + Seek>) -> io::Result<bool> {
+/// What a JPEG's decoder keeps beside the pixels, by the first frame header among its segments: nothing
+/// for baseline coding, and two bytes a sample for progressive coding. `None` for any other file.
+fn jpeg_coefficient_bytes(file: &mut BufReader<impl Read + Seek>) -> io::Result<Option<u64>> {
     let (mut start, mut head) = ([0; 2], [0; 4]);
     file.read_exact(&mut start)?;
     if start != [0xff, 0xd8] {
-        return Ok(false);
+        return Ok(None);
     }
     loop {
         file.read_exact(&mut head)?;
         match head {
-            [0xff, 0xc0, ..] => return Ok(true),
+            [0xff, 0xc0, ..] => return Ok(Some(0)),
+            // The length is that for three components.
+            [0xff, 0xc2, 0, 17] => {
+                let mut frame = [0; 15];
+                file.read_exact(&mut frame)?;
+                let side = |at: usize| u64::from(u16::from_be_bytes([frame[at], frame[at + 1]]));
+                // Each component has so many blocks of 64 samples, across and down, in each unit.
+                let blocks = [7, 10, 13].map(|at| [frame[at] >> 4, frame[at] & 15].map(u64::from));
+                let unit = |axis: usize| 8 * blocks.iter().fold(1, |most, it| it[axis].max(most));
+                let units = side(3).div_ceil(unit(0)) * side(1).div_ceil(unit(1));
+                return Ok(Some(2 * 64 * units * blocks.iter().map(|[x, y]| x * y).sum::<u64>()));
+            }
             // Tables, metadata and comments.
             [0xff, 0xc4 | 0xdb | 0xdd | 0xe0..=0xef | 0xfe, high, low] => {
                 file.seek_relative(i64::from(u16::from_be_bytes([high, low])) - 2)?;
             }
-            _ => return Ok(false),
+            _ => return Ok(None),
         }
     }
 }

@@ -9,8 +9,8 @@ use ruma::{
         get_content_thumbnail::v3 as thumbnail, get_media_config::v3 as config,
     },
 };
-use wade_http::Result;
-use wade_media::{Media, MediaFile, MediaUri, ThumbnailSize, Wanted};
+use wade_http::{Incoming, Result};
+use wade_media::{FilePart, Media, MediaFile, MediaUri, ThumbnailSize, Wanted};
 
 use crate::{lookups::Enquirer, session::Session};
 
@@ -26,21 +26,27 @@ pub(crate) async fn download(
     media: Media,
     caller: Enquirer,
     request: download::Request,
-) -> Result<MediaFile> {
+    raw: Incoming,
+) -> Result<FilePart> {
     let uri = MediaUri::new(request.server_name, request.media_id)?;
     let wanted = Wanted { uri, thumbnail: None, timeout: request.timeout_ms };
-    media.get_unauthenticated(wanted, fetching_for(&caller, request.allow_remote)).await
+    media
+        .get_unauthenticated(wanted, fetching_for(&caller, request.allow_remote))
+        .await?
+        .part(raw.http().headers())
+        .await
 }
 
 pub(crate) async fn download_as(
     media: Media,
     caller: Enquirer,
     request: download_as::Request,
-) -> Result<MediaFile> {
+    raw: Incoming,
+) -> Result<FilePart> {
     let uri = MediaUri::new(request.server_name, request.media_id)?;
     let wanted = Wanted { uri, thumbnail: None, timeout: request.timeout_ms };
     let file = media.get_unauthenticated(wanted, fetching_for(&caller, request.allow_remote));
-    Ok(file.await?.named(&request.filename))
+    file.await?.named(&request.filename).part(raw.http().headers()).await
 }
 
 pub(crate) async fn thumbnail(

@@ -17,8 +17,8 @@ use ruma::{
     },
     serde::JsonObject,
 };
-use wade_http::{Json, Result, UnreadBody};
-use wade_media::{Labels, Media, MediaFile, MediaUri, ThumbnailSize, Wanted};
+use wade_http::{Incoming, Json, Result, UnreadBody};
+use wade_media::{FilePart, Labels, Media, MediaFile, MediaUri, ThumbnailSize, Wanted};
 
 use crate::session::Session;
 
@@ -68,20 +68,23 @@ pub(crate) async fn download(
     media: Media,
     session: Session,
     request: download::Request,
-) -> Result<MediaFile> {
+    raw: Incoming,
+) -> Result<FilePart> {
     let uri = MediaUri::new(request.server_name, request.media_id)?;
     let wanted = Wanted { uri, thumbnail: None, timeout: request.timeout_ms };
-    media.get(wanted, Some(&session.user_id)).await
+    media.get(wanted, Some(&session.user_id)).await?.part(raw.http().headers()).await
 }
 
 pub(crate) async fn download_as(
     media: Media,
     session: Session,
     request: download_as::Request,
-) -> Result<MediaFile> {
+    raw: Incoming,
+) -> Result<FilePart> {
     let uri = MediaUri::new(request.server_name, request.media_id)?;
     let wanted = Wanted { uri, thumbnail: None, timeout: request.timeout_ms };
-    Ok(media.get(wanted, Some(&session.user_id)).await?.named(&request.filename))
+    let file = media.get(wanted, Some(&session.user_id)).await?;
+    file.named(&request.filename).part(raw.http().headers()).await
 }
 
 pub(crate) async fn thumbnail(

@@ -39,3 +39,36 @@ async fn an_image_bomb_is_refused_before_it_is_decoded() {
         ada.get(&thumbnail_path(&uri, (32, 32), "crop")).await.refused(400, "M_UNKNOWN");
     }
 }
+
+/// A grey progressive JPEG of 6,000 by 4,000, whose brightness has `blocks` by `blocks` samples for
+/// each one of its colour.
+fn progressive_photograph(blocks: u8) -> Vec<u8> {
+    let segment = |marker, data: &[u8]| [&[0xff, marker, 0, data.len() as u8 + 2], data].concat();
+    let per_unit = usize::from(blocks * blocks);
+    [
+        vec![0xff, 0xd8],
+        segment(0xdb, &[&[0][..], &[1; 64]].concat()),
+        segment(0xc2, &[8, 0x0f, 0xa0, 0x17, 0x70, 3, 1, blocks * 17, 0, 2, 17, 0, 3, 17, 0]),
+        // The only code is one bit long, and says that a block is as bright as the last.
+        segment(0xc4, &[&[0, 1][..], &[0; 16]].concat()),
+        segment(0xda, &[3, 1, 0, 2, 0, 3, 0, 0, 0, 0]),
+        vec![0; (6000 * 4000 / 64 / per_unit * (per_unit + 2)).div_ceil(8)],
+        vec![0xff, 0xd9],
+    ]
+    .concat()
+}
+
+#[tokio::test]
+async fn a_progressive_photograph_gets_a_thumbnail_if_decoding_it_fits_in_the_limit() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let usual = upload(&ada, "usual.jpg", "image/jpeg", &progressive_photograph(2)).await;
+    let rich = upload(&ada, "rich.jpg", "image/jpeg", &progressive_photograph(1)).await;
+    let before = server.memory_mib();
+
+    assert_eq!(thumbnail(&ada, &usual, (96, 96), "scale").await, (96, 64));
+    ada.get(&thumbnail_path(&rich, (96, 96), "scale")).await.refused(413, "M_TOO_LARGE");
+
+    let used = server.peak_memory_mib() - before;
+    assert!(used < 160, "{used} MiB");
+}

@@ -126,3 +126,31 @@ async fn a_standby_serves_the_files_in_the_shared_folder() {
     let second = first.second_process().started().await;
     assert_eq!(download(&second.client().with_token(&ada.token), &uri).await.body(), "Kept");
 }
+
+#[tokio::test]
+async fn one_range_of_a_file_is_served_and_any_other_wish_gets_all_of_it() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let uri = upload(&ada, "film.webm", "video/webm", b"0123456789").await;
+    let web =
+        wade_net::WebClient::new(&wade_net::Settings::default().allowing_any_address()).unwrap();
+    for (wish, range, bytes) in [
+        ("bytes=2-4", Some("bytes 2-4/10"), "234"),
+        ("bytes=7-", Some("bytes 7-9/10"), "789"),
+        ("bytes=-2", Some("bytes 8-9/10"), "89"),
+        ("bytes=8-99", Some("bytes 8-9/10"), "89"),
+        ("bytes=10-", None, "0123456789"),
+        ("bytes=0-1,4-5", None, "0123456789"),
+        ("pages=1", None, "0123456789"),
+    ] {
+        let request =
+            http::Request::get(format!("http://{}{}", ada.address(), download_path(&uri)))
+                .header("authorization", format!("Bearer {}", ada.token))
+                .header("range", wish);
+        let answer =
+            web.send(request.body("".into()).unwrap(), wade_net::Limits::up_to(100)).await.unwrap();
+        assert_eq!(answer.status(), if range.is_some() { 206 } else { 200 }, "{wish}");
+        assert_eq!(answer.headers().get("content-range").map(|it| it.to_str().unwrap()), range);
+        assert_eq!(answer.body(), bytes);
+    }
+}
