@@ -16,7 +16,7 @@ use http::StatusCode;
 use quick_cache::sync::Cache;
 use ruma::{OwnedUserId, UserId, api::error::ErrorCode, serde::JsonObject};
 use serde_json::Value;
-use tokio::{sync::Semaphore, task};
+use tokio::{sync::Semaphore, task, time};
 use wade_http::{MatrixError, Result};
 use wade_limits::{
     RateLimiter,
@@ -43,8 +43,10 @@ pub struct Previews(Arc<Shared>);
 struct Shared {
     media: Media,
     web: WebClient,
-    /// Each with its expiry. `None` stands for a link that could not be previewed.
-    cache: Cache<Url, (Option<JsonObject>, Instant)>,
+    cache: Cache<Url, Made>,
+    /// Who has been given which link's preview. Only they may have it at once and for nothing, since
+    /// anybody else would learn that somebody has read the link.
+    given: Cache<(OwnedUserId, Url), Instant>,
     visits: RateLimiter<OwnedUserId>,
     by_user: Turns<OwnedUserId>,
     /// One caller makes a missing preview while the others wait for it.
@@ -52,10 +54,19 @@ struct Shared {
     in_all: Semaphore,
 }
 
+#[derive(Clone)]
+struct Made {
+    /// `None` for a link that could not be previewed.
+    preview: Option<JsonObject>,
+    took: Duration,
+    expiry: Instant,
+}
+
 impl Previews {
     pub fn new(media: Media, web: WebClient) -> Self {
         Self(Arc::new(Shared {
             cache: Cache::new(PREVIEWS_CACHED),
+            given: Cache::new(PREVIEWS_CACHED),
             visits: RateLimiter::new(PREVIEWS, media.settings().rate_limits),
             by_user: Turns::new(PREVIEWS_AT_ONCE_PER_USER),
             by_url: Turns::new(1),
@@ -68,33 +79,40 @@ impl Previews {
     /// The Open Graph properties of `link`, with its image in the media cache.
     pub async fn get(&self, link: &str, user: &UserId) -> Result<JsonObject> {
         let url = web_url(None, link).map_err(MatrixError::invalid_param)?;
-        let preview = match self.cached(&url) {
-            Some(preview) => preview,
-            None => self.make_once(url, user.to_owned()).await?,
-        };
+        let key = (user.to_owned(), url.clone());
+        let Made { preview, expiry, .. } =
+            match self.cached(&url).filter(|made| self.0.given.get(&key) == Some(made.expiry)) {
+                Some(made) => made,
+                None => self.make_once(url, user.to_owned()).await?,
+            };
+        self.0.given.insert(key, expiry);
         // The reason would tell the user what a name resolves to, and which ports are open there.
         let why = "That link cannot be previewed";
         preview.ok_or_else(|| MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why))
     }
 
-    fn cached(&self, url: &Url) -> Option<Option<JsonObject>> {
-        let (preview, expiry) = self.0.cache.get(url)?;
-        (Instant::now() < expiry).then_some(preview)
+    fn cached(&self, url: &Url) -> Option<Made> {
+        self.0.cache.get(url).filter(|made| Instant::now() < made.expiry)
     }
 
-    async fn make_once(&self, url: Url, user: OwnedUserId) -> Result<Option<JsonObject>> {
+    /// It takes as long whether or not the site has to be visited.
+    async fn make_once(&self, url: Url, user: OwnedUserId) -> Result<Made> {
         self.0.visits.admit(&user)?;
         // In this order, nobody waits for a link behind a user who has no turn left.
-        let _turns =
-            (self.0.by_user.take(user.clone()).await, self.0.by_url.take(url.clone()).await);
-        if let Some(preview) = self.cached(&url) {
-            return Ok(preview);
+        let (_users_turn, began) = (self.0.by_user.take(user.clone()).await, Instant::now());
+        let links_turn = self.0.by_url.take(url.clone()).await;
+        if let Some(made) = self.cached(&url) {
+            drop(links_turn);
+            time::sleep(made.took.saturating_sub(began.elapsed())).await;
+            return Ok(made);
         }
         let _turn = self.0.in_all.acquire().await.map_err(MatrixError::internal)?;
+        let began = Instant::now();
         let preview = self.make(url.clone(), &user).await?;
         let lifetime = if preview.is_some() { LIFETIME } else { LIFETIME_OF_FAILURE };
-        self.0.cache.insert(url, (preview.clone(), Instant::now() + lifetime));
-        Ok(preview)
+        let made = Made { preview, took: began.elapsed(), expiry: Instant::now() + lifetime };
+        self.0.cache.insert(url, made.clone());
+        Ok(made)
     }
 
     async fn make(&self, url: Url, user: &OwnedUserId) -> Result<Option<JsonObject>> {

@@ -21,23 +21,34 @@ static PRIVATE: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
         .collect()
 });
 
+const WEB_PORTS: [u16; 2] = [80, 443];
+
 pub(crate) struct AddressPolicy {
     allowed: Vec<IpNet>,
+    /// Whether an address that is not listed may be dialled only on [`WEB_PORTS`].
+    pub(crate) has_only_web_ports: bool,
 }
 
 impl AddressPolicy {
     pub(crate) fn allowing(allowed: Vec<IpNet>) -> Self {
-        Self { allowed }
+        Self { allowed, has_only_web_ports: false }
     }
 
     pub(crate) fn permits(&self, address: IpAddr) -> bool {
-        let address = match address {
-            IpAddr::V6(v6) => embedded_v4(v6).map_or(address, IpAddr::V4),
-            IpAddr::V4(_) => address,
-        };
-        let within = |ranges: &[IpNet]| ranges.iter().any(|range| range.contains(&address));
-        within(&self.allowed) || !within(&PRIVATE)
+        is_within(address, &self.allowed) || !is_within(address, &PRIVATE)
     }
+
+    pub(crate) fn permits_port(&self, address: IpAddr, port: u16) -> bool {
+        !self.has_only_web_ports || WEB_PORTS.contains(&port) || is_within(address, &self.allowed)
+    }
+}
+
+fn is_within(address: IpAddr, ranges: &[IpNet]) -> bool {
+    let address = match address {
+        IpAddr::V6(v6) => embedded_v4(v6).map_or(address, IpAddr::V4),
+        IpAddr::V4(_) => address,
+    };
+    ranges.iter().any(|range| range.contains(&address))
 }
 
 /// The IPv4 address that traffic to a mapped, NAT64 or 6to4 address ends up at.
@@ -53,6 +64,16 @@ fn embedded_v4(address: Ipv6Addr) -> Option<Ipv4Addr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_for_web_sites_dials_other_ports_only_at_listed_addresses() {
+        let allowed = vec!["10.1.0.0/16".parse().unwrap()];
+        let policy = AddressPolicy { allowed, has_only_web_ports: true };
+        let permits = |address: &str, port| policy.permits_port(address.parse().unwrap(), port);
+
+        assert!(permits("192.0.2.1", 443) && permits("10.1.2.3", 8080));
+        assert!(!permits("192.0.2.1", 6379));
+    }
 
     #[test]
     fn private_addresses_are_refused_in_every_spelling_unless_listed() {

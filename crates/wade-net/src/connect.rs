@@ -69,7 +69,7 @@ impl Route {
 
 pub(crate) struct Connector {
     pub(crate) dns: Dns,
-    policy: AddressPolicy,
+    pub(crate) policy: AddressPolicy,
     tls: TlsConnector,
     sockets: Arc<Semaphore>,
 }
@@ -147,9 +147,15 @@ impl Connector {
     ) -> Result<S, Error> {
         let mut failure = Error::unreachable(match addresses {
             [] => "it has no address".to_owned(),
+            [first, ..] if self.policy.permits(first.ip()) => {
+                format!("{} is not a port of the web", first.port())
+            }
             [first, ..] => format!("{} is private and not in allow_ips", first.ip()),
         });
-        let mut untried = addresses.iter().filter(|address| self.policy.permits(address.ip()));
+        let mut untried = addresses.iter().filter(|address| {
+            self.policy.permits(address.ip())
+                && self.policy.permits_port(address.ip(), address.port())
+        });
         let (has_accepted, prepare) = (&AtomicBool::new(false), &prepare);
         let attempt = |address: SocketAddr| async move {
             let tcp = TcpStream::connect(address).await?;

@@ -41,6 +41,13 @@ impl WebClient {
         })))
     }
 
+    /// One that dials only ports 80 and 443, other than at the addresses that `settings` list.
+    pub fn for_web_sites(settings: &Settings) -> Result<Self, SetupError> {
+        let mut connector = Connector::new(settings, Search::Last)?;
+        connector.policy.has_only_web_ports = true;
+        Ok(Self(Arc::new(Shared { connector, idle: Mutex::default() })))
+    }
+
     /// Returns the [receipt](check_receipt). The request may arrive twice.
     pub async fn post_json(&self, url: &Url, json: &Value, limits: Limits) -> Result<Bytes, Error> {
         let request = Request::post(url.as_str()).header(CONTENT_TYPE, "application/json");

@@ -31,11 +31,13 @@ pub(crate) struct Assembled {
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
     let Home { identity, store, storage } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
-    let web_client =
-        |allow_ips| WebClient::new(&wade_net::Settings { allow_ips, ..outgoing.clone() });
+    let allowing = |allow_ips| wade_net::Settings { allow_ips, ..outgoing.clone() };
     let web = WebClients {
-        push_gateways: web_client(settings.push_allow_ips)?,
-        previews: settings.previews.map(|previews| web_client(previews.allow_ips)).transpose()?,
+        push_gateways: WebClient::new(&allowing(settings.push_allow_ips))?,
+        previews: settings
+            .previews
+            .map(|previews| WebClient::for_web_sites(&allowing(previews.allow_ips)))
+            .transpose()?,
         identity_providers: WebClient::new(&outgoing.clone().allowing_any_address())?,
     };
     let bridges = WebClient::new(&outgoing.clone().allowing_any_address())?;

@@ -8,6 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -30,6 +31,7 @@ use crate::harness::{Answer, Server, User, World, escape};
 /// The operator has listed the first of these, which stands for the internet.
 pub(crate) const LISTED: &str = "127.0.0.2";
 const PRIVATE: &str = "127.0.0.1";
+const SLOWNESS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Site {
     address: SocketAddr,
@@ -64,6 +66,7 @@ impl Site {
             .route("/bomb", get(bomb))
             .route("/to", get(async |RawQuery(to): RawQuery| Redirect::to(&to.unwrap())))
             .route("/loop", get(async || Redirect::to("/loop")))
+            .route("/slow", get(async || tokio::time::sleep(SLOWNESS).await))
             .route("/silent", get(std::future::pending::<()>))
             .route("/image.png", image(png.clone()))
             .route("/huge.png", image([png, vec![0; 5 << 20]].concat()))
@@ -183,4 +186,18 @@ async fn a_user_cannot_have_the_server_visit_a_site_without_end() {
     assert!(refusals > 0);
     assert_eq!(site.visits(), links.len() - refusals);
     preview(&bob, &site.url("/page")).await.ok();
+}
+
+#[tokio::test]
+async fn a_preview_comes_no_sooner_because_somebody_else_has_read_the_link() {
+    let (server, site) =
+        (previewing_server(&World::new()).started().await, Site::start(LISTED).await);
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    preview(&ada, &site.url("/slow")).await.ok();
+
+    let asked = Instant::now();
+    preview(&bob, &site.url("/slow")).await.ok();
+
+    assert!(asked.elapsed() >= SLOWNESS);
+    assert_eq!(site.visits(), 1);
 }
