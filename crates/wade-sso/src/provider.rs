@@ -1,6 +1,9 @@
 //! Talking to one OpenID provider, by the authorization code flow with PKCE.
 
-use std::{pin::Pin, time::Duration};
+use std::{
+    pin::Pin,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use openidconnect::{
@@ -29,6 +32,8 @@ use crate::{
 const DISCOVERY_LIFETIME: Duration = Duration::from_hours(1);
 /// Anybody can begin a login, and must not be able to flood a provider that is down through us.
 const DISCOVERY_RETRY: Duration = Duration::from_secs(5);
+/// How long ago a fresh login may have been, with room for the provider's clock.
+const MAX_LOGIN_AGE: Duration = Duration::from_mins(2);
 
 type Client = CoreClient<
     EndpointSet,
@@ -82,7 +87,7 @@ impl Provider {
             .add_scopes(scopes.cloned().map(Scope::new))
             .set_pkce_challenge(challenge);
         if prompt == Prompt::Always {
-            request = request.add_prompt(CoreAuthPrompt::Login);
+            request = request.add_prompt(CoreAuthPrompt::Login).set_max_age(MAX_LOGIN_AGE);
         }
         let (url, state, nonce) = request.url();
         self.web.check(url.scheme())?;
@@ -90,9 +95,16 @@ impl Provider {
     }
 
     /// Exchanges `code` for an ID token, and checks its signature, issuer, audience, expiry and nonce.
-    pub(crate) async fn identify(&self, code: String, secrets: Secrets) -> Result<Person> {
+    pub(crate) async fn identify(
+        &self,
+        code: String,
+        secrets: Secrets,
+        prompt: Prompt,
+    ) -> Result<Person> {
         let metadata = self.metadata().await?;
         let client = self.client(metadata.clone())?;
+        let dates_logins =
+            metadata.claims_supported().is_some_and(|all| all.iter().any(|it| **it == "auth_time"));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
         let tokens = exchange.set_pkce_verifier(secrets.verifier).request_async(&self.web).await?;
         let id_token = tokens.id_token().context("there is no ID token")?;
@@ -109,6 +121,11 @@ impl Provider {
             None => verified.audiences().len() == 1,
         };
         ensure!(is_ours, "the ID token was issued to another client");
+        // Whoever holds the browser can take `prompt` and `max_age` out of the link.
+        let is_fresh = verified.auth_time().map_or(!dates_logins, |at| {
+            SystemTime::from(at).elapsed().unwrap_or_default() <= MAX_LOGIN_AGE
+        });
+        ensure!(is_fresh || prompt == Prompt::IfNeeded, "the ID token shows no fresh login");
         let subject = verified.subject();
         ensure!(
             (1..=255).contains(&subject.len()) && !subject.contains(char::is_control),

@@ -32,6 +32,15 @@ pub enum Purpose {
     Confirm(AuthSession),
 }
 
+impl Purpose {
+    fn prompt(&self) -> Prompt {
+        match self {
+            Self::LogIn(_) => Prompt::IfNeeded,
+            Self::Confirm(_) => Prompt::Always,
+        }
+    }
+}
+
 /// What the browser's cookie holds.
 #[derive(Deserialize, Serialize)]
 struct Attempt {
@@ -120,11 +129,8 @@ impl SingleSignOn {
 
     pub async fn begin(&self, provider_id: &str, purpose: Purpose) -> Result<Begun> {
         let provider = self.find(provider_id)?;
-        let prompt = match purpose {
-            Purpose::LogIn(_) => Prompt::IfNeeded,
-            Purpose::Confirm(_) => Prompt::Always,
-        };
-        let (url, secrets) = provider.authorize(prompt).await.map_err(failure_of(provider))?;
+        let (url, secrets) =
+            provider.authorize(purpose.prompt()).await.map_err(failure_of(provider))?;
         let attempt = Attempt { provider: provider_id.to_owned(), secrets, purpose };
         Ok(Begun { url, cookie: self.0.attempts.sign(&attempt) })
     }
@@ -146,8 +152,10 @@ impl SingleSignOn {
         let code = callback.code.ok_or_else(|| MatrixError::forbidden("The login was declined"))?;
 
         let (provider, state) = (self.find(provider_id)?, attempt.secrets.state.clone());
-        let person =
-            provider.identify(code, attempt.secrets).await.map_err(failure_of(provider))?;
+        let person = provider
+            .identify(code, attempt.secrets, attempt.purpose.prompt())
+            .await
+            .map_err(failure_of(provider))?;
         if !self.0.finished_attempts.insert(state, ()) {
             return Err(stale());
         }

@@ -30,6 +30,7 @@ impl Provider {
             "token_endpoint": format!("{issuer}/token"),
             "jwks_uri": format!("{issuer}/keys"),
             "response_types_supported": ["code"],
+            "claims_supported": ["sub", "auth_time"],
             "subject_types_supported": ["public"],
             "id_token_signing_alg_values_supported": ["EdDSA", "none"],
         });
@@ -57,7 +58,7 @@ impl Provider {
         let now = u64::from(SecondsSinceUnixEpoch::now().get());
         let mut all = json!({
             "iss": self.issuer, "aud": "wade", "iat": now, "exp": now + 600, "sub": "1",
-            "nonce": parameter(request, "nonce"), "preferred_username": "ada",
+            "nonce": parameter(request, "nonce"), "preferred_username": "ada", "auth_time": now,
         });
         all.as_object_mut().unwrap().extend(claims.as_object().unwrap().clone());
         let signed =

@@ -65,9 +65,8 @@ async fn a_user_without_a_password_resets_their_cross_signing_keys() {
     upload("b", json!({ "session": session })).await.ok();
 }
 
-/// The provider was not shown `prompt=login`, and says that the user last logged in long ago.
+/// The provider was not shown `prompt=login`, and says that the user last logged in long ago, or not when.
 #[tokio::test]
-#[should_panic(expected = "known issue: an old session at the provider confirms an action")]
 async fn a_confirmation_takes_a_fresh_login() {
     let setup = Setup::start(json!({})).await;
     let ada = setup.log_in("1", "ada").await;
@@ -76,11 +75,12 @@ async fn a_confirmation_takes_a_fresh_login() {
     };
     let session = challenged(deactivate(&json!("invented")).await);
     let path = format!("/auth/m.login.sso/fallback/web?session={}", session.as_str().unwrap());
-    let mut browser = Browser::default();
-    let request = browser.follow(&setup.url(&path)).await.links().remove(0);
+    for auth_time in [json!(1), Value::Null] {
+        let mut browser = Browser::default();
+        let request = browser.follow(&setup.url(&path)).await.links().remove(0);
 
-    browser.get(&setup.provider.answer(&request, json!({ "auth_time": 1 }))).await;
+        browser.get(&setup.provider.answer(&request, json!({ "auth_time": auth_time }))).await;
 
-    let is_confirmed = deactivate(&session).await.status == 200;
-    assert!(!is_confirmed, "known issue: an old session at the provider confirms an action");
+        challenged(deactivate(&session).await);
+    }
 }
