@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The versions of Synapse's schema that the queries have been run against.
-const SCHEMAS: RangeInclusive<i64> = 93..=94;
+const SCHEMAS: RangeInclusive<i64> = 93..=96;
 
 /// A token may be ahead of every event that is left, since events can be purged.
 const SPARE_POSITIONS: u64 = 1 << 28;

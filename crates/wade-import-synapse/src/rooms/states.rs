@@ -2,8 +2,10 @@
 //!
 //! A group lists what it changes in an earlier group, or else all of its state.
 
+use std::collections::BTreeMap;
+
 use quick_cache::unsync::Cache;
-use ruma::OwnedEventId;
+use ruma::{EventId, OwnedEventId};
 use wade_graph::{Edits, EventHash, Slot, State};
 use wade_rooms::ListedState;
 
@@ -15,6 +17,9 @@ const GROUPS_KEPT: usize = 1 << 18;
 
 /// Synapse makes chains of a hundred, and its state compressor of a few hundred. This ends a cycle.
 const LONGEST_CHAIN: usize = 100_000;
+
+/// `None` empties a slot, which Synapse writes as a row without an event.
+type Changes = BTreeMap<Slot, Option<EventHash>>;
 
 pub(super) struct States {
     known: Cache<i64, State>,
@@ -32,11 +37,10 @@ impl States {
             return Ok(state);
         }
         let (base, changes) = match self.read(group, events)? {
-            (Some(base), changed) => {
-                (base, Vec::from_iter(changed.into_iter().map(|(slot, it)| (slot, Some(it)))))
-            }
+            (Some(base), changed) => (base, changed),
             (None, all) => {
-                let differences = events.room.differences(self.last, all)?;
+                let all = all.into_iter().filter_map(|(slot, hash)| Some((slot, hash?)));
+                let differences = events.room.differences(self.last, all.collect())?;
                 (self.last, differences.into_iter().map(|it| (it.slot, it.listed)).collect())
             }
         };
@@ -51,14 +55,19 @@ impl States {
     }
 
     /// The nearest earlier group's state that we know, if any, and what `group` changes in it.
-    fn read(&self, mut group: i64, events: &Events<'_>) -> Result<(Option<State>, ListedState)> {
+    fn read(&self, mut group: i64, events: &Events<'_>) -> Result<(Option<State>, Changes)> {
         let entries =
             "SELECT type, state_key, event_id FROM state_groups_state WHERE state_group = $1";
         let edge = "SELECT prev_state_group FROM state_group_edges WHERE state_group = $1";
-        let mut listed = ListedState::new();
+        let mut listed = Changes::new();
         for _ in 0..LONGEST_CHAIN {
-            let rows = events.source.all(entries, &[group.into()])?;
-            rows.into_iter().try_for_each(|row| list(&mut listed, row))?;
+            let rows: Vec<(String, String, Option<OwnedEventId>)> =
+                events.source.all(entries, &[group.into()])?;
+            for (kind, state_key, id) in rows {
+                listed
+                    .entry(Slot::new(&kind, &state_key))
+                    .or_insert(id.as_deref().map(hash_of).transpose()?);
+            }
             let Some((earlier,)) = events.source.first(edge, &[group.into()])? else {
                 return Ok((None, listed));
             };
@@ -76,8 +85,10 @@ pub(super) fn list(
     state: &mut ListedState,
     (kind, state_key, id): (String, String, OwnedEventId),
 ) -> Result<()> {
-    let hash =
-        EventHash::of(&id).ok_or_else(|| Error::malformed(format_args!("{id} is no hash")))?;
-    state.entry(Slot::new(&kind, &state_key)).or_insert(hash);
+    state.entry(Slot::new(&kind, &state_key)).or_insert(hash_of(&id)?);
     Ok(())
+}
+
+fn hash_of(id: &EventId) -> Result<EventHash> {
+    EventHash::of(id).ok_or_else(|| Error::malformed(format_args!("{id} is no hash")))
 }

@@ -151,3 +151,15 @@ async fn what_synapse_hid_with_a_ban_an_erasure_or_a_retention_policy_is_erased(
         assert_eq!(texts(&page["chunk"], "/content/body").len(), shown, "{change}");
     }
 }
+
+#[tokio::test]
+async fn a_database_of_schema_96_is_imported_with_its_rows_that_empty_a_slot() {
+    check_redactions(
+        "UPDATE schema_version SET version = 96;
+         ALTER TABLE state_groups_state RENAME TO earlier;
+         CREATE TABLE state_groups_state AS SELECT * FROM earlier;
+         INSERT INTO state_groups_state (state_group, room_id, type, state_key, event_id)
+         SELECT id, room_id, 'org.example.gone', '', NULL FROM state_groups",
+    )
+    .await;
+}
