@@ -9,6 +9,7 @@ mod heads;
 mod history;
 mod outliers;
 mod overload;
+mod pace;
 mod question;
 mod sighting;
 mod snapshot;

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use ruma::OwnedEventId;
 use wade_graph::{Body, Verified};
 use wade_keys::Route;
@@ -15,7 +15,7 @@ use wade_net::Limits;
 use wade_protocol::auth_events;
 use wade_rooms::{Arrival, View};
 
-use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
+use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL, pace::Pace};
 use crate::failure::{Failure, Result};
 
 const REQUESTS_AT_ONCE: usize = 8;
@@ -158,16 +158,27 @@ impl PeerClient {
 
     /// A server that refuses one question may still answer the others. One that is silent will not.
     async fn ask_each(&self, questions: Vec<Question>) -> Result<Vec<Verified>> {
-        let answers = stream::iter(questions).map(|question| self.ask(question));
+        let pace = Pace::default();
+        let answers = stream::iter(questions).map(|question| pace.ask(self, question));
         let events = answers.buffer_unordered(REQUESTS_AT_ONCE).map(|answer| match answer {
-            Err(failure) if failure.refusal().is_some() => Ok(Vec::new()),
+            Err(failure) if failure.status().is_some_and(|status| status != 429) => Ok(Vec::new()),
             answer => answer.map(|answer| answer.events),
         });
         let (mut answers, mut all, mut bytes) = (pin!(events), Vec::new(), 0);
         // What is left out is asked for again if it is still needed.
         while bytes <= MAX_HELD_BYTES
-            && let Some(events) = answers.try_next().await?
+            && let Some(answer) = answers.next().await
         {
+            let events = match answer {
+                // What it gave before it grew too busy need not be asked for again.
+                Err(busy)
+                    if !all.is_empty()
+                        && busy.anybodys_refusal().is_some_and(|it| it.status == 429) =>
+                {
+                    break;
+                }
+                answer => answer?,
+            };
             bytes += events.iter().map(|event| event.size()).sum::<usize>();
             all.extend(events);
         }

@@ -17,6 +17,10 @@ use crate::{
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
+/// If a server cannot give them at once, up to this many are asked for one by one. Synapse answers
+/// ten such requests a second, so for more it is better to try other servers without delay.
+const WORTH_FETCHING_SINGLY: usize = 20_000;
+const SINGLY_PER_ATTEMPT: usize = 500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Heard {
@@ -224,11 +228,11 @@ impl PeerClient {
     async fn supply<T, F: Future<Output = wade_rooms::Result<Result<T, Lacking>>>>(
         &self,
         event: &EventId,
-        state: &StateIds,
+        state: &Arc<StateIds>,
         timeout: Duration,
         attempt: impl Fn() -> F,
     ) -> Result<Result<T, Lacking>> {
-        let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, state) {
+        let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, &**state) {
             (Err(Lacking::Many), _) => true,
             (Err(Lacking::Few(few)), StateIds::Whole(all)) => {
                 few.len() * WORTH_THE_WHOLE >= all.len()
@@ -239,9 +243,18 @@ impl PeerClient {
         let mut outcome = attempt().await?;
         if lacks_much(&outcome) {
             let is_second = self.whole_states().is_taken(self.room.id());
-            let _turn = self.whole_states().take(self.room.id()).await;
-            if !is_second || lacks_much(&attempt().await?) {
-                self.load_state(event, 2 * timeout).await?;
+            let turn = self.whole_states().take(self.room.id()).await;
+            if (!is_second || lacks_much(&attempt().await?))
+                && let Err(failure) = self.load_state(event, 2 * timeout).await
+            {
+                drop(turn);
+                if is_too_much_for_it(&failure)
+                    && self.fetch_some_singly(state).await.is_ok()
+                    && let whole @ Ok(_) = attempt().await?
+                {
+                    return Ok(whole);
+                }
+                return Err(failure);
             }
             outcome = attempt().await?;
         }
@@ -250,6 +263,18 @@ impl PeerClient {
             outcome = attempt().await?;
         }
         Ok(outcome)
+    }
+
+    /// Stores some of the events of `state` that the room lacks. The next attempt goes on from there,
+    /// and may be made of another server.
+    async fn fetch_some_singly(&self, state: &Arc<StateIds>) -> Result<()> {
+        let state = state.clone();
+        let lacking = self.room.read(move |view| view.not_held(&state)).await?;
+        if lacking.len() > WORTH_FETCHING_SINGLY {
+            return Ok(());
+        }
+        let some = lacking.iter().take(SINGLY_PER_ATTEMPT).map(EventHash::event_id).collect();
+        self.hold(self.fetch(some).await?).await
     }
 
     pub(super) fn whole_states(&self) -> &RoomLocks {
@@ -268,4 +293,10 @@ impl PeerClient {
         tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
         Ok(())
     }
+}
+
+/// Whether a server, or its proxy, has given up on a whole state. It may still serve each event.
+fn is_too_much_for_it(failure: &Failure) -> bool {
+    matches!(failure, Failure::Peer(_, wade_net::Error::TimedOut))
+        || failure.anybodys_refusal().is_some_and(|it| it.status.is_server_error())
 }

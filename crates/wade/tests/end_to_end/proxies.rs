@@ -1,5 +1,10 @@
 //! A proxy that answers in a homeserver's place means that the homeserver is out of reach.
 
+use std::{
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
 use serde_json::json;
 
 use crate::harness::{Gate, Speaks, World, eventually, texts};
@@ -92,4 +97,52 @@ async fn a_proxys_403_is_no_denial_of_our_join() {
 
     assert_eq!(bob.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
     assert!(!home.log().contains("nobody has our join"));
+}
+
+/// Joins a room with 40 bans through a proxy that answers some requests itself, and gives all the
+/// requests that were made until the state was full.
+async fn resync_through(
+    answer: impl Fn(&str) -> Option<(u16, &'static str)> + Send + Sync + 'static,
+) -> Vec<String> {
+    let world = World::new();
+    let (home, (hub, proxy)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Weir" })).await;
+    for number in 0..40 {
+        let spammer = json!({ "user_id": format!("@spam{number}:{}", hub.name()) });
+        ada.post(&format!("/rooms/{room}/ban"), spammer).await.ok();
+    }
+    ada.say(&room, "Good riddance").await;
+    proxy.answer_some(answer);
+
+    bob.join(&room, hub.name()).await;
+
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    proxy.requests()
+}
+
+#[tokio::test]
+async fn a_state_on_which_the_proxy_always_gives_up_is_fetched_event_by_event() {
+    let requests = resync_through(|line| line.contains("/state/").then_some((504, PAGE))).await;
+    assert!(requests.iter().any(|line| line.contains("/state/")));
+}
+
+#[tokio::test]
+async fn a_resync_waits_at_a_429_and_then_goes_on_where_it_was() {
+    let first_asked = Mutex::new(None);
+    let requests = resync_through(move |line| {
+        let is_early = || {
+            first_asked.lock().unwrap().get_or_insert_with(Instant::now).elapsed()
+                < Duration::from_secs(1)
+        };
+        if line.contains("/event/") && is_early() {
+            return Some((429, r#"{"errcode":"M_LIMIT_EXCEEDED","retry_after_ms":1000}"#));
+        }
+        line.contains("/state/").then_some((504, PAGE))
+    })
+    .await;
+
+    let count = |path| requests.iter().filter(|line| line.contains(path)).count();
+    assert_eq!(count("/state/"), 1);
+    assert!(count("/event/") <= 40 + 8, "{requests:#?}");
 }

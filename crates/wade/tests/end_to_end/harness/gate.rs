@@ -43,11 +43,12 @@ struct Proxy {
     lies: watch::Sender<Vec<(String, Lie)>>,
     inventions: watch::Sender<Vec<(String, Value)>>,
     forbidden: watch::Sender<Vec<String>>,
-    own_answer: watch::Sender<Option<(u16, &'static str)>>,
+    own_answer: watch::Sender<Option<OwnAnswer>>,
     to_lose: watch::Sender<Option<String>>,
     to_delay: watch::Sender<Option<String>>,
 }
 
+type OwnAnswer = Box<dyn Fn(&str) -> Option<(u16, &'static str)> + Send + Sync>;
 type Lie = Arc<dyn Fn(&mut Vec<u8>) + Send + Sync>;
 
 impl Gate {
@@ -97,7 +98,15 @@ impl Gate {
 
     /// From now on it answers every request itself, as a proxy does that has lost its route.
     pub(crate) fn answer_in_its_place(&self, status: u16, body: &'static str) {
-        self.proxy.own_answer.send_replace(Some((status, body)));
+        self.answer_some(move |_| Some((status, body)));
+    }
+
+    /// From now on it answers the requests for which `answer` gives a status and a body.
+    pub(crate) fn answer_some(
+        &self,
+        answer: impl Fn(&str) -> Option<(u16, &'static str)> + Send + Sync + 'static,
+    ) {
+        self.proxy.own_answer.send_replace(Some(Box::new(answer)));
     }
 
     /// Lets everything through, including what is waiting.
@@ -208,7 +217,7 @@ impl Proxy {
         let signature = signature.map_or(Ok(""), |header| header.to_str())?;
         ensure!(!self.shut_out.borrow().iter().any(|origin| signature.contains(origin)));
         let line = format!("{} {}", request.method(), request.uri());
-        let own_answer = *self.own_answer.borrow();
+        let own_answer = self.own_answer.borrow().as_ref().and_then(|answer| answer(&line));
         self.seen.send_modify(|seen| seen.push(line.clone()));
         if let Some((status, body)) = own_answer {
             return Ok(Response::builder().status(status).body(Either::Right(Full::from(body)))?);
