@@ -24,7 +24,9 @@ use crate::{
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Aliases, Memberships, Notices, StateWait, Successors, search::Searches},
+    rooms::{
+        Aliases, Memberships, Notices, StateWait, Successors, UpgradesElsewhere, search::Searches,
+    },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
@@ -122,6 +124,19 @@ impl Services {
             present: appservices::present,
         });
         let account_data = AccountData::new(store.clone());
+        let aliases = Aliases::new(
+            us.clone(),
+            store.clone(),
+            rooms.clone(),
+            lookups.clone(),
+            appservices.clone(),
+        );
+        let upgrades = UpgradesElsewhere {
+            store: store.clone(),
+            rooms: rooms.clone(),
+            aliases: aliases.clone(),
+        };
+        wade_tasks::spawn_service("following upgrades", upgrades.follow());
         Self {
             sources: Sources {
                 encryption: EncryptionSync::new(&encryption),
@@ -162,13 +177,7 @@ impl Services {
                 limiters: limiters.clone(),
             },
             accounts,
-            aliases: Aliases::new(
-                us.clone(),
-                store.clone(),
-                rooms.clone(),
-                lookups.clone(),
-                appservices.clone(),
-            ),
+            aliases,
             appservices,
             backups: encryption.backups,
             directory,

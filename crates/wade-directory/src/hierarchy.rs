@@ -12,10 +12,10 @@ use wade_limits::{
     directory::{PAGE_ROOMS, SERVERS_ASKED, SUMMARY_TIMEOUT},
     sizes,
 };
-use wade_net::Limits;
+use wade_net::{Error, Limits, WellFormed};
 use wade_rooms::{Room, View};
 
-use crate::{Asker, Directory, Summary, not_found};
+use crate::{Asker, Directory, Summary, listed::Listed, not_found};
 
 /// The answer to the Server-Server API's `/hierarchy`.
 #[derive(Serialize)]
@@ -155,10 +155,11 @@ impl Directory {
             let mut request = get_hierarchy::Request::new(id.to_owned());
             request.suggested_only = suggested_only;
             let limits = Limits { timeout: SUMMARY_TIMEOUT, ..Limits::up_to(sizes::ROOM_LIST) };
-            match self.transport.send_within(server, request, limits).await {
-                Ok(answer) if answer.room.summary.room_id == id => {
-                    return Some(from_answer(answer, suggested_only));
-                }
+            let answer = self.transport.send_for(server, request, limits).await;
+            match answer
+                .and_then(|answer| from_answer(answer, suggested_only).map_err(Error::bad_answer))
+            {
+                Ok(found) if found.room.summary.room.room_id == id => return Some(found),
                 Ok(_) => tracing::debug!(%server, room = %id, "got the summary of another room"),
                 Err(error) => tracing::debug!(%server, room = %id, %error, "got no summary"),
             }
@@ -167,15 +168,25 @@ impl Directory {
     }
 }
 
-fn from_answer(answer: get_hierarchy::Response, suggested_only: bool) -> Hierarchy {
-    let events = answer.room.children_state.iter();
-    let children = events.filter_map(|event| event.deserialize_as_unchecked().ok()).collect();
-    let summaries = answer.children.into_iter();
-    Hierarchy {
-        room: Parent::new(answer.room.summary.into(), children, suggested_only),
-        children: summaries.map(|it| Parent::new(it.into(), Vec::new(), suggested_only)).collect(),
-        inaccessible_children: answer.inaccessible_children,
+#[derive(Deserialize)]
+struct Answer {
+    room: Box<RawValue>,
+    children: WellFormed<Listed>,
+    inaccessible_children: WellFormed<OwnedRoomId>,
+}
+
+fn from_answer(answer: Answer, suggested_only: bool) -> serde_json::Result<Hierarchy> {
+    #[derive(Deserialize)]
+    struct Space {
+        children_state: WellFormed<Child>,
     }
+    let Space { children_state } = serde_json::from_str(answer.room.get())?;
+    let parent = |listed: Listed, children| Parent::new(listed.into(), children, suggested_only);
+    Ok(Hierarchy {
+        room: parent(serde_json::from_str(answer.room.get())?, children_state.0),
+        children: answer.children.0.into_iter().map(|it| parent(it, Vec::new())).collect(),
+        inaccessible_children: answer.inaccessible_children.0,
+    })
 }
 
 /// As many as fit in [`sizes::SPACE_CHILDREN`].

@@ -6,6 +6,7 @@
 
 mod cache;
 mod hierarchy;
+mod listed;
 mod published;
 mod summary;
 mod users;

@@ -9,16 +9,16 @@ use ruma::{
         error::ErrorCode,
         federation::directory::{get_public_rooms, get_public_rooms_filtered},
     },
-    directory::{Filter, PublicRoomsChunk, RoomNetwork, RoomTypeFilter},
+    directory::{Filter, RoomNetwork, RoomTypeFilter},
     room::RoomSummary,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use wade_http::{MatrixError, Result};
 use wade_limits::{sizes, users};
-use wade_net::Limits;
+use wade_net::{Limits, Tolerant, WellFormed};
 use wade_store::{Batch, Store};
 
-use crate::{Directory, Summary};
+use crate::{Directory, Summary, listed::Listed};
 
 const MAX_PAGE: usize = 500;
 
@@ -61,13 +61,6 @@ impl Directory {
         self.check_may_publish(publisher).await?;
         let mut batch = Batch::default();
         batch.publish_room(room, publisher);
-        Ok(self.store.commit(batch).await.map(drop)?)
-    }
-
-    /// Lists `new` in the place of `old`, if that is listed.
-    pub async fn replace_published(&self, old: &RoomId, new: &RoomId) -> Result<()> {
-        let mut batch = Batch::default();
-        batch.replace_published_room(old, new);
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
@@ -140,27 +133,33 @@ impl Directory {
         server: &ServerName,
         query: Query,
     ) -> Result<Page, wade_net::Error> {
-        let Query { limit, since, filter, network } = query;
-        let (chunk, next_batch, prev_batch, total) = if filter.is_empty() {
-            let mut request = get_public_rooms::v1::Request::new();
-            (request.limit, request.since, request.room_network) = (limit, since, network);
-            let page = self
-                .transport
-                .send_within(server, request, Limits::up_to(sizes::ROOM_LIST))
-                .await?;
-            (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
-        } else {
-            let mut request = get_public_rooms_filtered::v1::Request::new();
-            (request.limit, request.since, request.room_network) = (limit, since, network);
-            request.filter = filter;
-            let page = self
-                .transport
-                .send_within(server, request, Limits::up_to(sizes::ROOM_LIST))
-                .await?;
-            (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
-        };
-        let chunk = chunk.into_iter().map(summary).collect();
-        Ok(Page { chunk, next_batch, prev_batch, total_room_count_estimate: total.map(Into::into) })
+        #[derive(Deserialize)]
+        struct Answer {
+            chunk: WellFormed<Listed>,
+            next_batch: Option<String>,
+            prev_batch: Option<String>,
+            total_room_count_estimate: Tolerant<UInt>,
+        }
+        let (Query { limit, since, filter, network }, limits) =
+            (query, Limits::up_to(sizes::ROOM_LIST));
+        let Answer { chunk, next_batch, prev_batch, total_room_count_estimate: total } =
+            if filter.is_empty() {
+                let mut request = get_public_rooms::v1::Request::new();
+                (request.limit, request.since, request.room_network) = (limit, since, network);
+                self.transport.send_for(server, request, limits).await?
+            } else {
+                let mut request = get_public_rooms_filtered::v1::Request::new();
+                (request.limit, request.since, request.room_network) = (limit, since, network);
+                request.filter = filter;
+                self.transport.send_for(server, request, limits).await?
+            };
+        let chunk = chunk.0.into_iter().map(Summary::from).collect();
+        Ok(Page {
+            chunk,
+            next_batch,
+            prev_batch,
+            total_room_count_estimate: total.0.map(Into::into),
+        })
     }
 }
 
@@ -175,19 +174,4 @@ fn passes(filter: &Filter, room: &RoomSummary) -> bool {
     };
     (filter.room_types.is_empty() || filter.room_types.iter().any(is_of_kind))
         && filter.generic_search_term.iter().filter(|term| !term.is_empty()).all(mentions)
-}
-
-/// An entry of another server's directory, which is a summary with fewer fields.
-fn summary(entry: PublicRoomsChunk) -> Summary {
-    let (join_rule, members) = (entry.join_rule.into(), entry.num_joined_members);
-    let mut room = RoomSummary::new(
-        entry.room_id,
-        join_rule,
-        entry.guest_can_join,
-        members,
-        entry.world_readable,
-    );
-    (room.name, room.topic, room.avatar_url) = (entry.name, entry.topic, entry.avatar_url);
-    (room.canonical_alias, room.room_type) = (entry.canonical_alias, entry.room_type);
-    room.into()
 }

@@ -14,7 +14,9 @@ use ruma::{
     DeviceId, OwnedDeviceId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UInt, UserId,
     api::federation::transactions::edu::{PresenceContent, PresenceUpdate},
     presence::PresenceState,
+    serde::Raw,
 };
+use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use wade_edus::EduHandlers;
 use wade_graph::Membership;
@@ -44,6 +46,12 @@ pub enum PresenceMode {
     #[default]
     Off,
     On,
+}
+
+/// The content of an EDU, in which one malformed update hides no other.
+#[derive(Deserialize)]
+struct Updates {
+    push: Vec<Raw<PresenceUpdate>>,
 }
 
 /// Cheap to clone.
@@ -192,13 +200,15 @@ impl Presence {
         Ok(())
     }
 
-    async fn receive(self, origin: OwnedServerName, edu: PresenceContent) -> Result<()> {
+    async fn receive(self, origin: OwnedServerName, edu: Updates) -> Result<()> {
         if self.0.sharing.is_stranger(&origin) {
             return Ok(());
         }
-        for update in edu.push {
+        for update in edu.push.iter().filter_map(|update| update.deserialize().ok()) {
             let PresenceUpdate { user_id, presence, status_msg, last_active_ago, .. } = update;
-            require_own_user(&origin, &user_id)?;
+            if require_own_user(&origin, &user_id).is_err() {
+                continue;
+            }
             let (sharing, user) = (self.0.sharing.clone(), user_id.clone());
             let rooms = self.0.store.read(move |_| sharing.small_rooms_of(&user)).await?;
             let mut users = self.0.users.lock();

@@ -105,17 +105,22 @@ impl Remote {
         &self,
         alias: &RoomAliasId,
     ) -> Result<get_room_information::v1::Response, RemoteError> {
+        #[derive(serde::Deserialize)]
+        struct Answer {
+            room_id: ruma::OwnedRoomId,
+            servers: wade_net::WellFormed<ruma::OwnedServerName>,
+        }
         let server = alias.server_name();
         let request = get_room_information::v1::Request::new(alias.to_owned());
         let answer = self
             .peer_clients
             .transport
-            .send_within(server, request, Limits::up_to(sizes::SERVER_LIST))
+            .send_for(server, request, Limits::up_to(sizes::SERVER_LIST))
             .await;
-        let mut answer = answer.map_err(Failure::at(server))?;
+        let Answer { room_id, mut servers } = answer.map_err(Failure::at(server))?;
         // It has just shown that it is up, which is more than we know of the others.
-        answer.servers.sort_by_key(|listed| listed != server);
-        Ok(answer)
+        servers.0.sort_by_key(|listed| listed != server);
+        Ok(get_room_information::v1::Response::new(room_id, servers.0))
     }
 
     /// The profile of another server's user, or one field of it.

@@ -25,6 +25,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod tolerant;
 mod transport;
 mod web;
 mod well_known;
@@ -48,6 +49,7 @@ pub use self::{
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
     own_answer::check_receipt,
+    tolerant::{Tolerant, WellFormed},
     transport::{
         Begun, Download, FederationRequest, Limits, Listening, Location, SpoolLimits, Transport,
     },

@@ -25,6 +25,7 @@ use ruma::{
         federation::authentication::ServerSignatures, path_builder::SinglePath,
     },
 };
+use serde::de::DeserializeOwned;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
 use wade_graph::{Identity, escaping::Rewriter};
@@ -271,15 +272,22 @@ impl Transport {
         limits: Limits,
     ) -> Result<R::IncomingResponse, Error> {
         let (head, body) = self.send_raw(server, request, limits).await?.into_parts();
-        let size = body.len();
-        let parse = move || {
-            if has_too_many_items(&body) {
-                return Err(Error::bad_answer("its lists have too many items"));
-            }
-            R::IncomingResponse::try_from_http_response(Response::from_parts(head, &body[..]))
+        parse(body, |body| {
+            R::IncomingResponse::try_from_http_response(Response::from_parts(head, body))
                 .map_err(Error::bad_answer)
-        };
-        if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
+        })
+        .await
+    }
+
+    /// Parses the answer as `T`, where ruma's type would refuse all of it for one odd item.
+    pub async fn send_for<T: DeserializeOwned + Send + 'static>(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        limits: Limits,
+    ) -> Result<T, Error> {
+        let body = self.send_raw(server, request, limits).await?.into_body();
+        parse(body, |body| serde_json::from_slice(body).map_err(Error::bad_answer)).await
     }
 
     /// Sends `request` and leaves the JSON of a successful answer unparsed.
@@ -478,4 +486,16 @@ impl Transport {
             None => discovery.connect(server).await,
         }
     }
+}
+
+async fn parse<T: Send + 'static>(
+    body: Bytes,
+    parser: impl FnOnce(&[u8]) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let size = body.len();
+    let parse = move || match has_too_many_items(&body) {
+        true => Err(Error::bad_answer("its lists have too many items")),
+        false => parser(&body),
+    };
+    if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
 }

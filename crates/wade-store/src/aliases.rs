@@ -22,6 +22,11 @@ pub struct AliasSpan {
 }
 
 impl Store {
+    /// The room to which the aliases of `room` have followed an upgrade.
+    pub fn followed_upgrade(&self, room: &RoomId) -> Result<Option<OwnedRoomId>> {
+        self.value("SELECT successor FROM followed_upgrades WHERE room_id = ?1", params![room])
+    }
+
     pub fn alias(&self, alias: &RoomAliasId) -> Result<Option<Alias>> {
         let sql = "SELECT room_id, creator FROM aliases WHERE alias = ?1";
         Ok(self.row(sql, params![alias])?.map(|(room_id, creator)| Alias { room_id, creator }))
@@ -56,6 +61,11 @@ impl Batch {
         self.retire_aliases_of(from);
         let sql = "UPDATE aliases SET room_id = ?2, added = ?3 WHERE room_id = ?1";
         self.push_at_position(sql, params![from, to]);
+        self.push(
+            "INSERT INTO followed_upgrades VALUES (?1, ?2)
+             ON CONFLICT (room_id) DO UPDATE SET successor = excluded.successor",
+            params![from, to],
+        );
     }
 
     /// For a room that has just been made: its aliases count for its first events too.

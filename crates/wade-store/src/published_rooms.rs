@@ -46,7 +46,12 @@ impl Batch {
 
     /// Does nothing unless `old` is published.
     pub fn replace_published_room(&mut self, old: &RoomId, new: &RoomId) {
-        self.push("UPDATE published_rooms SET room_id = ?2 WHERE room_id = ?1", params![old, new]);
+        self.push(
+            "UPDATE published_rooms SET room_id = ?2
+             WHERE room_id = ?1 AND NOT EXISTS (SELECT 1 FROM published_rooms WHERE room_id = ?2)",
+            params![old, new],
+        );
+        self.unpublish_room(old);
     }
 
     pub fn unpublish_room(&mut self, room: &RoomId) {

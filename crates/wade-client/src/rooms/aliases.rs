@@ -116,6 +116,7 @@ impl Aliases {
         let _naming = self.naming.lock().await;
         let mut batch = Batch::default();
         batch.move_aliases(from, to);
+        batch.replace_published_room(from, to);
         if age == Age::New {
             batch.backdate_aliases_of(to);
         }

@@ -16,6 +16,7 @@ pub(crate) mod state;
 mod state_wait;
 mod successors;
 pub(crate) mod upgrade;
+mod upgrades_elsewhere;
 
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, OwnedRoomId, RoomId, UInt, events::StateEventType,
@@ -25,7 +26,10 @@ use wade_http::{MatrixError, Result};
 use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
-pub(crate) use self::{aliases::Aliases, state_wait::StateWait, successors::Successors};
+pub(crate) use self::{
+    aliases::Aliases, state_wait::StateWait, successors::Successors,
+    upgrades_elsewhere::UpgradesElsewhere,
+};
 pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};
 

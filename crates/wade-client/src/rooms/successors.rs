@@ -34,12 +34,7 @@ impl Successors {
     /// begins until the permit is dropped.
     pub(super) async fn claim(&self, old: &Room) -> Result<(Option<Room>, OwnedSemaphorePermit)> {
         let turn = self.upgrading.take(old.id().to_owned()).await;
-        let tombstone = old.read(|view| state_content(view, StateEventType::RoomTombstone)).await?;
-        let named = tombstone["replacement_room"].as_str().and_then(|id| RoomId::parse(id).ok());
-        let new = named.and_then(|id| self.rooms.get(&id)).filter(|it| it.status().is_live());
-        let Some(new) = new else { return Ok((None, turn)) };
-        let agrees = new.read(predecessor).await?.as_deref() == Some(old.id());
-        Ok((agrees.then_some(new), turn))
+        Ok((successor_of(&self.rooms, old).await?, turn))
     }
 
     /// To be called once `user` has entered the room. That stands, even if this fails.
@@ -97,6 +92,16 @@ impl Successors {
         }
         push_rules.edit(user, |rules| Ok(_ = copy_rules(rules, old, new))).await
     }
+}
+
+/// The room that `old`'s tombstone names, if one of our users is in it and it names `old` in turn.
+pub(super) async fn successor_of(rooms: &Rooms, old: &Room) -> Result<Option<Room>> {
+    let tombstone = old.read(|view| state_content(view, StateEventType::RoomTombstone)).await?;
+    let named = tombstone["replacement_room"].as_str().and_then(|id| RoomId::parse(id).ok());
+    let new = named.and_then(|id| rooms.get(&id)).filter(|it| it.status().is_live());
+    let Some(new) = new.filter(|new| new.id() != old.id()) else { return Ok(None) };
+    let agrees = new.read(predecessor).await?.as_deref() == Some(old.id());
+    Ok(agrees.then_some(new))
 }
 
 /// Copies the two rules that clients name after a room: a room rule, and the override that mutes it.

@@ -14,7 +14,6 @@ use ruma::{
     events::StateEventType as Kind,
 };
 use serde_json::{Map, Value, json};
-use wade_directory::Directory;
 use wade_graph::{
     AuthEvents, Draft, FullState, Membership, Prefix, RoomVersion, Slot, spell_levels_as_integers,
 };
@@ -41,11 +40,10 @@ const SETTINGS: [Kind; 9] = [
 const COPIES_AT_ONCE: usize = 64;
 
 pub(crate) async fn upgrade(
-    (rooms, state_wait, aliases, directory, memberships, successors): (
+    (rooms, state_wait, aliases, memberships, successors): (
         Rooms,
         StateWait,
         Aliases,
-        Directory,
         Memberships,
         Successors,
     ),
@@ -93,7 +91,6 @@ pub(crate) async fn upgrade(
         new
     };
     aliases.move_all(old.id(), new.id(), age).await?;
-    directory.replace_published(old.id(), new.id()).await?;
     successors.carry_over(&user, new.id()).await;
     for closing in plan.closing {
         send_if_allowed(&old, closing).await?;

@@ -12,6 +12,7 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use wade_graph::{Identity, VerifyKey, verify_json};
+use wade_net::Tolerant;
 use wade_protocol::Extensions;
 
 use super::key::{Key, Validity};
@@ -43,7 +44,8 @@ struct Fields {
     server_name: OwnedServerName,
     valid_until_ts: Timestamp,
     verify_keys: BTreeMap<String, Listed>,
-    old_verify_keys: Option<BTreeMap<String, Listed>>,
+    /// Operators write these by hand.
+    old_verify_keys: Option<BTreeMap<String, Tolerant<Listed>>>,
     /// A list of names, some of which a later version may have added.
     #[serde(rename = "org.riverbendcommons.extensions", skip_serializing_if = "Option::is_none")]
     extensions: Option<Value>,
@@ -83,7 +85,9 @@ impl Document {
         verify_json(&object, &fields.server_name, signer).ok()?;
 
         for (id, listed) in fields.old_verify_keys.into_iter().flatten().take(MAX_KEYS) {
-            if let Some(at) = listed.expired_ts.filter(|_| keys.iter().all(|key| key.id != id)) {
+            if let Tolerant(Some(listed)) = listed
+                && let Some(at) = listed.expired_ts.filter(|_| keys.iter().all(|key| key.id != id))
+            {
                 keys.extend(key(id, &listed, Validity::Retired { at: at.min(horizon) }));
             }
         }
@@ -110,7 +114,7 @@ pub(super) fn publish(
         // As long as anyone will believe, so that what we sent stays verifiable if we vanish.
         valid_until_ts: horizon(now),
         verify_keys: [(identity.key_id(), listed(identity.verify_key(), None))].into(),
-        old_verify_keys: Some(old.collect()),
+        old_verify_keys: Some(old.map(|(id, listed)| (id, Tolerant(Some(listed)))).collect()),
         extensions: (!extensions.is_empty()).then(|| json!(extensions)),
     };
     let json = to_raw_value(&fields).expect("the fields are plain data");

@@ -59,6 +59,8 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("ranked_moves.sql"),
     include_str!("restores.sql"),
     include_str!("mentions.sql"),
+    include_str!("followed_upgrades.sql"),
+    include_str!("to_device_stranger_times.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

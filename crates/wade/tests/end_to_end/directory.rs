@@ -1,5 +1,6 @@
 //! Finding a room from outside: summaries, previews and the public directory.
 
+use axum::{Json, Router, routing::any};
 use serde_json::json;
 
 use crate::harness::{Server, World, escape, texts};
@@ -153,4 +154,54 @@ async fn a_request_that_names_no_visibility_publishes_the_room() {
     let path = format!("/directory/list/room/{}", ada.create_public_room().await);
     ada.put(&path, json!({})).await.ok();
     assert_eq!(ada.get(&path).await.text("visibility"), "public");
+}
+
+#[tokio::test]
+async fn an_odd_item_in_a_peers_directory_space_or_list_of_servers_hides_no_other() {
+    let world = World::new();
+    let room = |id: &str| json!({ "room_id": id, "num_joined_members": 1, "world_readable": true, "guest_can_join": false });
+    let (mut odd, mut space) = (room("!odd:a.test"), room("!space:a.test"));
+    (odd["canonical_alias"], odd["topic"]) = ("#club".into(), 7.into());
+    (odd["join_rule"], odd["allowed_room_ids"]) = ("restricted".into(), json!(["#space:a.test"]));
+    let server = world.wade().await;
+    let child = |id: &str| {
+        json!({
+            "type": "m.space.child", "state_key": id, "sender": "@sam:a.test", "origin_server_ts": 1,
+            "content": { "via": [server.name()] },
+        })
+    };
+    space["room_type"] = "m.space".into();
+    space["children_state"] = json!([child("!odd:a.test"), 7, child("!sound:a.test")]);
+    let rooms = json!([odd, room("no ID"), room("!sound:a.test")]);
+    let answers = [
+        ("publicRooms", json!({ "chunk": rooms })),
+        (
+            "hierarchy/{id}",
+            json!({ "room": space, "children": rooms, "inaccessible_children": ["#a"] }),
+        ),
+        (
+            "query/directory",
+            json!({ "room_id": "!sound:a.test", "servers": ["my_host", "a.test"] }),
+        ),
+    ];
+    let route = |all: Router, (path, answer)| {
+        all.route(&format!("/_matrix/federation/v1/{path}"), any(Json(answer)))
+    };
+    let peer = world.site(answers.into_iter().fold(Router::new(), route)).await;
+    let ada = server.user("ada").await;
+    let outer = ada.create_room(json!({ "creation_content": { "type": "m.space" } })).await;
+    ada.put(&format!("/rooms/{outer}/state/m.space.child/!space:a.test"), json!({ "via": [peer] }))
+        .await
+        .ok();
+
+    let listed = ada.get(&format!("/publicRooms?server={peer}")).await.ok();
+    assert_eq!(texts(&listed["chunk"], "/room_id"), ["!odd:a.test", "!sound:a.test"]);
+    let walked = ada.get(&format!("/_matrix/client/v1/rooms/{outer}/hierarchy")).await.ok();
+    assert_eq!(
+        texts(&walked["rooms"], "/room_id")[1..],
+        ["!space:a.test", "!odd:a.test", "!sound:a.test"]
+    );
+    let found =
+        ada.get(&format!("/directory/room/{}", escape(&format!("#club:{peer}")))).await.ok();
+    assert_eq!(found["servers"], json!(["a.test"]));
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{User, World, escape, texts};
+use crate::harness::{User, World, escape, eventually, texts};
 
 async fn upgrade(user: &User, room: &str, version: &str) -> String {
     let body = json!({ "new_version": version });
@@ -119,4 +119,39 @@ async fn an_upgrade_that_is_repeated_names_the_same_room() {
     // A replacement that has been given up is no obstacle.
     ada.leave(&new).await;
     assert_ne!(upgrade(&ada, &old, "12").await, new);
+}
+
+#[tokio::test]
+async fn our_alias_and_directory_follow_an_upgrade_elsewhere_whether_we_join_before_or_after_it() {
+    let world = World::new();
+    let (hub, home) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    for joins_first in [false, true] {
+        let levels = json!({ "users": { &bob.id: 100 } });
+        let old = ada
+            .create_room(json!({ "preset": "public_chat", "power_level_content_override": levels }))
+            .await;
+        bob.join(&old, hub.name()).await;
+        bob.state(&old).await;
+        let alias =
+            format!("/directory/room/{}", escape(&format!("#{joins_first}:{}", home.name())));
+        let entry = |room: &str| format!("/directory/list/room/{room}");
+        bob.put(&alias, json!({ "room_id": old })).await.ok();
+        bob.put(&entry(&old), json!({ "visibility": "public" })).await.ok();
+
+        let heir = json!({ "preset": "public_chat", "creation_content": { "predecessor": { "room_id": old } } });
+        let (false_heir, new) = (ada.create_room(heir.clone()).await, ada.create_room(heir).await);
+        bob.join(&false_heir, hub.name()).await;
+        if joins_first {
+            bob.join(&new, hub.name()).await;
+        }
+        let tombstone = json!({ "body": "Moved", "replacement_room": new });
+        bob.sees(&old, &ada.set_state(&old, "m.room.tombstone", tombstone).await).await;
+        bob.join(&new, hub.name()).await;
+
+        let moved_to = async || Some(bob.get(&alias).await.text("room_id")).filter(|it| *it != old);
+        assert_eq!(eventually("the alias moves", moved_to).await, new);
+        assert_eq!(bob.get(&entry(&new)).await.text("visibility"), "public");
+        assert_eq!(bob.get(&entry(&old)).await.text("visibility"), "private");
+    }
 }

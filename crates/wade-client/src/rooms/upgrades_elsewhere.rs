@@ -1,0 +1,73 @@
+//! Having our aliases and our directory follow a room that was upgraded on another server, or by hand.
+//!
+//! They move once the old room has its tombstone and one of our users is in the new room. Those can
+//! come in either order and by any way, so this looks at every room that changes.
+
+use std::{mem, time::Duration};
+
+use tokio::time;
+use wade_http::Result;
+use wade_rooms::{Room, Rooms};
+use wade_store::{
+    Store,
+    change_index::{Kind, Subject},
+};
+
+use super::{Aliases, aliases::Age, predecessor, successors::successor_of};
+
+/// A busy room is looked at once in this time.
+const PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct UpgradesElsewhere {
+    pub store: Store,
+    pub rooms: Rooms,
+    pub aliases: Aliases,
+}
+
+impl UpgradesElsewhere {
+    pub(crate) async fn follow(self) {
+        let changes = self.store.changes();
+        let mut cursor = changes.head();
+        loop {
+            changes.head_after(cursor).await;
+            time::sleep(PAUSE).await;
+            let changed = match changes.all_changed(mem::replace(&mut cursor, changes.head())) {
+                None => self.rooms.all(),
+                Some(changed) => {
+                    Vec::from_iter(changed.into_iter().filter_map(|change| match change {
+                        (Subject::Room(id), kinds) if kinds.has(Kind::Events) => {
+                            self.rooms.get(&id)
+                        }
+                        _ => None,
+                    }))
+                }
+            };
+            for room in changed {
+                // The next event in either room brings another try.
+                if let Err(error) = self.look_at(&room).await {
+                    tracing::debug!(room = %room.id(), "cannot follow an upgrade: {error}");
+                }
+            }
+        }
+    }
+
+    async fn look_at(&self, room: &Room) -> Result<()> {
+        if let Some(old) = room.read(predecessor).await?.and_then(|id| self.rooms.get(&id)) {
+            self.move_on_from(&old).await?;
+        }
+        self.move_on_from(room).await
+    }
+
+    async fn move_on_from(&self, old: &Room) -> Result<()> {
+        // A provisional tombstone may be forged.
+        if old.status().state.is_partial() {
+            return Ok(());
+        }
+        let Some(new) = successor_of(&self.rooms, old).await? else { return Ok(()) };
+        let followed = old.read(|view| view.store().followed_upgrade(view.id())).await?;
+        if followed.as_deref() != Some(new.id()) {
+            self.aliases.move_all(old.id(), new.id(), Age::Old).await?;
+        }
+        Ok(())
+    }
+}
