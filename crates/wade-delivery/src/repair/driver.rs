@@ -222,7 +222,7 @@ async fn collect_endorsements(room: Room, shared: Arc<Shared>, peer: OwnedServer
         Ok(servers)
     };
     let servers = room.read(list).await.unwrap_or_default();
-    shared.peer_clients.keys.collect_endorsements(peer, servers).await;
+    shared.peer_clients.keys.collect_endorsements(room.id(), peer, servers).await;
 }
 
 /// A server whose keys we have never needed counts as plain.

@@ -3,7 +3,7 @@
 //! A server that answers a key query signs the documents that it passes on. Members collect those of
 //! the room's moderators, so that their word outlives them. The member is trusted with nothing.
 
-use ruma::{CanonicalJsonObject, OwnedServerName, ServerName};
+use ruma::{CanonicalJsonObject, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
 use wade_graph::verify_json;
 
@@ -13,9 +13,10 @@ use super::{
 use crate::Witnesses;
 
 impl KeyRing {
-    /// Asks `moderator` to sign for those of `servers` whose keys we have from themselves.
+    /// Asks a `moderator` of `room` to sign for those of `servers` whose keys we have from themselves.
     pub async fn collect_endorsements(
         &self,
+        room: &RoomId,
         moderator: OwnedServerName,
         servers: impl IntoIterator<Item = OwnedServerName>,
     ) {
@@ -29,9 +30,9 @@ impl KeyRing {
         while let Some(Ok((_, documents))) = answers.join_next().await {
             for document in documents.into_iter().filter(|it| self.is_signed_by(it, &moderator)) {
                 let server = document.server.clone();
-                self.0
-                    .ring
-                    .update_or_cache(&server, |held| held.add_endorsement(&moderator, document));
+                self.0.ring.update_or_cache(&server, |held| {
+                    held.add_endorsement(room, &moderator, document)
+                });
             }
         }
     }

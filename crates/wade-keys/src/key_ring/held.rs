@@ -23,7 +23,8 @@ use super::{
 /// The documents that are kept to be passed on. An honest one takes a few hundred bytes.
 const MAX_DOCUMENTS: usize = 4;
 const MAX_DOCUMENTS_BYTES: usize = 8 * 1024;
-const MAX_ENDORSEMENTS: usize = 3;
+const MAX_ENDORSEMENTS: usize = 8;
+const MAX_ENDORSEMENTS_PER_ROOM: usize = 3;
 const MAX_ENDORSEMENT_BYTES: usize = 2 * 1024;
 
 /// Whose word we have for a key, from the weakest to the strongest.
@@ -65,6 +66,9 @@ pub(super) struct HeldKeys {
     /// Such documents as other servers have [signed too](super::endorsements), the newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     endorsements: Vec<(OwnedServerName, Arc<RawValue>)>,
+    /// The room for whose sake each of those servers was asked.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    endorsed_in: BTreeMap<OwnedServerName, OwnedRoomId>,
     /// Both kinds with our signature, made once since anybody may ask for them.
     #[serde(skip)]
     countersigned: OnceLock<Arc<[Box<RawValue>]>>,
@@ -163,15 +167,31 @@ impl HeldKeys {
     }
 
     /// We shall sign `document` too, so it may say only what its owner has last told us.
-    pub(super) fn add_endorsement(&mut self, by: &ServerName, document: Document) {
+    pub(super) fn add_endorsement(&mut self, room: &RoomId, by: &ServerName, document: Document) {
         if self.wants_endorsement_by(by)
             && document.json.get().len() <= MAX_ENDORSEMENT_BYTES
             && self.documents.first().is_some_and(|(_, ours)| repeats(&document.json, ours))
         {
             self.endorsements.insert(0, (by.to_owned(), document.json));
-            self.endorsements.truncate(MAX_ENDORSEMENTS);
+            self.endorsed_in.insert(by.to_owned(), room.to_owned());
+            if let Some(place) = self.spare_endorsement() {
+                self.endorsements.remove(place);
+            }
+            self.endorsed_in
+                .retain(|server, _| self.endorsements.iter().any(|(by, _)| by == server));
             self.countersigned = OnceLock::new();
         }
+    }
+
+    /// The place of one too many: the oldest of the room that has most. Anybody can be a moderator in a
+    /// room of their own, so no room loses its last to another.
+    fn spare_endorsement(&self) -> Option<usize> {
+        let rooms = || self.endorsements.iter().map(|(by, _)| self.endorsed_in.get(by));
+        let shares = rooms().map(|room| rooms().filter(|other| *other == room).count());
+        let (share, place) = shares.zip(0..).max()?;
+        let is_over =
+            share > MAX_ENDORSEMENTS_PER_ROOM || self.endorsements.len() > MAX_ENDORSEMENTS;
+        is_over.then_some(if share > 1 { place } else { 0 })
     }
 
     /// A first-hand key that its owner has not retired, however long ago it last said so.

@@ -211,7 +211,8 @@ async fn a_moderator_cannot_have_us_sign_what_a_thief_has_made_with_a_stolen_key
             assert!(ring.proves_new(signer, &via(&[])).await);
         }
 
-        ring.collect_endorsements(name("moderator"), [name("alice")]).await;
+        ring.collect_endorsements(ruma::room_id!("!ours:a"), name("moderator"), [name("alice")])
+            .await;
 
         let query = KeyQuery { server: name("alice"), keys: vec![(None, now)] };
         let given = ring.notarize(vec![query], caller()).await.unwrap();
@@ -221,7 +222,6 @@ async fn a_moderator_cannot_have_us_sign_what_a_thief_has_made_with_a_stolen_key
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: later moderators push out a witness's signature")]
 async fn moderators_of_another_room_do_not_push_out_a_witnesses_signature() {
     let (mut world, alice) = (World::new(), identity("alice", "1", 1));
     let (hers, moderators) = (document(&alice), ["witness", "liar0", "liar1", "liar2"]);
@@ -240,12 +240,17 @@ async fn moderators_of_another_room_do_not_push_out_a_witnesses_signature() {
 
     for server in moderators {
         assert!(ring.proves_new(&identity(server, "1", 3), &via(&[])).await);
-        ring.collect_endorsements(name(server), [name("alice")]).await;
+        let room = if server == "witness" {
+            ruma::room_id!("!ours:a")
+        } else {
+            ruma::room_id!("!theirs:a")
+        };
+        ring.collect_endorsements(room, name(server), [name("alice")]).await;
         assert!(passes_on_the_word_of(server).await);
     }
 
     let is_kept = passes_on_the_word_of("witness").await;
-    assert!(is_kept, "known issue: later moderators push out a witness's signature");
+    assert!(is_kept, "later moderators push out a witness's signature");
 }
 
 /// A server that answers every query for keys with `offer`, which it has signed.
