@@ -164,7 +164,7 @@ impl Api {
             .serve(state::event_auth);
         match extension_mode {
             ExtensionMode::Extended => routes
-                .with_body_limit(sizes::TRANSACTION, |routes| routes.serve(delegation::carry))
+                .with_body_limit(sizes::DELEGATIONS, |routes| routes.serve(delegation::carry))
                 .serve(heads::heads)
                 .serve(heads::missed)
                 .serve(state::states)

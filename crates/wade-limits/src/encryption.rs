@@ -73,6 +73,8 @@ pub const TO_DEVICE_IDS: u32 = 1000;
 /// The same for a stranger, and for how many strangers: those that have sent something last.
 pub const TO_DEVICE_IDS_OF_A_STRANGER: u32 = 200;
 pub const STRANGERS_WITH_TO_DEVICE_IDS: u32 = 4096;
+/// Any further stranger keeps its IDs for this long. [`TO_DEVICE_FROM_STRANGERS`] bounds how many do.
+pub const STRANGERS_IDS_LAST: Duration = Duration::from_hours(1);
 
 /// Strangers that are remembered to have one user's device list. They are the servers that ask
 /// in the moment before their join reaches us.

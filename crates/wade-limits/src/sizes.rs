@@ -28,8 +28,13 @@ pub const ROOM_PREVIEW: usize = 16 * KIB;
 /// A query for the keys of every server in a large room, or for those of many users' devices.
 pub const KEY_QUERY: usize = 512 * KIB;
 
-/// A transaction of 50 events and 100 EDUs of the largest size, with room to spare.
-pub const TRANSACTION: usize = 200 * EVENT;
+/// A transaction. The specification does not bound an EDU, and an older Synapse puts all of one
+/// `/sendToDevice` into one, sends a hundred of them after an outage, and never splits a transaction.
+/// This holds room keys for about 16,000 devices.
+pub const TRANSACTION: usize = 24 * MIB;
+
+/// The events that a server asks us to pass on as its delegate, and the peers that they are for.
+pub const DELEGATIONS: usize = 200 * EVENT;
 
 /// An answer with no events in it, such as a profile or a refusal.
 pub const SMALL_ANSWER: usize = 64 * KIB;

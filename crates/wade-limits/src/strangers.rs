@@ -12,10 +12,10 @@ use crate::{Budget, KIB, MIB, Quota, Rate};
 pub const CONNECTIONS: Budget = Budget::shared("stranger_connections", 2560);
 
 /// Bytes of requests that are still arriving, or whose signature has not been checked yet. There
-/// is room for two transactions of the largest size, or for a thousand full ones of the usual size.
+/// is room for a transaction of the largest size, or for a thousand full ones of the usual size.
 pub const UNAUTHENTICATED_BYTES: Budget = Budget::shared("unauthenticated_bytes", 32 * MIB);
 
-/// Bytes of requests that are being handled. The share holds one transaction of the largest size.
+/// Bytes of requests that are being handled. The share holds 50 events and 100 EDUs of 64 KiB.
 pub const REQUEST_BYTES: Quota =
     Quota { name: "stranger_request_bytes", each: 14 * MIB, light: 128 * KIB, total: 28 * MIB };
 

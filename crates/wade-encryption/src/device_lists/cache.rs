@@ -3,7 +3,8 @@
 //! A server announces changes only while we share a room with the user. So a copy is kept with the
 //! two member events that showed a shared room when it was fetched, and is used only while both are
 //! still in that room's state. A leave, a rejoin and a correction each end it, without any work
-//! when they happen.
+//! when they happen. So does a newly shared room: the server may have been set up afresh, and then
+//! knows nothing of the old one.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use wade_graph::{Entry, Membership, Slot};
 use wade_limits::encryption as limits;
 use wade_rooms::{Result, Room};
+use wade_store::StreamPosition;
 
 use super::tracking::came_after_our_join;
 use crate::user_keys::UserKeys;
@@ -37,6 +39,7 @@ struct SharedRoom {
     /// The joins of one of our users and of the other user.
     joins: [Entry; 2],
     found_at: Instant,
+    position: StreamPosition,
 }
 
 /// The place for keys that are being fetched. It is gone if a change is announced meanwhile,
@@ -52,11 +55,14 @@ impl RemoteKeys {
         Self(Arc::new(Cache::with_weighter(1024, limits::REMOTE_KEYS_BYTES, ByBytes).into()))
     }
 
-    /// This blocks.
-    pub(super) fn get(&self, user: &UserId) -> Result<Option<UserKeys>> {
+    /// `rooms` are those that the asker has joined. This blocks.
+    pub(super) fn get(&self, rooms: &[Room], user: &UserId) -> Result<Option<UserKeys>> {
         let held = self.0.lock().get(user).cloned();
         match held {
-            Some(Held { shared_room, keys: Some(keys), .. }) if shared_room.still_holds()? => {
+            Some(Held { shared_room, keys: Some(keys), .. })
+                if shared_room.still_holds()?
+                    && !has_entered_any(rooms, user, shared_room.position)? =>
+            {
                 Ok(Some(UserKeys::clone(&keys)))
             }
             _ => Ok(None),
@@ -109,6 +115,7 @@ impl SharedRoom {
             room: room.clone(),
             joins: [ours, theirs],
             found_at: Instant::now(),
+            position: view.store().position(),
         }))
     }
 
@@ -121,6 +128,25 @@ impl SharedRoom {
         }
         Ok(self.found_at.elapsed() < limits::REMOTE_KEYS_LIFETIME)
     }
+}
+
+/// Whether `user` has a join in one of `rooms` that they did not have at `position`.
+fn has_entered_any(rooms: &[Room], user: &UserId, position: StreamPosition) -> Result<bool> {
+    let may_have = |room: &&Room| {
+        let watcher = room.watch();
+        let status = watcher.borrow();
+        status.position > position && status.destinations.contains(user.server_name())
+    };
+    for view in rooms.iter().filter(may_have).map(Room::view) {
+        let now = view.status().state.known().get(&view, Slot::member(user))?;
+        if let Some(join) = now.filter(|member| member.membership == Some(Membership::Join)) {
+            let then = view.mark(position)?.map(|mark| mark.state.known().get(&view, join.slot));
+            if then.transpose()?.flatten() != Some(join) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 #[derive(Clone)]

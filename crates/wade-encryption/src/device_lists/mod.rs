@@ -118,16 +118,16 @@ impl DeviceLists {
     ) -> Result<(ByUser<UserKeys>, ByUser<Option<Vacancy>>)> {
         let (lists, asker) = (self.clone(), asker.to_owned());
         let look_up = move |store: &Store| {
-            let (mut found, mut missing, mut joined) = (ByUser::new(), ByUser::new(), None);
+            let (mut found, mut missing) = (ByUser::new(), ByUser::new());
+            if users.is_empty() {
+                return Ok((found, missing));
+            }
+            let joined = &tracking::joined_rooms(store, &lists.rooms, &asker)?;
             for user in users {
-                if let Some(keys) = lists.remote_keys.get(&user)? {
+                if let Some(keys) = lists.remote_keys.get(joined, &user)? {
                     found.insert(user, keys);
                     continue;
                 }
-                let joined = match &mut joined {
-                    Some(joined) => joined,
-                    None => joined.insert(tracking::joined_rooms(store, &lists.rooms, &asker)?),
-                };
                 let vacancy = lists.remote_keys.reserve(joined, &asker, &user)?;
                 missing.insert(user, vacancy);
             }

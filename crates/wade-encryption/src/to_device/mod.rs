@@ -152,7 +152,9 @@ impl ToDevice {
             self.from_strangers.charge(&origin, cost);
             let source = format!("{STRANGER}{origin}");
             batch.add_to_device_id(&source, &id, limits::TO_DEVICE_IDS_OF_A_STRANGER);
-            batch.add_to_device_stranger(&source, limits::STRANGERS_WITH_TO_DEVICE_IDS);
+            let now = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
+            let recent = now.saturating_sub(limits::STRANGERS_IDS_LAST.as_millis() as u64)..now;
+            batch.add_to_device_stranger(&source, limits::STRANGERS_WITH_TO_DEVICE_IDS, recent);
         } else {
             self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
             self.from_members.check_up_to_a_share(&origin, stored_bytes)?;

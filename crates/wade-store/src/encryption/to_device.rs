@@ -184,20 +184,31 @@ impl Batch {
         );
     }
 
-    /// Counts `source` among the strangers, of which only the last `kept` keep their IDs.
-    pub fn add_to_device_stranger(&mut self, source: &str, kept: u32) {
+    /// Counts `source` among the strangers at the end of `recent`, which is in milliseconds. The last `kept`
+    /// keep their IDs, and so do all that are recent. Two others lose them, so that a crowd goes again.
+    pub fn add_to_device_stranger(
+        &mut self,
+        source: &str,
+        kept: u32,
+        recent: std::ops::Range<u64>,
+    ) {
         self.push_at_position(
-            "INSERT INTO to_device_strangers VALUES (?1, ?2)
-             ON CONFLICT (source) DO UPDATE SET position = excluded.position",
-            params![source],
+            "INSERT INTO to_device_strangers VALUES (?1, ?3, ?2)
+             ON CONFLICT (source) DO UPDATE SET position = excluded.position, time = excluded.time",
+            params![source, recent.end],
         );
-        for sql in [
-            "DELETE FROM to_device_ids WHERE source = (SELECT source FROM to_device_strangers
-                ORDER BY position DESC, source DESC LIMIT 1 OFFSET ?1)",
-            "DELETE FROM to_device_strangers WHERE source = (SELECT source FROM to_device_strangers
-                ORDER BY position DESC, source DESC LIMIT 1 OFFSET ?1)",
-        ] {
-            self.push(sql, params![kept]);
+        macro_rules! delete_oldest_from {
+            ($table:literal) => {
+                concat!("DELETE FROM ", $table, " WHERE source IN (SELECT source
+                    FROM (SELECT * FROM to_device_strangers ORDER BY position, source LIMIT 2) AS oldest
+                    WHERE time < ?2 AND position <= (SELECT position FROM to_device_strangers
+                        ORDER BY position DESC, source DESC LIMIT 1 OFFSET ?1))")
+            };
+        }
+        for sql in
+            [delete_oldest_from!("to_device_ids"), delete_oldest_from!("to_device_strangers")]
+        {
+            self.push(sql, params![kept, recent.start]);
         }
     }
 

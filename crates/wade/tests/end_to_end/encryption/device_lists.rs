@@ -8,7 +8,7 @@ use super::{
     Syncs, cross_signing::Identity, device_keys, encrypted_room, key_of, push_edu, query,
     upload_device_keys,
 };
-use crate::harness::{Gate, Puppet, User, World, texts};
+use crate::harness::{Gate, Puppet, Speaks, User, World, texts};
 
 /// Does as a client does: asks for the keys each time that it is told of a change.
 async fn learns_key(syncs: &mut Syncs<'_>, about: &User, key: &str) {
@@ -320,4 +320,26 @@ async fn a_change_by_an_omitted_member_is_told_at_full_state_however_many_others
     }
     gate.release();
     syncs.until_listed("changed", peer.user().as_str()).await;
+}
+
+#[tokio::test]
+async fn a_new_room_with_the_user_of_a_rebuilt_server_brings_their_new_devices() {
+    let world = World::new();
+    let (home, (mut away, gate)) = tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix));
+    let ada = home.user("ada").await;
+    for key in ["old", "new"] {
+        let bob = away.user("bob").await;
+        upload_device_keys(&bob, key).await;
+        let room = encrypted_room(&bob).await;
+        ada.join(&room, away.name()).await;
+        ada.state(&room).await;
+
+        assert_eq!(key_of(&ada, &bob).await.as_deref(), Some(key));
+
+        // Nothing reminds it of the old room.
+        gate.hold("/send/");
+        away.kill();
+        away.lose_everything();
+        away.start().await;
+    }
 }

@@ -356,9 +356,23 @@ async fn a_device_that_syncs_lets_a_stranger_add_only_a_little_to_one_that_does_
     assert_eq!(taken, 10, "4 MiB may wait, and 1 MiB more comes each day");
 }
 
+#[tokio::test]
+async fn a_backlog_of_a_hundred_large_edus_is_taken_in_one_transaction() {
+    let world = World::new();
+    let (server, bob, peer) = with_a_member(&world).await;
+    let ids = Vec::from_iter((0..100).map(|number| number.to_string()));
+    let keys = |id: &String| {
+        let devices = json!({ &bob.device_id: { "text": id }, "GONE": padded("", 180_000) });
+        direct(&peer, "ada", id, json!({ &bob.id: devices }))
+    };
+
+    push_all(&peer, &server, &Vec::from_iter(ids.iter().map(keys))).await.ok();
+
+    assert_eq!(drained(&bob).await, ids);
+}
+
 /// All but one of the other strangers are written straight into the database.
 #[tokio::test]
-#[should_panic(expected = "known issue: thousands of strangers make a message come twice")]
 async fn a_strangers_repeat_is_recognized_however_many_strangers_there_are() {
     let world = World::on_postgres();
     let (server, honest, other) =
@@ -376,7 +390,7 @@ async fn a_strangers_repeat_is_recognized_however_many_strangers_there_are() {
     push_all(&other, &server, &[junk]).await.ok();
     push_all(&honest, &server, &key).await.ok();
     let received = drained(&bob).await;
-    assert_eq!(received, ["key"], "known issue: thousands of strangers make a message come twice");
+    assert_eq!(received, ["key"], "thousands of strangers make a message come twice");
 }
 
 /// Synapse has one queue for each destination, and repeats a refused transaction before any other.
