@@ -78,12 +78,16 @@ is the machine's load average.
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 - [Only the other program's own answer is an answer](whose-answer-it-is.md)
+- [A guess at a server's place must prove itself](finding-servers.md)
+- [One odd item hides no other](odd-items-in-lists.md)
 
 ## Clients
 
 - [An application service has a cursor, and sees what a sync timeline sees](appservices.md)
 - [A sync asks one index what has changed](the-index-of-changes.md)
 - [Unread counts are worked out when a user looks](unread-counts.md)
+- [The index files mentions](old-mentions.md)
+- [A receipt of an unknown user is shown](receipts-under-partial-state.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)

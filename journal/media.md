@@ -35,6 +35,8 @@ One run on a busy machine, with a thumbnail of 800 by 600:
 
 - The first limit counted only the decoded pixels. A progressive JPEG's decoder, and those of other formats, also keep the image in a form of their own, of up to twice that
   size. Those now count three times, and there is one decoder (`ff0ddd5`).
+- Three times was too much for the usual progressive JPEG, whose colour has a quarter of the samples, and refused one of 24 megapixels. Its frame header says how many samples there are, so
+  those are now counted. Raising the limit instead would have cost every small server 60 MiB more at worst.
 - We fell back on the old, unauthenticated download only when a server said that it did not know the new one. Some answer with a bare 400 instead (`b686479`).
 
 ## Whether it still stands

@@ -15,6 +15,8 @@ None of the rivals was built.
 | How is a room's entry made? | By code of its own, which would have to get partial state and withdrawals right a second time. | By the code of `/sync`, from the position at which that room was last sent. |
 | Where is a connection kept? | In the database, as Synapse does. Every answer would then cost a commit. | In memory, within a bound. |
 | What if it is forgotten? | Answer `M_UNKNOWN_POS`. The client starts over, and is never told of a room that it left or a device that changed meanwhile. | `pos` also carries an ordinary sync token. The rooms are sent afresh, marked `initial`, and all else goes on from the token, withdrawals included. |
+| What if it is forgotten while a room outside its lists is owed a withdrawal (W91)? | Keep that on disk, at a commit for each such answer. Or repeat all of a room's withdrawals after each restart. | `pos` also carries the earliest position after which any room is owed one. It is absent nearly always. |
+| What if `timeline_limit` grows? | Send the room as `initial`, with all its state again. | Send the longer timeline, flagged `unstable_expanded_timeline`, as Synapse does. |
 | What if an answer is lost? | Keep only the latest state of the connection, and start over. | Keep two: the one that a request began with, and the one that it led to. |
 
 ## The choice

@@ -44,6 +44,6 @@ again and again. They are now kept as runs (`0098156`).
 
 ## Whether it still stands
 
-Yes. A user who returns to a busy room is told of the last 10,000 events at most, so a larger count is too low. After a restart each user's counts
+Yes. A user who returns to a busy room is told of the last 10,000 events and of [the mentions before them](old-mentions.md), so a larger count is too low. After a restart each user's counts
 are worked out again. So are those of a user who is dropped from the cache, which holds 256 MiB. A crowd that outgrows
 it slows down twentyfold.

@@ -134,12 +134,12 @@ async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
     let chatter = json!({ "msgtype": "m.notice", "body": "Beep" });
     stream::iter(0..10_100).map(|_| scene.send(chatter.clone())).buffer_unordered(16).count().await;
 
-    assert_eq!(unread(bob, room).await, [4, 4]);
+    assert_eq!(unread(bob, room).await, [5, 4]);
     scene.server.crash_and_restart().await;
     let Scene { room, bob, .. } = &scene;
-    assert_eq!(unread(bob, room).await, [4, 4]);
+    assert_eq!(unread(bob, room).await, [5, 4]);
     bob.reads(room, "m.read", &mentions[2], json!({})).await.ok();
-    assert_eq!(unread(bob, room).await, [2, 2]);
+    assert_eq!(unread(bob, room).await, [3, 2]);
     let listed = bob.get("/notifications?only=highlight").await.ok();
     mentions.reverse();
     assert_eq!(texts(&listed["notifications"], "/event/event_id"), mentions);

@@ -1,0 +1,34 @@
+# The index files mentions
+
+## The problem
+
+[Unread counts are worked out when a user looks](unread-counts.md), from a room's last 10,000 events. That is 33 s of the Riverbend room's peak. In a room of 100,000
+events with one mention near its start, a first sync counted no highlight and `/notifications` listed none. A user who kept syncing lost it too, after 100,000 rows.
+
+## Options
+
+Only the last was built. The figures for the others are estimates.
+
+| | |
+|---|---|
+| Evaluate the whole backlog. | A night away is a million events to read and parse, for each user and after each restart. |
+| Evaluate each event for each member when it is stored. | That was [tried before](unread-counts.md#options), and made sends 27 times slower beside 5,000 absent members. |
+| Catch up in the background after a user's first sync. | That sync is still wrong, and the work is still users times backlog. |
+| Ask the [Bloom filters](search.md) for the user's names. | A million events have 7,800 filters, and one in a hundred passes falsely, which is 10,000 more events to read. It grows with the backlog. |
+| File only `m.mentions`. | Bridges and bots name people in plain text, and the default rules highlight that. |
+| **File the rows that may mention one of our members.** | One look-up for each of a user's names, whatever the backlog. |
+
+## The choice
+
+The indexer reads each whole block of a log anyway, outside the writer. It now [files](../crates/wade-index/src/mentions.rs) a row under each of our members that its `m.mentions` lists, or under `@room`.
+A message without that field is filed under each word that is the longest in a member's localpart or display name. That is one look-up in a hash set for each word, however many members there are.
+
+The index only says where to look. The user's own rules then judge those rows as they judge the recent ones, so muting, ignoring, redactions and history visibility need no second code.
+Whoever speaks has read what came before, so each member's last message in each block and thread is filed too. Without that, an answered mention would come back after a restart.
+If the index is behind when a user looks, their counts are worked out again once it has caught up.
+
+## What it leaves
+
+- Beyond the last 10,000 events, a user is told of the newest 500 mentions of each kind in a room: by ID, by localpart, by display name, and `@room`.
+- Keywords of the user's own, and a display name without a letter or digit, are sought only in the last 10,000.
+- What an earlier version has indexed is not indexed again, since new relations would wait behind that for as long as the history takes to read.
