@@ -22,7 +22,7 @@ None of these was measured.
 ## The choice
 
 If a third server gives us a redacted copy of an event under ten minutes old, we first ask the author. Otherwise we take
-the copy and note the search on disk. After a week it is made only daily. Each time the author fails, two other servers are asked, all in turn: anybody's
+the copy and note the search on disk. After a week it is made only daily. Each time the author fails, two other servers are asked, all in turn, and last those that have left since the event (W45): anybody's
 intact copy will do, since the hash proves it. There may be 500 such searches for one sender and 10,000 in all. Any more wait on disk, and take turns. History and
 members' names are not sought.
 

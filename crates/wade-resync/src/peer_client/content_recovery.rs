@@ -235,8 +235,9 @@ impl PeerClient {
         // An author that has lost a disk may have got back only a redacted copy itself.
         if copies.is_empty() && (is_for_us || !is_refused) {
             if unasked.is_empty() {
-                let others = status.destinations.servers().filter(|&it| *it != author).cloned();
-                *unasked = others.sample(&mut rand::rng(), MAX_IN_TURN);
+                let event = ticket.event;
+                *unasked =
+                    self.room.read(move |view| possible_holders(view, event, &author)).await?;
             }
             let some = unasked.drain(..unasked.len().min(ASKED_AT_ONCE)).collect::<Vec<_>>();
             copies
@@ -246,4 +247,24 @@ impl PeerClient {
         self.room.store_outliers(copies).await?;
         Ok(is_final)
     }
+}
+
+/// Some of the room's servers other than `author`, and then some that went after `event` had come.
+fn possible_holders(
+    view: &View,
+    event: EventHash,
+    author: &ServerName,
+) -> Result<Vec<OwnedServerName>> {
+    let (destinations, event) = (&view.status().destinations, view.find(&event.event_id())?);
+    let sample = |are_in: bool| {
+        let servers = destinations.ever_entitled();
+        let servers = servers.filter(|&it| it != author && destinations.contains(it) == are_in);
+        servers.cloned().sample(&mut rand::rng(), MAX_IN_TURN)
+    };
+    let mut holders = sample(true);
+    for server in sample(false) {
+        let removal = view.removal(&server)?.zip(event.as_ref());
+        holders.extend(removal.is_some_and(|(it, event)| it.covers(event.index)).then_some(server));
+    }
+    Ok(holders)
 }

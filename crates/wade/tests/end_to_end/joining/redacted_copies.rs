@@ -190,8 +190,7 @@ async fn so_it_does_if_its_own_server_has_no_content_either() {
 
 /// Bob's server is stopped while the way to Dan's opens, so no search from before the ban gets through.
 #[tokio::test]
-#[should_panic(expected = "known issue: content is not sought from a server that is out")]
-async fn and_if_only_a_server_that_is_out_of_the_room_has_the_content() {
+async fn content_is_sought_from_a_server_that_has_since_been_put_out() {
     let mut scene = Scene::in_world(World::on_sqlite(), 1).await;
     let Scene { room, message, ada, bob, dan, .. } = &scene;
     assert_eq!(dan.event(room, &escape(message)).await.ok()["content"]["body"], "Mark my words");
@@ -206,8 +205,7 @@ async fn and_if_only_a_server_that_is_out_of_the_room_has_the_content() {
 
     scene.home.start().await;
 
-    let comes = time::timeout(Duration::from_secs(5), scene.the_content_comes());
-    comes.await.expect("known issue: content is not sought from a server that is out");
+    scene.the_content_comes().await;
 }
 
 #[tokio::test]
