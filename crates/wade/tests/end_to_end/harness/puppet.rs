@@ -150,7 +150,8 @@ impl Puppet {
 
     pub(crate) async fn ask(&self, server: &str, request: impl FederationRequest) -> Answer {
         let limits = Limits { timeout: TIMEOUT, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
-        let outcome = self.transport.send_raw(server.try_into().unwrap(), request, limits).await;
+        let outcome =
+            self.transport.send_for_bytes(server.try_into().unwrap(), request, limits).await;
         Self::answer_of(server, outcome)
     }
 

@@ -81,28 +81,3 @@ async fn the_estimate_of_a_rooms_size_is_near_what_the_database_takes() {
     assert_eq!(largest["room_id"], room);
     assert!((0.5..1.0).contains(&share), "{disk} is {share} of the file");
 }
-
-#[tokio::test]
-async fn a_message_that_comes_too_late_for_the_timeline_is_not_counted_as_withdrawn() {
-    let world = World::new();
-    let (hub, (_home, ada)) = tokio::join!(world.wade(), with_an_admin(&world));
-    let bob = hub.user("bob").await;
-    let room = bob.create_public_room().await;
-    ada.join(&room, hub.name()).await;
-    ada.state(&room).await;
-    ada.leave(&room).await;
-    let member = format!("m.room.member/{}", ada.id);
-    let has_left =
-        async || (bob.content(&room, &member).await.ok()["membership"] == "leave").then_some(());
-    eventually("the hub hears of it", has_left).await;
-    for number in 0..30 {
-        bob.say(&room, &number.to_string()).await;
-    }
-
-    ada.join(&room, hub.name()).await;
-    ada.state(&room).await;
-    eventually("all is shown", async || (ada.history(&room).await.len() == 30).then_some(())).await;
-
-    let status = ada.get("/_wade/admin/v1/status").await.ok();
-    assert_eq!(status["rooms"][0]["corrections"]["withdrawn"], 0);
-}

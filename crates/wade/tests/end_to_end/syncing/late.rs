@@ -102,6 +102,20 @@ async fn a_late_message_makes_each_kind_of_sync_limited_notifies_and_reaches_a_b
 }
 
 #[tokio::test]
+async fn the_status_page_does_not_count_a_late_message_as_withdrawn() {
+    let scene = Scene::new().await;
+    let mut follower = Follower::lazy(&scene.ada, &scene.room);
+    follower.sync().await;
+
+    scene.deliver(0).await;
+
+    assert!(is_limited(&follower.sync().await));
+    let operator = scene.hub.client().with_token(&scene.hub.operator_token());
+    let status = operator.get("/_wade/admin/v1/status").await.ok();
+    assert_eq!(status["rooms"][0]["corrections"]["withdrawn"], 0);
+}
+
+#[tokio::test]
 async fn the_notice_for_a_second_one_outlasts_a_crash_and_filling_the_gap_finds_it() {
     for crashes in [false, true] {
         let mut scene = Scene::new().await;
