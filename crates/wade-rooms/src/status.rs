@@ -86,12 +86,10 @@ pub struct Status {
     pub to_backfill: Vec<u32>,
     pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
-    pub(crate) closers: crate::closers::Closers,
+    pub(crate) restrictions: crate::restrictions::Restrictions,
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
-    /// The messages whose state we expect to know soon. Until then few servers are given them, if any.
-    pub unjudged: imbl::OrdSet<EventHash>,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
     /// The members that the resync has fetched in chunks so far. Nothing rests on them yet.

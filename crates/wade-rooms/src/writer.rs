@@ -113,7 +113,6 @@ impl Writer {
         engine.pass_nothing_before(self.lag.lasts_until());
         engine.show_overdue_messages(Instant::now())?;
         engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
-        engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
 

@@ -63,11 +63,6 @@ fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
     server.view().find_copy_for(to.try_into().unwrap(), id).unwrap().is_some()
 }
 
-fn is_ever_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
-    let to = to.try_into().unwrap();
-    server.views_now_and_later().iter().any(|view| view.find_copy_for(to, id).unwrap().is_some())
-}
-
 #[test]
 fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
     for is_listed_by_a_witness in [false, true] {
@@ -79,14 +74,13 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
             server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
         }
         server.push(&model, &join);
-        server.engine.record_entry_times(now(&mut model));
         server.run();
         server.restart();
 
         assert!(server.serves("rogue", &secret));
-        assert!(!is_ever_given(&server, "later", &secret));
+        assert!(!is_given(&server, "later", &secret));
         server.resync(&model);
-        assert!(is_given(&server, "later", &secret) && !server.ever_serves("later", &secret));
+        assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
     }
 }
 
@@ -105,14 +99,14 @@ fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
         let view = server.view();
         let news = view.news(view.find(&secret).unwrap().unwrap()).unwrap();
         assert!(view.news_for(server_name!("rogue"), &news).unwrap().is_none());
-        assert!(!server.ever_serves("rogue", &secret) && server.serves("rogue", &ban));
+        assert!(!server.serves("rogue", &secret) && server.serves("rogue", &ban));
         assert!(server.serves("hub", &secret));
         let beside =
             model.add_after(message(FOUNDER, "Beside"), &[model.order[start - 1].clone()], &[]);
         server.push(&model, &beside);
-        assert!(!server.ever_serves("rogue", &beside));
+        assert!(!server.serves("rogue", &beside));
         server.resync(&model);
-        assert!(!server.ever_serves("rogue", &secret));
+        assert!(!server.serves("rogue", &secret));
     }
 }
 
@@ -126,17 +120,7 @@ pub(super) fn show_early(server: &mut Server, first: &OwnedEventId, last: &Owned
 
 /// Whether `to` would get the content of `id` by a push, and by gossip.
 pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    is_sent_by(&server.view(), to, id)
-}
-
-/// The same, now or after the wait for its state.
-pub(super) fn is_ever_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    let [now, later] = server.views_now_and_later().map(|view| is_sent_by(&view, to, id));
-    [now[0] || later[0], now[1] || later[1]]
-}
-
-fn is_sent_by(view: &crate::View, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    let to = to.try_into().unwrap();
+    let (view, to) = (server.view(), to.try_into().unwrap());
     let pushed = view.news(view.find(id).unwrap().unwrap()).unwrap();
     let end = view.status().log_end;
     let gossiped = view.to_pass_on(LogIndex::start_of(1)..end, |it| it.id() == id).unwrap();
@@ -197,8 +181,8 @@ fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
         server.supply_state(&model, &secret);
         assert!(server.engine.status().state.is_partial());
 
-        assert!(!is_ever_given(&server, "rogue", &secret));
-        assert_eq!(is_ever_sent(&server, "rogue", &secret), [false; 2]);
+        assert!(!is_given(&server, "rogue", &secret));
+        assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
         assert!(server.serves("hub", &secret));
         let view = server.view();
         let event = view.find(&secret).unwrap().unwrap();
@@ -248,7 +232,7 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     model.add(member(FOUNDER, MALLORY, "ban"));
     follow(&mut server, &model, start);
     let said = ada_says(&mut model, &mut server);
-    assert!(!is_ever_given(&server, "rogue", &said));
+    assert!(!is_given(&server, "rogue", &said));
 
     server.resync(&model);
 
@@ -270,12 +254,12 @@ fn a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full() {
     let beside = ada_says(&mut model, &mut server);
     server.fetch_all(&model);
     let after = server.send(&mut model, message(ADA, "He has gone")).unwrap();
-    assert_eq!(is_ever_sent(&server, "rogue", &beside), [false; 2]);
+    assert_eq!(is_sent(&server, "rogue", &beside), [false; 2]);
     let partial = server.engine.status().state;
 
     server.resync(&model);
 
-    assert!(server.serves("rogue", &beside) && !server.ever_serves("rogue", &after));
+    assert!(server.serves("rogue", &beside) && !server.serves("rogue", &after));
     let (view, rogue) = (server.view(), owned_server_name!("rogue"));
     assert_eq!(view.wrongly_taken_for_out(partial).unwrap(), std::slice::from_ref(&rogue));
     let news = |id| view.news(view.find(id).unwrap().unwrap()).unwrap();
@@ -303,9 +287,7 @@ fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
         let list = [owned_server_name!("rogue"), owned_server_name!("accomplice")];
         server.engine.add_listed_servers(server_name!("rogue"), &list).unwrap();
 
-        assert!(
-            !is_ever_given(&server, "rogue", &said) && !is_ever_given(&server, "accomplice", &said)
-        );
+        assert!(!is_given(&server, "rogue", &said) && !is_given(&server, "accomplice", &said));
     }
 }
 
@@ -347,7 +329,7 @@ fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
     server.push(&model, &said);
     server.push(&model, &set);
 
-    assert!(!is_ever_given(&server, "rogue", &said));
+    assert!(!is_given(&server, "rogue", &said));
     assert!(server.serves("rogue", &set));
     server.resync(&model);
     assert!(server.serves("rogue", &said));
@@ -459,7 +441,6 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
     let hears = |server: &mut Server, model: &mut Model, id: &OwnedEventId| {
         server.engine.receive(vec![model[id].event.clone()], server_name!("far"), Pushed).unwrap();
         server.engine.advance_while(|| true).unwrap();
-        server.engine.record_entry_times(now(model));
         server.run();
     };
     let (first, second) = ("@bob:far", "@cleo:far");
@@ -511,8 +492,8 @@ pub(super) fn a_true_ban_behind_forged_levels(speaker: &str) -> (Model, Server, 
 fn a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_is_full() {
     let (model, mut server, secret) = a_true_ban_behind_forged_levels("@carol:hub");
 
-    assert!(!is_ever_given(&server, "far", &secret));
-    assert_eq!(is_ever_sent(&server, "far", &secret), [false; 2]);
+    assert!(!is_given(&server, "far", &secret));
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     server.resync(&model);
 
     assert!(!server.serves("far", &secret) && server.serves("hub", &secret));
@@ -530,5 +511,5 @@ fn nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged() 
     server.resync(&model);
 
     assert!(server.view().is_open_to(server_name!("later")).unwrap());
-    assert!(server.serves("later", &secret) || !is_ever_given(&server, "later", &secret));
+    assert!(server.serves("later", &secret) || !is_given(&server, "later", &secret));
 }

@@ -48,7 +48,7 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
 
     assert_eq!(due(&server), Some(vec![merge]));
     assert!(server.serves("rogue", &beside) && server.serves("rogue", &ban));
-    assert!(is_given(&server, &secret) && !server.ever_serves("rogue", &secret));
+    assert!(is_given(&server, &secret) && !server.serves("rogue", &secret));
     assert!(!is_given(&server, &later));
     server.engine.mark_removal_shown(server_name!("rogue"));
     assert_eq!(due(&server), None);
@@ -122,7 +122,7 @@ fn a_server_whose_join_we_reject_may_have_the_state_before_it() {
     let view = server.view();
     let at = view.find(&parent).unwrap().map(|event| event.index);
     assert!(view.state_access(server_name!("rogue"), at).unwrap().is_some());
-    assert!(!server.ever_serves("rogue", &parent));
+    assert!(!server.serves("rogue", &parent));
 }
 
 #[test]
@@ -294,7 +294,7 @@ fn a_newcomer_whom_no_member_answers_turns_to_a_server_that_was_removed_just_bef
         server.run();
 
         assert_eq!(server.engine.status().removed.contains(server_name!("far")), is_shown);
-        assert!(!server.ever_serves("far", &secret));
+        assert!(!server.serves("far", &secret));
     }
 }
 

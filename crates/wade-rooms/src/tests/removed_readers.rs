@@ -127,7 +127,7 @@ fn a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing() {
         let (name, view) = (reader.try_into().unwrap(), server.view());
         let given = state_for(&server, name, &last);
         assert!(given.contains("Welcome") && !given.contains("A secret"));
-        assert!(server.serves(reader, &welcome) && !server.ever_serves(reader, &secret));
+        assert!(server.serves(reader, &welcome) && !server.serves(reader, &secret));
         assert!(view.find_copy_for(name, &secret).unwrap().is_some(), "it is given redacted");
     }
 }
@@ -195,7 +195,7 @@ fn a_leave_that_claims_to_be_later_earns_no_change_from_a_gap() {
     model.order[start..].iter().for_each(|id| server.push(&model, id));
 
     assert!(server.view().removal(server_name!("outside")).unwrap().is_some());
-    assert!(!server.ever_serves("outside", &secret));
+    assert!(!server.serves("outside", &secret));
 }
 
 #[test]

@@ -151,8 +151,12 @@ impl Server {
         self.run();
     }
 
-    /// Lets so much time pass that the messages without a state are no longer expected to get one.
+    /// Every peer has denied the state before each pending event.
     pub(super) fn despair_of_states(&mut self) {
+        let cache = self.engine.cache();
+        for record in cache.store.pending(cache.number).unwrap() {
+            self.engine.set_aside(record.event.id()).unwrap();
+        }
         self.wait_for(Duration::from_mins(2));
     }
 
@@ -374,13 +378,6 @@ impl Server {
         View::new(Arc::new(self.engine.cache().clone()), self.engine.status(), Default::default())
     }
 
-    /// The room as it is, and as it will be once no message is expected to get a state any more.
-    /// What a server may not have, it may have in neither.
-    pub(super) fn views_now_and_later(&self) -> [View; 2] {
-        let later = crate::Status { unjudged: Default::default(), ..self.engine.status() };
-        [self.view(), View::new(Arc::new(self.engine.cache().clone()), later, Default::default())]
-    }
-
     /// The tips that would be pushed to a plain `server`, oldest first.
     pub(super) fn tips_for(&self, server: &str) -> Vec<OwnedEventId> {
         let (view, mut cursor) = (self.view(), crate::TipCursor::default());
@@ -400,12 +397,8 @@ impl Server {
 
     /// Whether `server` would be given the event with its content.
     pub(super) fn serves(&self, server: &str, id: &EventId) -> bool {
-        serves(&self.view(), server, id)
-    }
-
-    /// The same, now or after the wait for its state.
-    pub(super) fn ever_serves(&self, server: &str, id: &EventId) -> bool {
-        self.views_now_and_later().iter().any(|view| serves(view, server, id))
+        let copy = self.view().find_copy_for(server.try_into().unwrap(), id).unwrap();
+        copy.is_some_and(|copy| copy.content().get() != "{}")
     }
 
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {
@@ -453,9 +446,4 @@ impl Server {
             Vec::from_iter(expected.iter().map(|head| model.number(head))),
         );
     }
-}
-
-fn serves(view: &View, server: &str, id: &EventId) -> bool {
-    let copy = view.find_copy_for(server.try_into().unwrap(), id).unwrap();
-    copy.is_some_and(|copy| copy.content().get() != "{}")
 }

@@ -44,7 +44,7 @@ fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
 
     assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
     assert!(server.serves("hub", &survivor));
-    assert!(!server.ever_serves("outside", &survivor));
+    assert!(!server.serves("outside", &survivor));
 }
 
 #[test]
@@ -60,7 +60,6 @@ fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
     let now = std::mem::replace(&mut model.clock, early) + 100;
     let join = model.add_after(member("@eve:late", "@eve:late", "join"), &trunk, &[]);
     server.push(&model, &join);
-    server.engine.record_entry_times(ruma::MilliSecondsSinceUnixEpoch(now.into()));
     model.clock = now;
     let later = model.add_after(message(MALLORY, "Welcome"), slice::from_ref(&secret), &[]);
 

@@ -254,7 +254,7 @@ impl View {
         wanted: impl Fn(&Event) -> bool,
     ) -> Result<Vec<Outgoing>> {
         let (room, length) = (self.cache.number, range.end.0.saturating_sub(range.start.0));
-        let (mut events, mut last) = (Vec::new(), None);
+        let mut events = Vec::new();
         for row in self.cache.store.log(
             room,
             range,
@@ -268,18 +268,10 @@ impl View {
             }
             let meta = self.meta(row.event)?;
             let is_fit = !self.is_history(&event, &meta) && !meta.is_rejected();
-            // Our neighbours need not wait for a state that we are not waiting for ourselves.
-            let is_early = meta.is_only_shown_at(row.log_index) && row.display == Display::Live;
-            let state = meta.state_before();
-            if !is_fit || state.is_none() && !is_early {
-                continue;
+            // A message that was shown early has another row once it is in the graph.
+            if is_fit && !meta.is_only_shown_at(row.log_index) {
+                events.push(self.news(event)?);
             }
-            last = match (state, last) {
-                (Some(state), Some((same, _))) if same == state => last,
-                (Some(state), _) => Some((state, self.visibility_in(state)?)),
-                (None, _) => None,
-            };
-            events.push(self.outgoing(event, last)?);
         }
         Ok(events)
     }

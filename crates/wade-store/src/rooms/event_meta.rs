@@ -165,7 +165,7 @@ impl EventMeta {
             Some(Provenance::Join) => PartialGround::FollowsJoin,
             Some(Provenance::Assumed) | None => PartialGround::BesideJoin,
         };
-        Grounds { told: self.supplied_state, partial, full: FullGround::Known, settled_until: None }
+        Grounds { told: self.supplied_state, partial, ..Grounds::default() }
     }
 
     fn pack(&self) -> Vec<u8> {

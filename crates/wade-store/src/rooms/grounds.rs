@@ -1,7 +1,7 @@
 //! What the state before an event rests on, and so whether it may decide who reads (ruling 16).
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{FullState, PartialState, RoomState, State};
+use wade_graph::{EventIndex, FullState, PartialState, RoomState, State};
 
 use super::LogIndex;
 
@@ -40,6 +40,9 @@ pub struct Grounds {
     /// The guesses before this row no longer make its state unknown. It is, or descends from, an event
     /// that follows all of them and whose state has been settled.
     pub settled_until: Option<LogIndex>,
+    /// Its latest ancestor whose state is known, if its own is not. A pending event has one only once
+    /// nobody has been able to tell its state.
+    pub known_ancestor: Option<EventIndex>,
 }
 
 /// An event has the greatest of its parents'.
@@ -66,7 +69,7 @@ pub enum FullGround {
 
 impl Grounds {
     pub(super) fn states(self) -> impl Iterator<Item = State> {
-        let Self { told, full, partial: _, settled_until: _ } = self;
+        let Self { told, full, partial: _, settled_until: _, known_ancestor: _ } = self;
         let unedited = match full {
             FullGround::Edited { before, after } => Some([before, after]),
             FullGround::Known | FullGround::Unknown { .. } => None,

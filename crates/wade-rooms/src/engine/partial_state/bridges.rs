@@ -116,7 +116,6 @@ impl Engine {
         for &child in &children {
             if let Some(row) = self.first_row_to_follow(child)? {
                 self.reconsider_ancestors(parent, row)?;
-                self.owe_notice_for_filled_gap(child, row)?;
                 // Until now we could not tell what a change of the levels in the gap descends from.
                 if let Some(then) = self.buffer.log_row(row)?.and_then(|row| row.state.full()) {
                     let heads = self.heads.indexes().collect();

@@ -1,6 +1,5 @@
 //! Joining before we have the room's state, and correcting our verdicts once we have it.
 
-pub(super) mod assumed_members;
 pub(super) mod bridges;
 pub(super) mod disowned_auth;
 pub(super) mod forgery;

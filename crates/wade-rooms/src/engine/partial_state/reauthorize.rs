@@ -379,10 +379,8 @@ impl Engine {
             self.cascade(event.index)?;
         }
         let auth_result = self.authorize(AuthMode::Full, event, Basis::firm(before), log_index)?;
-        let earlier_state = earlier.map_or(before, |it| it.before);
         let (verdict, earlier) = (auth_result.verdict, earlier.map(|it| it.verdict));
         self.reconcile(event, Finding::Verdict { verdict, earlier })?;
-        self.owe_notice_if_opened(event, earlier_state, before)?;
         if (earlier, verdict) == (Some(Verdict::Accepted), Verdict::Rejected) {
             // It is no longer a head, and what follows it may well be rejected too.
             let server = Prefix::server(event.sender().server_name());

@@ -29,6 +29,7 @@ impl Engine {
             // Its branch may be cut off by a lost event, and then nothing else leads to its parents.
             self.keep_as_history(&boundary_event)?;
         }
+        self.go_by_known_ancestors(&boundary_event)?;
         self.ask_at_newest_descendant(id)?;
         if self.pending.get(id).is_some() {
             self.unshelve_children_of(&boundary_event)?;

@@ -136,7 +136,6 @@ impl Engine {
             AuthMode::Full => meta.under_full_state = Some(auth_result),
         })?;
         if mode == AuthMode::Full {
-            self.owe_notice_if_held_back(event, &meta)?;
             self.confirm_auth_event(event.index);
             self.record_reliance(event, log_index)?;
             if meta.is_rejected() != (verdict == Verdict::Rejected) {

@@ -2,9 +2,10 @@
 //!
 //! An event cannot be authorized until the state before it is known, and that can take minutes: a
 //! peer may have to supply it, or a deep fork be resolved. In a busy room every later event soon
-//! descends from the one that waits. So a message that has waited a moment is shown *early* if its
-//! own auth events and the current state allow it. It stays pending, is authorized like any other
-//! event once the state is known, and is withdrawn if it then fails.
+//! descends from the one that waits. So in an [open room](crate::open_room) a message that has waited a
+//! moment is shown *early*, if its own auth events and the current state allow it. In any other, that
+//! happens only if [nobody can tell its state](super::known_ancestors). It stays pending, is authorized
+//! like any other event once the state is known, and is withdrawn if it then fails.
 //!
 //! Nothing else follows from being shown early. The message is no head, and state events and
 //! redactions take effect only once they are authorized.
@@ -19,17 +20,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{
-    EventId, OwnedEventId,
-    events::{StateEventType, TimelineEventType},
-};
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot};
-use wade_store::rooms::Display;
+use wade_store::rooms::{Display, EventMeta};
 
-use super::{authorize::AuthMode, early_order::Unshown, early_readers::EarlyReaders};
+use super::{authorize::AuthMode, early_order::Unshown};
 use crate::{
     Result,
-    engine::{Engine, display::Finding, may_be_secret_below},
+    engine::{Engine, display::Finding},
 };
 
 /// Between Wade servers a state nearly always comes within this time. It leaves the rest of a
@@ -44,7 +42,6 @@ pub(crate) struct EarlyMessages {
     /// The rest, each with the time until which it may wait.
     waiting: VecDeque<(Instant, OwnedEventId)>,
     pub(super) unshown: Unshown,
-    pub(super) readers: EarlyReaders,
 }
 
 impl EarlyMessages {
@@ -83,7 +80,7 @@ impl Engine {
     /// Shows the messages that have waited long enough. Call it at the end of each turn.
     pub(crate) fn show_overdue_messages(&mut self, now: Instant) -> Result<()> {
         self.gap_notices.set_time(now);
-        self.pending.unjudged.set_time(now);
+        self.prune_restrictions()?;
         self.pass_missing_events(now)?;
         while let Some(id) = self.early.pop_overdue(now) {
             self.show_early_in_order(&id)?;
@@ -98,10 +95,10 @@ impl Engine {
         let event = self.buffer.event(index)?;
         // If its sender's clock was put back, only its ancestors can tell which event is the later.
         if meta.log_index.or(meta.shown_early).is_none()
+            && self.has_readers_without_state(&meta)?
             && self.pending.may_keep_on_disk(id)
             && self.deeper_one_shown(&event)?.is_none()
             && self.may_be_shown_early(&event)?
-            && !self.may_be_secret(&event)?
             && self.display(&event, arrival)? == Display::Live
         {
             self.show_early(&event)?;
@@ -118,7 +115,7 @@ impl Engine {
             self.note_old(message)?;
         }
         self.record_skip(message);
-        self.limit_readers(message)?;
+        self.mark_if_withheld(message)?;
         self.append_row(message.index, Display::Live);
         self.order_new_row(message, None)?;
         self.record_shown(message, log_index)?;
@@ -134,7 +131,7 @@ impl Engine {
         let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) else {
             return Ok(());
         };
-        let is_allowed = self.may_be_shown_early(&stored)? && !self.may_be_secret(&stored)?;
+        let is_allowed = self.may_be_shown_early(&stored)? && self.announced.local_members() > 0;
         if is_allowed {
             self.buffer.amend(event, |meta| {
                 meta.was_set_aside |= meta.shown_early.is_none();
@@ -160,15 +157,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether the current state is a poor guide to who may see `message`. While we are out it
-    /// stands still, and a branch that is no deeper than our join never had our users in it.
-    fn may_be_secret(&mut self, message: &Event) -> Result<bool> {
-        if self.announced.local_members() == 0 {
-            return Ok(true);
-        }
-        let setting = self.state().event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
-        Ok(message.depth() <= self.log.join_boundary().depth
-            && setting.is_some_and(|setting| message.depth() < may_be_secret_below(&setting)))
+    /// Any other message waits without a row, so that it has its place in the timeline once its state is known.
+    fn has_readers_without_state(&self, message: &EventMeta) -> Result<bool> {
+        Ok(self.announced.local_members() > 0
+            && (message.grounds.known_ancestor.is_some() || self.is_open()?))
     }
 
     /// Whether `event` is a message that its own auth events and the current state allow.

@@ -30,9 +30,6 @@ impl Engine {
             if known.is_none() && self.pending.get(&id).is_some() {
                 self.pending.drop_refused(&id);
                 self.tips.remove_waiting(hash);
-                if let Some(index) = self.buffer.find(&id)? {
-                    self.pending.closers.remove(&*self.buffer.event(index)?);
-                }
                 return Err(Error::Busy);
             }
         }

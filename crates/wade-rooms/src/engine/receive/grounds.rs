@@ -4,7 +4,7 @@
 //! inherits from its parents whether its state is known (journal/told-states.md).
 
 use wade_graph::{Event, State};
-use wade_store::rooms::{AuthResult, FullGround, LogIndex, PartialGround, Verdict};
+use wade_store::rooms::{AuthResult, EventMeta, FullGround, LogIndex, PartialGround, Verdict};
 
 use super::authorize::AuthMode;
 use crate::{Result, engine::Engine};
@@ -30,7 +30,8 @@ impl Engine {
         result: AuthResult,
         row: LogIndex,
     ) -> Result<()> {
-        let earlier = self.buffer.meta(event.index)?.grounds;
+        let meta = self.buffer.meta(event.index)?;
+        let earlier = meta.grounds;
         let mut grounds = earlier;
         match mode {
             AuthMode::Provisional { join } if join == event.index => {
@@ -41,10 +42,18 @@ impl Engine {
                 let inherited;
                 (inherited, grounds.settled_until) = self.inherited(event, result.before)?;
                 grounds.full = self.full_ground(event, inherited, result, row)?;
+                grounds.known_ancestor = match grounds.full {
+                    FullGround::Unknown { .. } => self.known_ancestor_of(event)?,
+                    _ => None,
+                };
             }
         }
         if grounds != earlier {
             self.buffer.amend(event.index, |meta| meta.grounds = grounds)?;
+        }
+        if mode == AuthMode::Full {
+            let now = EventMeta { grounds, under_full_state: Some(result), ..meta };
+            self.review_readers(event, &meta, &now)?;
         }
         Ok(())
     }

@@ -109,6 +109,8 @@ impl Engine {
                     self.buffer.pin(cited)?;
                 }
             }
+        } else {
+            self.restrictions.note_stored(&event);
         }
         if self.cache().store.may_be_targeted(event.hash()) {
             self.review_if_levels(&event);

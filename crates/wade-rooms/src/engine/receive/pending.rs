@@ -14,9 +14,8 @@ use super::{
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
-    unjudged::Unjudged,
 };
-use crate::{MissingEvent, NeededAs, cache::ReadCache, closers::Closers, engine::saved::Part};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
 
 /// How many of a server's refused events are kept at once. Any of them may lead nowhere.
 const REFUSED_KEPT: usize = 4;
@@ -47,8 +46,6 @@ pub(crate) struct Pending {
     /// The events that have come for the graph or been added to it, for [open gaps](super::open_gaps).
     moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
 
-    pub(crate) closers: Closers,
-    pub(crate) unjudged: Unjudged,
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
 }
@@ -114,8 +111,6 @@ impl Pending {
             arrivals: 0,
             progress: HashMap::new(),
             moved_on: Vec::new(),
-            closers: Closers::default(),
-            unjudged: Unjudged::default(),
             missing,
             boundary_events,
         };
@@ -241,10 +236,6 @@ impl Pending {
         let id = event.id().to_owned();
         let event = std::sync::Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
-        let is_new = self.get(&id).is_none_or(|waiting| waiting.needed_as < needed_as);
-        if is_new && needed_as == NeededAs::Parent && event.state_key().is_none() {
-            self.unjudged.insert(event.hash());
-        }
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
             self.moved_on.extend((needed_as == NeededAs::Parent).then(|| (event.clone(), arrival)));
             let (event, origin) = (event.clone(), origin.to_owned());
@@ -442,7 +433,6 @@ impl Pending {
         }
         self.moved_on.extend(self.events.get(id).map(|it| (it.event.clone(), it.arrival)));
         self.boundary_events.remove(id);
-        EventHash::of(id).into_iter().for_each(|event| self.unjudged.remove(event));
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
     }

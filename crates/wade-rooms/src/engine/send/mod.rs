@@ -2,7 +2,6 @@
 
 pub(super) mod announce;
 pub(super) mod departures;
-pub(super) mod entry_times;
 pub(super) mod exits;
 pub(super) mod further_joins;
 mod kicks;

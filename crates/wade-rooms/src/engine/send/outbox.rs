@@ -23,14 +23,18 @@ use crate::{
     },
 };
 
+/// The field with the number that the next event had when `server` last entered the room. Partial state
+/// may omit its members, so this says which of our own events were signed with it on the list.
+pub(crate) fn entry_index_field(server: &ServerName) -> String {
+    format!("events before the entry of {server}")
+}
+
 pub(crate) struct Outbox {
     extent: Saved<Extent>,
     /// Each server's entry is written when it changes.
     destinations: Destinations,
     /// The last join that we made through another server while in the room, and that server.
     taken: Option<(EventHash, OwnedServerName)>,
-    /// The servers that have become destinations in this turn.
-    newcomers: Vec<OwnedServerName>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -42,12 +46,7 @@ struct Extent {
 impl Outbox {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let destinations = cache.store.destinations(cache.number)?.into_iter().collect();
-        Ok(Self {
-            extent: Saved::load(cache, "outbox")?,
-            destinations,
-            taken: None,
-            newcomers: Vec::new(),
-        })
+        Ok(Self { extent: Saved::load(cache, "outbox")?, destinations, taken: None })
     }
 
     pub(crate) fn end(&self) -> OutboxIndex {
@@ -66,14 +65,6 @@ impl Outbox {
     /// Notes that `resident` has taken our `join`, and so need not be pushed it.
     pub(crate) fn note_taken(&mut self, join: EventHash, resident: OwnedServerName) {
         self.taken = Some((join, resident));
-    }
-
-    fn note_newcomer(&mut self, server: &ServerName) {
-        self.newcomers.extend(self.destinations.contains(server).then(|| server.to_owned()));
-    }
-
-    pub(crate) fn take_newcomers(&mut self) -> Vec<OwnedServerName> {
-        std::mem::take(&mut self.newcomers)
     }
 
     pub(crate) fn begin_participation(&mut self) {
@@ -113,7 +104,7 @@ impl Engine {
                 let is_owed_all = self.join.is_partial() && self.history_is_shared()?;
                 let start = if is_owed_all { self.outbox.floor() } else { self.outbox.end() };
                 self.entitle(server, Span { start, end: None });
-                self.outbox.note_newcomer(server);
+                self.record_entry(server);
             } else if !is_in && !new.is_partial() && self.outbox.destinations.contains(server) {
                 self.strike_off(server);
                 self.removals.begin(server, self.log.end());
@@ -156,7 +147,7 @@ impl Engine {
                 if !self.outbox.destinations.contains(server) {
                     self.entitle(server, Span { start: self.outbox.floor(), end: None });
                     // It may have joined since our users began to speak.
-                    self.outbox.note_newcomer(server);
+                    self.record_entry(server);
                 }
             }
         }
@@ -197,7 +188,7 @@ impl Engine {
             self.entitle(new, Span { start, end: None });
             // Those that were here before our first join were here before all that we are sent.
             if self.log.participation() > 1 || !was_here(new) {
-                self.outbox.note_newcomer(new);
+                self.record_entry(new);
             }
         }
     }
@@ -301,6 +292,13 @@ impl Engine {
             }
             let spans = self.outbox.destinations.grant(server, span);
             self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
+        }
+    }
+
+    fn record_entry(&mut self, server: &ServerName) {
+        if self.outbox.destinations.contains(server) {
+            let (room, first) = (self.buffer.cache.number, self.buffer.events_end());
+            self.buffer.batch.set_room_field(room, &entry_index_field(server), &first);
         }
     }
 

@@ -22,7 +22,6 @@ fn an_event_without_a_state_is_given_to_a_server_whose_join_it_follows() {
     model.clock += 600_000;
     let join = model.add(member(BOB, BOB, "join"));
     server.push(&model, &join);
-    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch(model.clock.into()));
     model.clock = slow_clock;
     let [_lost, welcome] = ["Lost", "Welcome, Bob"].map(|it| model.add(message(MALLORY, it)));
 

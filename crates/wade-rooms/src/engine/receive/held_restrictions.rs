@@ -1,0 +1,154 @@
+//! Keeping the list of [restrictions](crate::restrictions) as events come and get their verdicts.
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph, Pdu};
+use wade_store::{Batch, rooms::Verdict};
+
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+        send::merge::moderators_in,
+    },
+    open_room::is_open,
+    restrictions::{MOST_EXAMINED, Restriction, Restrictions, is_stricter_setting},
+};
+
+pub(crate) struct HeldRestrictions {
+    list: Restrictions,
+    /// The waiting ones are not saved, since a restart takes up the pending events again.
+    saved: Saved<Record>,
+    /// The waiting one that was last seen to be still there.
+    last_checked: Option<Restriction>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    V1 { stricter_settings: Vec<EventIndex>, rejected: Vec<EventIndex> },
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self::V1 { stricter_settings: Vec::new(), rejected: Vec::new() }
+    }
+}
+
+impl HeldRestrictions {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let (saved, mut list) = (Saved::load(cache, "restrictions")?, Restrictions::default());
+        let Record::V1 { stricter_settings, rejected } = &*saved;
+        list.stricter_settings.extend(stricter_settings.iter().copied());
+        for &index in rejected {
+            let event = cache.event(index)?;
+            Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event));
+        }
+        Ok(Self { list, saved, last_checked: None })
+    }
+
+    pub(crate) fn held(&self) -> &Restrictions {
+        &self.list
+    }
+
+    /// `event` has been stored, and its own auth events allow it.
+    pub(super) fn note_stored(&mut self, event: &Event) {
+        if is_stricter_setting(event) && self.list.stricter_settings.len() <= MOST_EXAMINED {
+            let Record::V1 { stricter_settings, .. } = &mut *self.saved;
+            if self.list.stricter_settings.insert(event.index).is_none() {
+                stricter_settings.push(event.index);
+            }
+        }
+    }
+
+    /// Full state has judged all that partial state had rejected, or has made it pending again.
+    fn forget_rejected(&mut self) {
+        if self.list.rejected.after(None).is_some() {
+            let Record::V1 { rejected, .. } = &mut *self.saved;
+            (self.list.rejected, *rejected) = Default::default();
+        }
+    }
+}
+
+impl Part for HeldRestrictions {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.saved.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// See [`crate::open_room`].
+    pub(crate) fn is_open(&self) -> Result<bool> {
+        let current = self.current.state();
+        let confirmed = self.join.confirmed_state().unwrap_or(current);
+        is_open(&self.buffer, current, confirmed, self.restrictions.held())
+    }
+
+    /// `event` has to wait before it is added to the graph. It has an `index` if it is stored.
+    pub(super) fn note_waiting_restriction(
+        &mut self,
+        event: &Pdu,
+        index: Option<EventIndex>,
+    ) -> Result<()> {
+        let Some(restriction) = Restriction::of(event) else { return Ok(()) };
+        let is_listed = self.restrictions.list.waiting.contains(restriction);
+        let may_count = match index {
+            Some(index) => !self.buffer.meta(index)?.fails_auth_events,
+            // Anybody can cite an auth event that does not exist.
+            None => {
+                is_listed
+                    || event.target() == Some(event.sender())
+                    || moderators_in(&self.buffer, self.version, self.current.state())?
+                        .iter()
+                        .any(|it| it == event.sender())
+            }
+        };
+        match (is_listed, may_count) {
+            (false, true) => self.restrictions.list.waiting.insert(restriction, event),
+            (true, false) => self.restrictions.list.waiting.remove(restriction),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// `event` has been added to the graph.
+    pub(super) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
+        let Some(restriction) = Restriction::of(event) else { return Ok(()) };
+        let (is_final, held) =
+            (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
+        // Until a costly fork is resolved, the current state may lack even an accepted one.
+        if verdict == Verdict::Rejected || !self.current.is_interim() {
+            held.list.waiting.remove(restriction);
+        } else {
+            held.list.waiting.insert(restriction, event);
+        }
+        if verdict == Verdict::Accepted {
+            held.note_stored(event);
+        } else if !is_final && !held.list.rejected.contains(restriction) {
+            let Record::V1 { rejected, .. } = &mut *held.saved;
+            rejected.push(event.index);
+            held.list.rejected.insert(restriction, event);
+        }
+        Ok(())
+    }
+
+    /// An event can stop waiting without a verdict, in several ways. So each turn goes round the list
+    /// as far as the next one that does still wait.
+    pub(super) fn prune_restrictions(&mut self) -> Result<()> {
+        if !self.join.is_partial() {
+            self.restrictions.forget_rejected();
+        }
+        while !self.current.is_interim()
+            && let Some(next) = self.restrictions.list.waiting.after(self.restrictions.last_checked)
+        {
+            self.restrictions.last_checked = Some(next);
+            if self.pending.get(&next.event.event_id()).is_some()
+                || self.buffer.find_hash(next.event)?.is_some_and(|it| self.shelf.has(it))
+            {
+                break;
+            }
+            self.restrictions.list.waiting.remove(next);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Telling clients of a message that their syncs passed over, once its state lets them read it.
+//!
+//! A message can have its row before the state there is known, or while a wrong one is. The
+//! [view](crate::View::user_may_see) then keeps it from users who may turn out to be entitled to it.
+
+use serde::Serialize;
+use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, RoomState, State};
+use wade_store::rooms::{Display, EventMeta, Grounds, LogRow};
+
+use crate::{Result, engine::Engine};
+
+/// The field that marks a message which some sync may have passed over. It stays, for those who fill that gap.
+pub(crate) fn withheld_field(message: EventIndex) -> String {
+    format!("early readers {}", message.0)
+}
+
+#[derive(Serialize)]
+enum Withheld {
+    V1,
+}
+
+impl Engine {
+    /// `message` has just been given a row in the timeline.
+    pub(super) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
+        if message.state_key().is_none()
+            && self.buffer.meta(message.index)?.state_for_reading().known().is_none()
+            && self.withholds_without_state()?
+        {
+            self.mark_withheld(message.index);
+        }
+        Ok(())
+    }
+
+    fn mark_withheld(&mut self, message: EventIndex) {
+        let room = self.cache().number;
+        self.buffer.batch.set_room_field(room, &withheld_field(message), &Withheld::V1);
+    }
+
+    /// Whether one of our joined users may be kept from a message whose state is unknown.
+    fn withholds_without_state(&self) -> Result<bool> {
+        let (lists, us) = (self.restrictions.held().unsettled(), &self.identity.server_name);
+        Ok(!self.is_open()? || lists.iter().any(|it| it.has_a_removal_on(us)))
+    }
+
+    fn was_withheld(&self, message: EventIndex) -> Result<bool> {
+        let cache = self.cache();
+        Ok(self.withholds_without_state()?
+            || cache.store.room_field::<()>(cache.number, &withheld_field(message))?.is_some())
+    }
+
+    /// `event` has been authorized under full state, which turns its record from `earlier` into `now`.
+    pub(super) fn review_readers(
+        &mut self,
+        event: &Event,
+        earlier: &EventMeta,
+        now: &EventMeta,
+    ) -> Result<()> {
+        let Some(now) = now.state_for_reading().known() else { return Ok(()) };
+        // A state that has been told since its last verdict has had no notice yet.
+        let earlier = EventMeta { grounds: Grounds { told: None, ..earlier.grounds }, ..*earlier };
+        self.owe_notice_if_opened(event, earlier.state_for_reading().known(), now)
+    }
+
+    /// Who reads `message` went by the state `earlier`, if any, and goes by `now` from here on.
+    fn owe_notice_if_opened(
+        &mut self,
+        message: &Event,
+        earlier: Option<RoomState>,
+        now: RoomState,
+    ) -> Result<()> {
+        if message.state_key().is_some() || earlier.map(RoomState::known) == Some(now.known()) {
+            return Ok(());
+        }
+        let was = earlier.map(|it| HistoryVisibility::in_state(&self.buffer, it)).transpose()?;
+        if was >= Some(HistoryVisibility::Shared) {
+            return Ok(());
+        }
+        let Some(row) = self.row_of(message.index)?.filter(|it| it.display != Display::Hidden)
+        else {
+            return Ok(());
+        };
+        if earlier.is_none() && !self.was_withheld(message.index)? {
+            return Ok(());
+        }
+        let (was, is) = (
+            was.unwrap_or(HistoryVisibility::Joined),
+            HistoryVisibility::in_state(&self.buffer, now)?,
+        );
+        let earlier = earlier.map_or(State::EMPTY, RoomState::known);
+        if is > was
+            || earlier.diff(&self.buffer, now.known(), self.local_prefix())?.iter().any(|change| {
+                let [old, new] = [change.old, change.new].map(|entry| entry?.membership);
+                is.shows_to(new) && !was.shows_to(old)
+            })
+        {
+            self.mark_withheld(message.index);
+            self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+
+    /// Backfill has reached `message`, which will not be added to the graph if it is only shown early.
+    /// `state` is as in the rows that backfill adds.
+    pub(crate) fn place_early_message(
+        &mut self,
+        message: EventIndex,
+        state: RoomState,
+    ) -> Result<()> {
+        let Some(row) = self.early_row(message)?.filter(|_| !state.is_partial()) else {
+            return Ok(());
+        };
+        if self.buffer.meta(message)?.state_before().is_none() {
+            let earlier = self.buffer.meta(message)?.state_for_reading().known();
+            self.buffer.set_log_row(LogRow { state, ..row });
+            self.buffer.amend(message, |meta| meta.grounds.told = Some(state.known()))?;
+            let message = self.buffer.event(message)?;
+            self.owe_notice_if_opened(&message, earlier, state)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! The events that we hold which may keep somebody from reading, though the current state lacks them.
+//!
+//! Where the state before a message is unknown or provisional, any of them may be part of the true one.
+
+use std::sync::Arc;
+
+use ruma::{ServerName, events::TimelineEventType};
+use serde::Deserialize;
+use wade_graph::{EventHash, EventIndex, HistoryVisibility, Membership, Pdu, Prefix, Slot};
+
+/// With more of a kind than this, they are not looked at one by one, and the worst is assumed.
+pub(crate) const MOST_EXAMINED: usize = 32;
+
+/// Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Restrictions {
+    /// The first few history visibilities stricter than `shared` that were stored, whatever became of them.
+    pub(crate) stricter_settings: imbl::OrdSet<EventIndex>,
+    /// Those that are pending or shelved.
+    pub(crate) waiting: Unsettled,
+    /// Those that only partial state has rejected, which a forgery may have brought about.
+    pub(crate) rejected: Unsettled,
+}
+
+/// Whom an event would keep from reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    /// By a stricter history visibility or join rule.
+    Newcomers,
+    /// By an ACL.
+    Servers,
+    /// By a leave or a ban. The prefix is that of the user's server.
+    User(Prefix, Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Restriction {
+    target: Target,
+    pub(crate) event: EventHash,
+}
+
+/// Restrictions that have no final verdict. An ACL is kept whole, since it may not be stored yet.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Unsettled(imbl::OrdMap<Restriction, Option<Arc<Pdu>>>);
+
+impl Restriction {
+    pub(crate) fn of(event: &Pdu) -> Option<Self> {
+        let target = match (event.kind(), event.state_key()?) {
+            _ if matches!(event.membership(), Some(Membership::Leave | Membership::Ban)) => {
+                event.slot().map(|slot| Target::User(slot.server(), slot))?
+            }
+            (TimelineEventType::RoomServerAcl, "") => Target::Servers,
+            (TimelineEventType::RoomJoinRules, "") if !lets_anybody_join(event) => {
+                Target::Newcomers
+            }
+            _ if is_stricter_setting(event) => Target::Newcomers,
+            _ => return None,
+        };
+        Some(Self { target, event: event.hash() })
+    }
+}
+
+impl Restrictions {
+    pub(crate) fn unsettled(&self) -> [&Unsettled; 2] {
+        [&self.rejected, &self.waiting]
+    }
+
+    pub(crate) fn may_close_the_room(&self) -> bool {
+        !self.stricter_settings.is_empty() || self.unsettled().iter().any(|it| it.has_a_closing())
+    }
+}
+
+impl Unsettled {
+    pub(crate) fn contains(&self, restriction: Restriction) -> bool {
+        self.0.contains_key(&restriction)
+    }
+
+    pub(crate) fn insert(&mut self, restriction: Restriction, event: &Pdu) {
+        let acl = (restriction.target == Target::Servers).then(|| Arc::new(event.clone()));
+        self.0.insert(restriction, acl);
+    }
+
+    pub(crate) fn remove(&mut self, restriction: Restriction) {
+        self.0.remove(&restriction);
+    }
+
+    /// The one that follows `last`, or the first.
+    pub(crate) fn after(&self, last: Option<Restriction>) -> Option<Restriction> {
+        let later = last.and_then(|last| self.0.range(last..).find(|(it, _)| **it != last));
+        later.map(|(it, _)| *it).or(self.0.get_min().map(|(it, _)| *it))
+    }
+
+    /// Whether one is a stricter history visibility, or a join rule other than `public`.
+    pub(crate) fn has_a_closing(&self) -> bool {
+        self.aimed_at(Target::Newcomers, Target::Newcomers).next().is_some()
+    }
+
+    pub(crate) fn acls(&self) -> impl Iterator<Item = &Arc<Pdu>> {
+        self.aimed_at(Target::Servers, Target::Servers).filter_map(|(_, acl)| acl.as_ref())
+    }
+
+    /// The leaves and bans of the user whose membership is in `slot`.
+    pub(crate) fn removals_in(&self, slot: Slot) -> impl Iterator<Item = EventHash> {
+        let user = Target::User(slot.server(), slot);
+        self.aimed_at(user, user).map(|(removal, _)| removal.event)
+    }
+
+    pub(crate) fn has_a_removal_on(&self, server: &ServerName) -> bool {
+        let [first, last] =
+            [0, u8::MAX].map(|it| Target::User(Prefix::server(server), Slot([it; 32])));
+        self.aimed_at(first, last).next().is_some()
+    }
+
+    fn aimed_at(
+        &self,
+        first: Target,
+        last: Target,
+    ) -> impl Iterator<Item = (&Restriction, &Option<Arc<Pdu>>)> {
+        let bound = |target, byte| Restriction { target, event: EventHash([byte; 32]) };
+        self.0.range(bound(first, 0)..=bound(last, u8::MAX))
+    }
+}
+
+pub(crate) fn is_stricter_setting(event: &Pdu) -> bool {
+    *event.kind() == TimelineEventType::RoomHistoryVisibility
+        && event.state_key() == Some("")
+        && HistoryVisibility::set_by(event) < HistoryVisibility::Shared
+}
+
+pub(crate) fn lets_anybody_join(join_rules: &Pdu) -> bool {
+    #[derive(Deserialize)]
+    struct Content {
+        join_rule: String,
+    }
+    join_rules.content_as::<Content>().is_some_and(|content| content.join_rule == "public")
+}

@@ -1,0 +1,91 @@
+//! What decides who reads one event, whoever asks.
+
+use ruma::events::TimelineEventType;
+use wade_graph::{Event, HistoryVisibility, RoomState};
+use wade_store::rooms::{EventMeta, LogIndex};
+
+use crate::{LogEntry, Result, View};
+
+#[derive(Clone, Copy)]
+pub(in crate::view) struct Basis {
+    pub(super) meta: EventMeta,
+    pub(super) before: Before,
+}
+
+/// What we know of the state before an event.
+#[derive(Clone, Copy)]
+pub(super) enum Before {
+    /// If it is full it is derived or told, and otherwise provisional.
+    Known(RoomState),
+    /// It is unknown, but the event is our own, and we signed it on this one.
+    SignedOn(RoomState),
+    /// No witness can tell it. This is the state after the latest ancestor that has one.
+    NeverTold(Option<RoomState>),
+    Unknown,
+}
+
+impl Before {
+    pub(super) fn state(self) -> Option<RoomState> {
+        match self {
+            Self::Known(state) | Self::SignedOn(state) => Some(state),
+            Self::NeverTold(_) | Self::Unknown => None,
+        }
+    }
+}
+
+impl View {
+    pub(in crate::view) fn basis(&self, event: &Event) -> Result<Basis> {
+        let meta = self.meta(event.index)?;
+        let backfilled = meta.log_index.filter(|&at| at < LogIndex::start_of(at.participation()));
+        let row = backfilled.map(|at| self.store().log_row(self.number(), at)).transpose()?;
+        self.basis_from(event, meta, row.flatten().map(|row| row.state))
+    }
+
+    pub(super) fn basis_of_entry(&self, entry: &LogEntry) -> Result<Basis> {
+        let meta = self.meta(entry.event.index)?;
+        self.basis_from(&entry.event, meta, entry.is_backfilled().then_some(entry.state))
+    }
+
+    /// A row that is `backfilled` has the state before its event, or else a partial one as an estimate.
+    fn basis_from(
+        &self,
+        event: &Event,
+        meta: EventMeta,
+        backfilled: Option<RoomState>,
+    ) -> Result<Basis> {
+        let (own, exact) =
+            (meta.state_for_reading().known(), backfilled.filter(|it| !it.is_partial()));
+        let before = if let Some(state) =
+            own.filter(|it| !it.is_partial() || backfilled.is_none()).or(exact)
+        {
+            Before::Known(state)
+        } else if let Some(state) = meta.state_before()
+            && self.was_signed_here(event)?
+        {
+            Before::SignedOn(state)
+        } else if let Some(ancestor) = meta.grounds.known_ancestor {
+            Before::NeverTold(self.meta(ancestor)?.state_after_for_reading())
+        } else {
+            Before::Unknown
+        };
+        Ok(Basis { meta, before })
+    }
+
+    /// An event of ours that has come back after a lost disk was not: the state that it was signed on is gone.
+    pub(super) fn was_signed_here(&self, event: &Event) -> Result<bool> {
+        Ok(event.sender().server_name() == self.status.us
+            && self.transaction_of(event.index)?.is_some())
+    }
+
+    /// A change of visibility is itself visible under the more open of its two sides.
+    pub(super) fn visibility_at(
+        &self,
+        event: &Event,
+        before: RoomState,
+    ) -> Result<HistoryVisibility> {
+        let old = HistoryVisibility::in_state(self, before)?;
+        let is_change = *event.kind() == TimelineEventType::RoomHistoryVisibility
+            && event.state_key() == Some("");
+        Ok(if is_change { old.max(HistoryVisibility::set_by(event)) } else { old })
+    }
+}

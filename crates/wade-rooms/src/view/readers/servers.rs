@@ -1,0 +1,266 @@
+//! How much of an event another server may have.
+//!
+//! A disclosure cannot be withdrawn, and Synapse keeps the first copy that it gets. So while we may yet
+//! know better, a message is neither given whole nor redacted.
+
+use ruma::{ServerName, events::StateEventType};
+use wade_graph::{Event, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot};
+use wade_store::rooms::{OutboxIndex, Verdict};
+
+use super::{
+    basis::{Basis, Before},
+    stays::is_join,
+};
+use crate::{
+    Access, Result, View,
+    ancestry::{self, Descent},
+    engine::{entry_index_field, is_dummy},
+    restrictions::{MOST_EXAMINED, Unsettled},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::view) enum Share {
+    Nothing,
+    /// Nothing until we know more.
+    Undecided,
+    Redacted,
+    All,
+}
+
+impl View {
+    pub(in crate::view) fn share(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        basis: &Basis,
+    ) -> Result<Share> {
+        let is_its_own = is_about(server, event);
+        if self.is_sealed_against(server, event) && !is_its_own
+            || self.is_discredited(event.index)?
+            || !self.acl_allowed(server, basis)?
+        {
+            return Ok(Share::Nothing);
+        }
+        match (self.standing(server)?, basis.before) {
+            (Access::Removed(removal), _) if !removal.covers(event.index) => Ok(Share::Nothing),
+            (Access::Member | Access::Removed(_), _) if is_its_own => Ok(Share::All),
+            (Access::Removed(removal), _)
+                if !self.is_from_before(&removal, server, event, basis)? =>
+            {
+                // It needs what leads to its removal, and what that cites.
+                let is_needed = basis.meta.log_index.is_some() || event.state_key().is_some();
+                Ok(if is_needed || basis.meta.is_rejected() {
+                    Share::Redacted
+                } else {
+                    Share::Nothing
+                })
+            }
+            (Access::Member | Access::Removed(_), _) => {
+                self.share_with_member(server, event, basis)
+            }
+            // We may have lost sight of it since, by leaving and coming back.
+            (_, Before::Known(then @ RoomState::Full(_)))
+                if then.known_on(self, server)?.joined > 0 =>
+            {
+                self.share_with_member(server, event, basis)
+            }
+            (Access::Denied | Access::Outsider, _) => Ok(Share::Nothing),
+        }
+    }
+
+    /// Whether [`Self::share`] gives all of `event` to every member, or it is a change of state.
+    pub(in crate::view) fn is_for_every_member(
+        &self,
+        event: &Event,
+        basis: &Basis,
+    ) -> Result<bool> {
+        let Before::Known(state @ RoomState::Full(_)) = basis.before else { return Ok(false) };
+        Ok(!self.status.state.is_partial()
+            && !self.status.awaits_witnesses
+            && (event.state_key().is_some()
+                || self.visibility_at(event, state)? >= HistoryVisibility::Shared
+                    && self.has_counted(event, basis)?))
+    }
+
+    /// Whether a peer would let this server read `event`, going by the best state that we have for it.
+    pub fn is_visible_to_us(&self, event: &Event) -> Result<bool> {
+        let basis = self.basis(event)?;
+        let row = self.log_entry(event.index)?.map(|entry| entry.state);
+        match basis.before.state().or(basis.meta.state_before()).or(row) {
+            Some(state) => self.allows(&self.status.us, state, self.visibility_at(event, state)?),
+            None => Ok(event.state_key().is_some()),
+        }
+    }
+
+    /// A server that the ACL shuts out is still sent what came before, and so hears of that.
+    pub(in crate::view) fn acl_allowed(&self, server: &ServerName, basis: &Basis) -> Result<bool> {
+        match basis.before.state() {
+            _ if self.acl_allows(server)? => Ok(true),
+            Some(then) => self.acl_allows_in(then, server),
+            None => Ok(false),
+        }
+    }
+
+    fn share_with_member(
+        &self,
+        server: &ServerName,
+        event: &Event,
+        basis: &Basis,
+    ) -> Result<Share> {
+        if self.seems_out_by(server, event, basis)? {
+            return Ok(Share::Undecided);
+        }
+        let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
+        let is_message = event.state_key().is_none() && !is_dummy(event);
+        Ok(match basis.before {
+            Before::Known(state @ RoomState::Full(_)) if !is_message => all_or(
+                self.allows(server, state, self.visibility_at(event, state)?)?,
+                Share::Redacted,
+            ),
+            // Others cite it, and `/state` would give it to any member.
+            _ if !is_message => Share::All,
+            Before::Known(state) if self.follows_its_removal(server, event, basis, state)? => {
+                Share::Undecided
+            }
+            Before::Known(state @ RoomState::Full(_)) if !self.rests_on_one_peer(basis) => all_or(
+                self.allows(server, state, self.visibility_at(event, state)?)?,
+                Share::Redacted,
+            ),
+            Before::Known(state) | Before::SignedOn(state) => {
+                all_or(self.allows_provisionally(server, event, basis, state)?, Share::Undecided)
+            }
+            Before::NeverTold(Some(ancestor)) => {
+                all_or(self.has_been_in_since(server, ancestor)?, Share::Redacted)
+            }
+            Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
+            Before::NeverTold(None) | Before::Unknown => Share::Redacted,
+        })
+    }
+
+    /// The rules of history visibility, for a server that is or was in the room.
+    fn allows(
+        &self,
+        server: &ServerName,
+        before: RoomState,
+        visibility: HistoryVisibility,
+    ) -> Result<bool> {
+        if visibility >= HistoryVisibility::Shared {
+            return Ok(true);
+        }
+        let members = before.known_on(self, server)?;
+        Ok(members.joined > 0
+            || members.invited > 0 && visibility.shows_to(Some(Membership::Invite)))
+    }
+
+    /// Whether even a full state is only as good as a provisional one, since no witness has been heard on it.
+    pub(super) fn rests_on_one_peer(&self, basis: &Basis) -> bool {
+        let present = self.status.log_end.participation();
+        self.status.awaits_witnesses
+            || self.status.state.is_partial()
+                && basis.meta.log_index.is_none_or(|row| row.participation() == present)
+    }
+
+    /// Whether a `state` that may be wrong gives `message` to `server`.
+    fn allows_provisionally(
+        &self,
+        server: &ServerName,
+        message: &Event,
+        basis: &Basis,
+        state: RoomState,
+    ) -> Result<bool> {
+        let (meta, held, is_ours) =
+            (&basis.meta, &self.status.restrictions, self.was_signed_here(message)?);
+        // If a forgery has had it rejected, the same may have befallen what closes it.
+        let provisional = meta.provisional.filter(|_| meta.under_full_state.is_none());
+        if provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected) {
+            return Ok(false);
+        }
+        // We cite nothing that is still waiting, unless across a gap.
+        let lists = match basis.before {
+            Before::Known(_) if is_ours => &[&held.rejected][..],
+            _ => &held.unsettled(),
+        };
+        let confirmed = self
+            .status
+            .confirmed_state
+            .event(self, Slot::of(StateEventType::RoomHistoryVisibility))?;
+        let mut visibility = self.visibility_at(message, state)?;
+        if self.status.awaits_witnesses || lists.iter().any(|it| it.has_a_closing()) {
+            visibility = HistoryVisibility::Joined;
+        } else if let Some(confirmed) = confirmed.filter(|_| state.is_partial()) {
+            visibility = visibility.min(HistoryVisibility::set_by(&confirmed));
+        }
+        // A partial state may omit the server's members, so our users' events go to all who were listed.
+        let is_allowed = self.allows(server, state, visibility)?
+            || is_ours && state.is_partial() && self.follows_entry_of(server, message)?;
+        Ok(is_allowed
+            && !self.may_be_shut_out(server, state, lists)?
+            && (is_ours || self.is_open()? || self.precedes_our_last_event(message, basis)?))
+    }
+
+    /// Whether we signed our `own` event after `server` last entered the room.
+    fn follows_entry_of(&self, server: &ServerName, own: &Event) -> Result<bool> {
+        let first = self.store().room_field(self.number(), &entry_index_field(server))?;
+        Ok(self.status.destinations.contains(server) && first <= Some(own.index))
+    }
+
+    /// Synapse asks whoever pushes it an event for the ancestors that it lacks, and drops the event without them.
+    fn precedes_our_last_event(&self, event: &Event, basis: &Basis) -> Result<bool> {
+        let end = self.status.outbox_end;
+        let last = OutboxIndex(end.0.saturating_sub(1)).max(self.status.outbox_floor)..end;
+        let Some(last) = self.outbox(last)?.pop() else { return Ok(false) };
+        // Parents come first in the log, so news costs no walk.
+        Ok(basis.meta.log_index <= self.meta(last.index)?.log_index
+            && basis.meta.log_index >= Some(self.row_of_join())
+            && ancestry::descends(self, &last, event)? == Descent::Yes)
+    }
+
+    /// Whether `lists` have an ACL that denies `server`, or removals that may leave it no member of `state`.
+    fn may_be_shut_out(
+        &self,
+        server: &ServerName,
+        state: RoomState,
+        lists: &[&Unsettled],
+    ) -> Result<bool> {
+        let has_a_removal = lists.iter().any(|list| list.has_a_removal_on(server));
+        Ok(self.may_be_denied(server, lists)
+            || has_a_removal
+                && !self.any_member(server, state, |it| Ok(!self.may_be_ended(it, lists)?))?)
+    }
+
+    fn may_be_denied(&self, server: &ServerName, lists: &[&Unsettled]) -> bool {
+        let mut acls = lists.iter().flat_map(|list| list.acls()).enumerate();
+        acls.any(|(nth, acl)| nth == MOST_EXAMINED || !self.cache.caches.acl_allows(acl, server))
+    }
+
+    /// Whether a user of `server` is joined, by the same join, both in the state `then` and by all that we hold.
+    fn has_been_in_since(&self, server: &ServerName, then: RoomState) -> Result<bool> {
+        let lists = self.status.restrictions.unsettled();
+        let has_stayed = |join| {
+            Ok(self.has_stayed(join, self.status.state)? && !self.may_be_ended(join, &lists)?)
+        };
+        Ok(!self.may_be_denied(server, &lists) && self.any_member(server, then, has_stayed)?)
+    }
+
+    /// Whether one of the first few users of `server` who are joined in `state` passes `test`.
+    fn any_member(
+        &self,
+        server: &ServerName,
+        state: RoomState,
+        test: impl Fn(wade_graph::Entry) -> Result<bool>,
+    ) -> Result<bool> {
+        let members = state.known().entries(self, Prefix::server(server));
+        for join in members.filter(|it| it.as_ref().map_or(true, is_join)).take(MOST_EXAMINED) {
+            if test(join?)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Whether one of the server's own users sent the event, or is its target.
+pub(in crate::view) fn is_about(server: &ServerName, event: &Pdu) -> bool {
+    event.author() == Some(server)
+        || event.target().is_some_and(|user| user.server_name() == server)
+}

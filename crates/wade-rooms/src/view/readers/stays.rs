@@ -1,0 +1,47 @@
+//! What one user's member events show of when they were joined.
+
+use std::sync::Arc;
+
+use wade_graph::{Entry, Event, Graph, Membership, RoomState};
+
+use crate::{
+    Result, View,
+    restrictions::{MOST_EXAMINED, Unsettled},
+    view::visibility::MAX_PROFILE_CHANGES,
+};
+
+pub(super) fn is_join(member: &Entry) -> bool {
+    member.membership == Some(Membership::Join)
+}
+
+impl View {
+    /// Whether the user whose member event was `then` is joined in `later`, and has been ever since.
+    pub(super) fn has_stayed(&self, then: Entry, later: RoomState) -> Result<bool> {
+        let Some(now) = later.known().event(self, then.slot)? else { return Ok(false) };
+        if now.index == then.event {
+            return Ok(is_join(&then));
+        }
+        let line = self.member_line(now, MAX_PROFILE_CHANGES)?;
+        let mut stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
+        Ok(stay.any(|join| join.index == then.event))
+    }
+
+    /// A user's joins after the member event `then`, going by the one that they have `now`.
+    pub(super) fn joins_between(&self, then: Option<Entry>, now: Entry) -> Result<Vec<Arc<Event>>> {
+        let line = self.member_line(self.event(now.event)?, MAX_PROFILE_CHANGES)?;
+        // An event is numbered after its auth events.
+        let since = line.into_iter().take_while(|it| then.is_none_or(|then| it.index > then.event));
+        Ok(since.filter(|member| member.membership() == Some(Membership::Join)).collect())
+    }
+
+    /// Whether `lists` have a leave or a ban that may end `join`. One that the join has replaced does not.
+    pub(super) fn may_be_ended(&self, join: Entry, lists: &[&Unsettled]) -> Result<bool> {
+        let removals = lists.iter().flat_map(|list| list.removals_in(join.slot));
+        let removals = Vec::from_iter(removals.take(MOST_EXAMINED));
+        if removals.is_empty() {
+            return Ok(false);
+        }
+        let line = self.member_line(self.event(join.event)?, MAX_PROFILE_CHANGES)?;
+        Ok(removals.iter().any(|&removal| line.iter().all(|it| it.hash() != removal)))
+    }
+}

@@ -1,0 +1,105 @@
+//! Which of our users may see an event (Client-Server API, "Room History Visibility").
+
+use ruma::UserId;
+use wade_graph::{EventIndex, HistoryVisibility, Membership, RoomState, Slot};
+use wade_store::rooms::LogIndex;
+
+use super::{
+    basis::{Basis, Before},
+    stays::is_join,
+};
+use crate::{LogEntry, Result, View, engine::withheld_field};
+
+impl View {
+    /// `joined_until` is what [`Self::joined_until`] gives for `user`.
+    pub fn user_may_see(
+        &self,
+        user: &UserId,
+        joined_until: LogIndex,
+        entry: &LogEntry,
+    ) -> Result<bool> {
+        let event = &entry.event;
+        if !self.is_for_clients(event)? {
+            return Ok(false);
+        }
+        let seal = self.status.seals.on(event);
+        let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
+            return Ok(false);
+        };
+        let (basis, is_about_user) = (self.basis_of_entry(entry)?, event.target() == Some(user));
+        let Some(state) = basis.before.state() else {
+            return Ok((is_about_user || event.sender() == user) && !entry.is_backfilled()
+                || self.reads_without_state(user, joined_until, entry, &basis)?);
+        };
+        let visibility = self.visibility_at(event, state)?;
+        if visibility >= HistoryVisibility::Shared
+            && entry.log_index < joined_until
+            && (joined_until == LogIndex::MAX || !self.follows_departure(user, state)?)
+        {
+            return Ok(true);
+        }
+        let before = state.known_membership(self, user)?;
+        // Users see how they came and went, whichever side of the event they were in the room on.
+        let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
+        let shows_after = visibility.min(HistoryVisibility::Invited).shows_to(event.membership());
+        Ok(visibility.shows_to(before) || is_about_user && (ends_invite || shows_after))
+    }
+
+    /// Whether the history visibility shows `entry` to every member, whenever they joined.
+    pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
+        let Some(state) = self.basis_of_entry(entry)?.before.state() else { return Ok(false) };
+        let is_sealed =
+            self.status.seals.on(&entry.event).is_some_and(|it| it.confirmed_in.is_none());
+        Ok(!is_sealed && self.visibility_at(&entry.event, state)? >= HistoryVisibility::Shared)
+    }
+
+    /// Whether a sync may have passed over `message`, though its user can read it now.
+    pub(in crate::view) fn was_withheld(&self, message: EventIndex) -> Result<bool> {
+        Ok(self.store().room_field::<()>(self.number(), &withheld_field(message))?.is_some())
+    }
+
+    fn reads_without_state(
+        &self,
+        user: &UserId,
+        joined_until: LogIndex,
+        entry: &LogEntry,
+        basis: &Basis,
+    ) -> Result<bool> {
+        if entry.is_backfilled() {
+            let estimate = self.visibility_at(&entry.event, entry.state)?;
+            let is_shared = estimate >= HistoryVisibility::Shared && entry.log_index < joined_until;
+            return Ok(is_shared || estimate.shows_to(None));
+        }
+        let slot = Slot::member(user);
+        let Some(member) = self.status.state.known().event(self, slot)? else { return Ok(false) };
+        let is_in = match member.entry().filter(is_join) {
+            Some(join) => !self.may_be_ended(join, &self.status.restrictions.unsettled())?,
+            // What had its verdict before we signed their leave cannot follow that.
+            None => member.sender() == user && basis.meta.log_index.is_some(),
+        };
+        // The disk may be ahead of the status, which then lacks the reason for the mark.
+        let is_ahead = entry.log_index >= self.status.log_end;
+        if !is_in
+            || entry.log_index >= joined_until
+            || is_ahead && self.was_withheld(entry.event.index)?
+        {
+            return Ok(false);
+        } else if self.is_open()? {
+            return Ok(true);
+        }
+        let Before::NeverTold(Some(ancestor)) = basis.before else { return Ok(false) };
+        let then = ancestor.known().get(self, slot)?;
+        then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
+    }
+
+    /// Whether `user` had gone for good in the state `before` an event. The log does not say: we may
+    /// have taken in later events before our current state had the departure.
+    fn follows_departure(&self, user: &UserId, before: RoomState) -> Result<bool> {
+        let slot = Slot::member(user);
+        let then = before.known().get(self, slot)?.filter(|it| !is_join(it));
+        Ok(match then.zip(self.status.state.known().get(self, slot)?) {
+            Some((then, now)) => self.joins_between(Some(then), now)?.is_empty(),
+            None => false,
+        })
+    }
+}
