@@ -46,6 +46,7 @@ impl Engine {
                     FullGround::Unknown { .. } => self.known_ancestor_of(event)?,
                     _ => None,
                 };
+                self.list_if_guess(event.index, grounds.full, row);
             }
         }
         if grounds != earlier {
@@ -151,6 +152,9 @@ impl Engine {
                 }
             }
             states.push(state);
+        }
+        if let Some(since) = latest_guess.filter(|&since| Some(since) >= settled_until) {
+            settled_until = settled_until.max(self.settlement_behind(event, since)?);
         }
         let inherited = match latest_guess.filter(|&since| Some(since) >= settled_until) {
             Some(since) => Inherited::Unknown { since },
