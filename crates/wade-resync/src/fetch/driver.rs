@@ -212,7 +212,7 @@ impl Driver {
         self.tasks.spawn(async move {
             let id = child.clone();
             let is_awaited = move |view: &View| -> wade_rooms::Result<_> {
-                Ok(!view.is_public()? && view.find(&id)?.is_some())
+                Ok(!view.is_open()? && view.find(&id)?.is_some())
             };
             if room.read(is_awaited).await.is_ok_and(|is_awaited| is_awaited) {
                 inquiry.ask_now(child).await;

@@ -44,6 +44,7 @@ use self::{
         early_messages::EarlyMessages,
         filled_gaps::FilledGaps,
         heads::{Bound, RoomHeads},
+        held_restrictions::HeldRestrictions,
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
         outsiders::Outsiders,
@@ -75,29 +76,25 @@ pub use self::{
     send::{merge::is_dummy, removals::Removal},
 };
 pub(crate) use self::{
-    backfill::{
-        history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
-    },
+    backfill::{history::gap_field, states::LONGEST_FORK},
     buffer::{Demand, stored_counts},
     copying::Copier,
     flags::outside_field,
     loader::Loader,
     partial_state::{
-        assumed_members::is_only_assumed,
         supplied_state::{SUPPLIED_FIELD, SuppliedAt},
         unused_states::decides_who_reads,
     },
     receive::{
-        early_readers::{Readers, readers_field},
         faults::Faults,
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
         resolve::MergeJob,
+        withheld::withheld_field,
     },
     send::{
-        entry_times::{entry_index_field, entry_time_field},
         local::create_event,
         merge::moderators_in,
+        outbox::entry_index_field,
         removals::{has_left_by_itself, is_public_in},
     },
 };
@@ -124,6 +121,7 @@ pub(crate) struct Engine {
     outlived: Saved<Outlived>,
     current: CurrentState,
     merges: Merges,
+    restrictions: HeldRestrictions,
     early: EarlyMessages,
     stalled: StalledMessages,
     open_gaps: OpenGaps,
@@ -192,6 +190,7 @@ impl Engine {
             outlived: Saved::load(&cache, "outlived heads")?,
             current,
             merges: Merges::new(cache.version),
+            restrictions: HeldRestrictions::load(&cache)?,
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
             open_gaps: OpenGaps::load(&cache)?,
@@ -252,7 +251,7 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
-            disowned, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -260,7 +259,7 @@ impl Engine {
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
-            disowned, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, disowned, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -304,7 +303,6 @@ impl Engine {
         [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now), notice, gap]
             .into_iter()
             .flatten()
-            .chain(self.pending.unjudged.next_due())
             .min()
     }
 
@@ -362,7 +360,7 @@ impl Engine {
             mark,
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
-            closers: self.pending.closers.clone(),
+            restrictions: self.restrictions.held().clone(),
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
@@ -373,7 +371,6 @@ impl Engine {
             unproven: Arc::clone(&self.unproven),
             seals: self.seals.clone(),
             pending: self.pending.len(),
-            unjudged: self.pending.unjudged.list(),
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),

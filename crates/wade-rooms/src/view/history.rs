@@ -95,7 +95,7 @@ impl View {
             };
             let Some(row) = row else { continue };
             let is_synced = row.display == Display::Live && row.log_index < scroll.synced_until;
-            if !is_synced || self.early_readers(row.event)?.is_some() {
+            if !is_synced || self.was_withheld(row.event)? {
                 shown.push((index, row));
             }
         }

@@ -15,7 +15,7 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 use wade_graph::{AuthEvents, Event, FullState, Graph, HistoryVisibility, RoomState, Slot, State};
-use wade_store::rooms::{EventMeta, Provenance};
+use wade_store::rooms::EventMeta;
 
 use super::{
     authorize::{BackfillAuth, BackfillVerdict},
@@ -250,24 +250,4 @@ pub(crate) fn may_be_secret_below(setting: &Event) -> u64 {
         _ if setting.depth() > CREATION_DEPTH => setting.depth_after(LONGEST_FORK),
         _ => 0,
     }
-}
-
-/// Whether `event` is a message whose state is only assumed, and may have a stricter setting than the one
-/// assumed, which is that at our join. It is then read only by those who are known to have been joined.
-pub(crate) fn may_predate_its_setting<G: Graph>(
-    graph: &G,
-    event: &Event,
-    meta: &EventMeta,
-) -> Result<bool, G::Error> {
-    let guess = meta.provisional.filter(|it| it.provenance == Provenance::Assumed);
-    let Some(guess) =
-        guess.filter(|_| event.state_key().is_none() && meta.under_full_state.is_none())
-    else {
-        return Ok(false);
-    };
-    let slot = Slot::of(StateEventType::RoomHistoryVisibility);
-    Ok(guess.auth_result.before.event(graph, slot)?.is_some_and(|setting| {
-        HistoryVisibility::set_by(&setting) != HistoryVisibility::Joined
-            && event.depth() < may_be_secret_below(&setting)
-    }))
 }

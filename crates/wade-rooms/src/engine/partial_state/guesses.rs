@@ -57,8 +57,9 @@ impl Engine {
         }
         for &guess in &*self.supplied.guesses.at.clone() {
             if let Some(row) = self.buffer.meta(guess)?.log_index.filter(|&it| Some(it) >= earlier)
+                && self.withholds_without_state()?
             {
-                self.owe_notice_for_filled_gap(guess, row)?;
+                self.gap_notices.owe(row);
             }
         }
         self.supplied.guesses.settled_until = Some(until);

@@ -71,7 +71,6 @@ impl Engine {
         if !self.row_of(event.index)?.is_some_and(|row| is_replaced(row, self.log.start())) {
             self.reconcile(event, finding)?;
         }
-        self.stop_limiting_readers(event.index, auth_result.before)?;
         let is_shown = verdict == Verdict::Accepted && !soft_fails;
         let has_a_place = is_shown && !(was_hidden && self.holds_back(event)?);
         let display = if has_a_place { self.display(event, arrival)? } else { Display::Hidden };
@@ -79,6 +78,7 @@ impl Engine {
         if display == Display::Live {
             self.record_shown(event, log_index)?;
             self.record_progress(event);
+            self.mark_if_withheld(event)?;
         } else if display != Display::Hidden && event.state_key().is_none() {
             // A change of state reaches clients without a timeline.
             self.gap_notices.owe(log_index);
@@ -157,7 +157,7 @@ impl Engine {
         self.shelf_quota.refund(event.index);
         self.unshelve_children_of(event)?;
         self.pending.in_graph(event.id());
-        self.pending.closers.remove(event);
+        self.settle_restriction(event, verdict)?;
         Ok(auth_result)
     }
 

@@ -281,7 +281,6 @@ impl Engine {
                 self.add_or_request_parents(&event, &origin, arrival)?;
                 if self.pending.get(id).is_some() {
                     self.record_unshown(&event);
-                    self.record_waiting_restriction(&event)?;
                 }
             }
             // Asking for the parents meanwhile saves a round trip.
@@ -295,6 +294,7 @@ impl Engine {
         }
         if self.pending.get(id).is_some() {
             self.order_across(&copy);
+            self.note_waiting_restriction(&copy, index)?;
             let (is_stored, missing) = (index.is_some(), self.pending.missing.len());
             tracing::debug!(%id, ?needed_as, is_stored, missing, "an event waits");
         }

@@ -37,7 +37,7 @@ impl Engine {
     }
 
     /// Whether one of our joined users may be kept from a message whose state is unknown.
-    fn withholds_without_state(&self) -> Result<bool> {
+    pub(crate) fn withholds_without_state(&self) -> Result<bool> {
         let (lists, us) = (self.restrictions.held().unsettled(), &self.identity.server_name);
         Ok(!self.is_open()? || lists.iter().any(|it| it.has_a_removal_on(us)))
     }

@@ -21,6 +21,7 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
+    restrictions::lets_anybody_join,
 };
 
 /// A banned user can keep a head in which they are joined, and must not learn of more and more
@@ -360,8 +361,7 @@ impl Engine {
 
 pub(crate) fn is_public_in<G: Graph>(graph: &G, state: State) -> Result<bool, G::Error> {
     let rules = state.event(graph, Slot::of(StateEventType::RoomJoinRules))?;
-    let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
-    Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
+    Ok(rules.is_some_and(|rules| lets_anybody_join(&rules)))
 }
 
 /// Whether `state` has members on `server`, and each of them left of their own accord.

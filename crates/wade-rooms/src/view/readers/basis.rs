@@ -63,7 +63,9 @@ impl View {
             && self.was_signed_here(event)?
         {
             Before::SignedOn(state)
-        } else if let Some(ancestor) = meta.grounds.known_ancestor {
+        } else if let Some(ancestor) = meta.grounds.known_ancestor
+            && (meta.under_full_state.is_none() || self.no_witness_can_tell(event.index)?)
+        {
             Before::NeverTold(self.meta(ancestor)?.state_after_for_reading())
         } else {
             Before::Unknown
