@@ -284,8 +284,6 @@ impl Copier {
         engine.push_out_backlog(undelivered, owed)?;
         engine.replace_destinations(engine.servers_in(state)?, |_| false);
         engine.announce()?;
-        // We do not know when they entered.
-        engine.outbox.take_newcomers();
         for (user, departure) in self.departures {
             let member = state.event(&engine.buffer, Slot::member(&user))?;
             let membership = member.as_ref().and_then(|event| event.membership());

@@ -5,7 +5,7 @@
 //! possible that is decided before it is stored.
 
 use ruma::ServerName;
-use wade_graph::{Graph, Pdu, Verified};
+use wade_graph::{Pdu, Verified};
 
 use super::{intake::Arrival, merge_queue::Payer, pending::Waiting, tips::strangers};
 use crate::{Error, NeededAs, Result, engine::Engine};
