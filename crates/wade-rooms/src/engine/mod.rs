@@ -73,10 +73,14 @@ pub use self::{
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
-    send::{merge::is_dummy, removals::Removal},
+    send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
-    backfill::{history::gap_field, states::LONGEST_FORK},
+    backfill::{
+        excerpts::{Excerpted, excerpted_field},
+        history::gap_field,
+        states::{LONGEST_FORK, may_be_secret_below},
+    },
     buffer::{Demand, stored_counts},
     copying::Copier,
     flags::outside_field,
@@ -89,7 +93,7 @@ pub(crate) use self::{
         faults::Faults,
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
         resolve::MergeJob,
-        withheld::withheld_field,
+        withheld::{may_predate, withheld_field},
     },
     send::{
         local::create_event,

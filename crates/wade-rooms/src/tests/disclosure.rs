@@ -8,6 +8,7 @@ use wade_graph::{Body, RoomVersion, Verified};
 use wade_store::{Limits, Sqlite, Store, rooms::ClientTransaction};
 
 use super::{
+    history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     returns::{leaves, returns},
@@ -59,7 +60,7 @@ pub(super) fn ada_says(model: &mut Model, server: &mut Server) -> OwnedEventId {
     model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact))
 }
 
-fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
+pub(super) fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
     server.view().find_copy_for(to.try_into().unwrap(), id).unwrap().is_some()
 }
 
@@ -147,7 +148,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         model.add(message(FOUNDER, "Slow"));
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
-        show_early(&mut server, &early, &early);
+        (rule == "public").then(|| show_early(&mut server, &early, &early));
         assert!(!is_given(&server, "rogue", &after) && !is_given(&server, "rogue", &early));
         assert_eq!([&after, &early].map(|it| is_sent(&server, "rogue", it)), [[false; 2]; 2]);
         assert!(server.serves("rogue", &before));
@@ -400,7 +401,7 @@ fn a_final_dot_does_not_get_a_server_past_the_acl() {
 }
 
 #[test]
-fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_since() {
+fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all_changed_since() {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
@@ -427,7 +428,7 @@ fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_
     assert!(!server.serves("far", &before));
     server.despair_of_states();
 
-    assert!(server.serves("far", &meanwhile));
+    assert!(is_given(&server, "far", &meanwhile) && !server.serves("far", &meanwhile));
     assert!(!server.serves("far", &before));
 }
 
@@ -512,4 +513,117 @@ fn nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged() 
 
     assert!(server.view().is_open_to(server_name!("later")).unwrap());
     assert!(server.serves("later", &secret) || !is_given(&server, "later", &secret));
+}
+
+/// The forged levels leave the founder the right to speak.
+#[test]
+fn a_ban_that_partial_state_rejects_closes_the_messages_that_it_accepts() {
+    let (_, server, secret) = a_true_ban_behind_forged_levels(FOUNDER);
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// Only a witness or the whole history could show the ban, and neither need ever be had.
+#[test]
+fn a_user_whose_ban_the_resident_hid_is_let_in_if_no_witness_answers() {
+    const EVE: &str = "@eve:far";
+    let mut model = room();
+    let ban = model.add(member(FOUNDER, EVE, "ban"));
+    let said = model.add(message(FOUNDER, "She is not welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut lie = model[&said].before.clone();
+    lie.retain(|_, id| *id != ban);
+    server.supply_state_as(&model, &said, &lie);
+    server.engine.stop_awaiting_witnesses();
+    assert!(server.engine.status().is_comparable());
+
+    let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
+
+    assert!(join.is_ok());
+}
+
+/// To send only to members whom a witness has confirmed would silence every newcomer.
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(server.serves("rogue", &said));
+}
+
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until_a_witness_is_heard()
+ {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    let secret = model.add(message(FOUNDER, "A secret"));
+
+    server.push(&model, &secret);
+
+    assert!(server.engine.status().awaits_witnesses);
+    assert!(!is_given(&server, "rogue", &secret) && !is_given(&server, "rogue", &parent));
+    assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
+}
+
+#[test]
+fn a_provisional_state_passes_on_a_message_of_a_closed_room_only_once_our_user_has_answered_it() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_partially(model);
+    let (start, hello) = (model.order.len(), model.add(message(FOUNDER, "Hello")));
+    follow(&mut server, &model, start);
+    assert!(!is_given(&server, "rogue", &hello));
+
+    ada_says(&mut model, &mut server);
+    let later = model.add(message(FOUNDER, "Later"));
+    server.push(&model, &later);
+
+    assert!(server.serves("rogue", &hello) && !is_given(&server, "rogue", &later));
+}
+
+#[test]
+fn under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state() {
+    let (mut model, mut server) = joined_partially(room());
+    let start = model.order.len();
+    let [before, _, after] =
+        [topic(FOUNDER, "Welcome"), member(FOUNDER, MALLORY, "ban"), topic(FOUNDER, "A secret")]
+            .map(|it| model.add(it));
+
+    follow(&mut server, &model, start);
+
+    assert!(server.serves("rogue", &before) && !is_given(&server, "rogue", &after));
+    assert_eq!(is_sent(&server, "rogue", &after), [false; 2]);
+}
+
+/// It may well have members whom partial state omits.
+#[test]
+fn our_users_message_goes_to_a_server_whose_known_member_has_left_only_in_an_open_room() {
+    for ((mut model, mut server), is_open) in
+        [(joined_partially(room()), true), (partial_room(), false)]
+    {
+        let start = model.order.len();
+        model.add(member(MALLORY, MALLORY, "leave"));
+        follow(&mut server, &model, start);
+
+        let said = ada_says(&mut model, &mut server);
+
+        assert_eq!(is_sent(&server, "rogue", &said), [is_open; 2]);
+    }
 }

@@ -454,6 +454,7 @@ fn a_message_on_old_parents_that_we_alone_have_is_passed_on() {
     server.push(&model, &pushed);
     server.engine.receive_tips(vec![model[&fetched].event.clone()], server_name!("rogue")).unwrap();
     server.resync(&model);
+    scroll_back(&mut server, &model);
 
     assert_eq!(BTreeSet::from_iter(server.tips_for("hub")), [pushed, fetched].into());
 }

@@ -89,6 +89,14 @@ fn once_we_have_left_a_kick_from_beside_our_join_closes_what_follows_it() {
     }
 }
 
+#[test]
+fn a_kick_from_beside_our_join_closes_what_follows_it_while_we_are_in_the_room() {
+    let (server, _, [_, secret]) = a_kick_beside_our_join(false);
+
+    assert!(server.serves("far", &secret));
+    assert!(!server.serves("rogue", &secret));
+}
+
 /// Nobody else need have that message.
 #[test]
 fn but_a_kick_that_has_counted_and_lost_closes_nothing() {

@@ -245,8 +245,6 @@ fn a_second_ban_opens_no_history_from_after_the_first() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second ban opens the history since the first")]
-fn nor_does_a_second_ban_that_does_not_cite_the_first() {
-    let is_served = is_read_between_two_bans(false);
-    assert!(!is_served, "known issue: a second ban opens the history since the first");
+fn a_second_ban_that_does_not_cite_the_first_opens_no_history_from_after_that() {
+    assert!(!is_read_between_two_bans(false));
 }

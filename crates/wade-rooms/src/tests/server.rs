@@ -151,12 +151,13 @@ impl Server {
         self.run();
     }
 
-    /// Every peer has denied the state before each pending event.
+    /// Every peer has denied the state before each pending event, and no witness can replace a guess.
     pub(super) fn despair_of_states(&mut self) {
         let cache = self.engine.cache();
         for record in cache.store.pending(cache.number).unwrap() {
             self.engine.set_aside(record.event.id()).unwrap();
         }
+        self.settle_guesses();
         self.wait_for(Duration::from_mins(2));
     }
 

@@ -166,10 +166,11 @@ impl View {
         let store = &self.cache.store;
         let pending = EventHash::of(id).map(|hash| store.pending_event(self.cache.number, hash));
         let Some(record) = pending.transpose()?.flatten() else { return Ok(None) };
-        let is_for_members = record.event.state_key().is_some() && !self.status.state.is_partial();
-        let may_see =
-            (is_for_members || is_about(server, &record.event)) && self.is_open_to(server)?;
-        Ok(may_see.then(|| Disclosed(record.event.into_pdu())))
+        Ok(match self.share_unstored(server, &record.event)? {
+            Share::Nothing | Share::Undecided => None,
+            Share::Redacted => Some(Disclosed(record.event.redacted(self.version()))),
+            Share::All => Some(Disclosed(record.event.into_pdu())),
+        })
     }
 
     /// In a room that we never got into we cannot tell who is a member. But a server may have back

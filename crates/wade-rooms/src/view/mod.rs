@@ -5,6 +5,7 @@ mod anachronisms;
 mod ancestry;
 mod chains;
 mod disclosure;
+mod excerpts;
 mod heads;
 mod history;
 mod join_state;
@@ -44,6 +45,7 @@ pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
+    excerpts::{Cut, Excerpt, Links},
     history::{HistoryPage, Order, Scroll},
     made_up::MadeUp,
     peer_state::{Lacking, StateIds},

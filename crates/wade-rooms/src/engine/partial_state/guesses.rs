@@ -57,7 +57,7 @@ impl Engine {
         }
         for &guess in &*self.supplied.guesses.at.clone() {
             if let Some(row) = self.buffer.meta(guess)?.log_index.filter(|&it| Some(it) >= earlier)
-                && self.withholds_without_state()?
+                && self.withholds_without_state(&*self.buffer.event(guess)?)?
             {
                 self.gap_notices.owe(row);
             }

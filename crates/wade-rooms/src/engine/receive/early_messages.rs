@@ -95,7 +95,7 @@ impl Engine {
         let event = self.buffer.event(index)?;
         // If its sender's clock was put back, only its ancestors can tell which event is the later.
         if meta.log_index.or(meta.shown_early).is_none()
-            && self.has_readers_without_state(&meta)?
+            && self.has_readers_without_state(&event, &meta)?
             && self.pending.may_keep_on_disk(id)
             && self.deeper_one_shown(&event)?.is_none()
             && self.may_be_shown_early(&event)?
@@ -158,9 +158,29 @@ impl Engine {
     }
 
     /// Any other message waits without a row, so that it has its place in the timeline once its state is known.
-    fn has_readers_without_state(&self, message: &EventMeta) -> Result<bool> {
-        Ok(self.announced.local_members() > 0
-            && (message.grounds.known_ancestor.is_some() || self.is_open()?))
+    fn has_readers_without_state(&mut self, message: &Event, meta: &EventMeta) -> Result<bool> {
+        if self.announced.local_members() == 0 {
+            return Ok(false);
+        } else if meta.grounds.known_ancestor.is_some() {
+            return Ok(true);
+        }
+        Ok(self.is_open()?
+            && (!self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?))
+    }
+
+    /// Whether a parent of `message` has a known state, or was itself shown early for following one.
+    fn follows_a_known_state(&mut self, message: &Event) -> Result<bool> {
+        for parent in message.prev_events() {
+            let Some((_, it)) = self.buffer.find_meta(parent)? else { continue };
+            if it.state_after_for_reading().is_some()
+                || it.shown_early.is_some()
+                    && !it.was_set_aside
+                    && it.grounds.known_ancestor.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether `event` is a message that its own auth events and the current state allow.

@@ -3,15 +3,26 @@
 //! A message can have its row before the state there is known, or while a wrong one is. The
 //! [view](crate::View::user_may_see) then keeps it from users who may turn out to be entitled to it.
 
+use ruma::events::StateEventType;
 use serde::Serialize;
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, RoomState, State};
 use wade_store::rooms::{Display, EventMeta, Grounds, LogRow};
 
-use crate::{Result, engine::Engine};
+use crate::{
+    Result,
+    engine::{Engine, may_be_secret_below},
+};
 
 /// The field that marks a message which some sync may have passed over. It stays, for those who fill that gap.
 pub(crate) fn withheld_field(message: EventIndex) -> String {
     format!("early readers {}", message.0)
+}
+
+/// Whether `message` may be from before a history visibility that replaced one which we do not hold. An
+/// open room then shows it without its state only if it is known to follow an event that has one.
+pub(crate) fn may_predate(message: &Event, setting: &Event, of_setting: &EventMeta) -> bool {
+    message.depth() < may_be_secret_below(setting)
+        && of_setting.state_for_reading().known().is_none()
 }
 
 #[derive(Serialize)]
@@ -24,7 +35,7 @@ impl Engine {
     pub(super) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
         if message.state_key().is_none()
             && self.buffer.meta(message.index)?.state_for_reading().known().is_none()
-            && self.withholds_without_state()?
+            && self.withholds_without_state(message)?
         {
             self.mark_withheld(message.index);
         }
@@ -36,16 +47,22 @@ impl Engine {
         self.buffer.batch.set_room_field(room, &withheld_field(message), &Withheld::V1);
     }
 
-    /// Whether one of our joined users may be kept from a message whose state is unknown.
-    pub(crate) fn withholds_without_state(&self) -> Result<bool> {
+    /// Whether one of our joined users may be kept from `message` while its state is unknown.
+    pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
         let (lists, us) = (self.restrictions.held().unsettled(), &self.identity.server_name);
-        Ok(!self.is_open()? || lists.iter().any(|it| it.has_a_removal_on(us)))
+        Ok(!self.is_open()?
+            || lists.iter().any(|it| it.has_a_removal_on(us))
+            || self.may_predate_the_setting(message)?)
+    }
+
+    pub(super) fn may_predate_the_setting(&mut self, message: &Event) -> Result<bool> {
+        let setting = self.state().event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
+        setting.map_or(Ok(false), |it| Ok(may_predate(message, &it, &self.buffer.meta(it.index)?)))
     }
 
     fn was_withheld(&self, message: EventIndex) -> Result<bool> {
         let cache = self.cache();
-        Ok(self.withholds_without_state()?
-            || cache.store.room_field::<()>(cache.number, &withheld_field(message))?.is_some())
+        Ok(cache.store.room_field::<()>(cache.number, &withheld_field(message))?.is_some())
     }
 
     /// `event` has been authorized under full state, which turns its record from `earlier` into `now`.
@@ -79,7 +96,10 @@ impl Engine {
         else {
             return Ok(());
         };
-        if earlier.is_none() && !self.was_withheld(message.index)? {
+        if earlier.is_none()
+            && !self.withholds_without_state(message)?
+            && !self.was_withheld(message.index)?
+        {
             return Ok(());
         }
         let (was, is) = (

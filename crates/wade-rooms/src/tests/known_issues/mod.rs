@@ -3,7 +3,6 @@
 
 mod costs;
 mod false_levels;
-mod loss;
 mod old_parents;
 mod outlived_heads;
 mod privacy;

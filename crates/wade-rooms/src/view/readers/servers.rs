@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Access, Result, View,
     ancestry::{self, Descent},
-    engine::{entry_index_field, is_dummy},
+    engine::{entry_index_field, has_left_by_itself, is_dummy},
     restrictions::{MOST_EXAMINED, Unsettled},
 };
 
@@ -68,6 +68,22 @@ impl View {
         }
     }
 
+    /// [`Self::share`] for an event that lacks an auth event, and so can have no state. If that is lost no
+    /// server will ever show the event, but all are to hold it.
+    pub(in crate::view) fn share_unstored(
+        &self,
+        server: &ServerName,
+        event: &Pdu,
+    ) -> Result<Share> {
+        Ok(match event.state_key() {
+            _ if !self.is_open_to(server)? => Share::Nothing,
+            _ if is_about(server, event) => Share::All,
+            _ if self.status.state.is_partial() => Share::Undecided,
+            Some(_) => Share::All,
+            None => Share::Redacted,
+        })
+    }
+
     /// Whether [`Self::share`] gives all of `event` to every member, or it is a change of state.
     pub(in crate::view) fn is_for_every_member(
         &self,
@@ -107,7 +123,7 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<Share> {
-        if self.seems_out_by(server, event, basis)? {
+        if self.seems_out_by(server, event, basis)? && !self.is_sent_to_a_leaver(server, event)? {
             return Ok(Share::Undecided);
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
@@ -135,6 +151,14 @@ impl View {
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::NeverTold(None) | Before::Unknown => Share::Redacted,
         })
+    }
+
+    /// Whether our user's `event` goes to a server whose known members have all left an open room of their own
+    /// accord. It probably has others, who must not wait for full state, and otherwise it could join again.
+    fn is_sent_to_a_leaver(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        Ok(self.was_signed_here(event)?
+            && self.is_open()?
+            && has_left_by_itself(self, self.status.state.known(), server)?)
     }
 
     /// The rules of history visibility, for a server that is or was in the room.

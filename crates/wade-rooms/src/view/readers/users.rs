@@ -1,14 +1,17 @@
 //! Which of our users may see an event (Client-Server API, "Room History Visibility").
 
-use ruma::UserId;
-use wade_graph::{EventIndex, HistoryVisibility, Membership, RoomState, Slot};
-use wade_store::rooms::LogIndex;
+use ruma::{UserId, events::StateEventType};
+use wade_graph::{Event, EventIndex, HistoryVisibility, Membership, RoomState, Slot};
+use wade_store::rooms::{EventMeta, LogIndex};
 
 use super::{
     basis::{Basis, Before},
     stays::is_join,
 };
-use crate::{LogEntry, Result, View, engine::withheld_field};
+use crate::{
+    LogEntry, Result, View,
+    engine::{may_predate, withheld_field},
+};
 
 impl View {
     /// `joined_until` is what [`Self::joined_until`] gives for `user`.
@@ -84,12 +87,23 @@ impl View {
             || is_ahead && self.was_withheld(entry.event.index)?
         {
             return Ok(false);
-        } else if self.is_open()? {
+        } else if self.is_open()? && !self.may_predate_the_setting(&entry.event, &basis.meta)? {
             return Ok(true);
         }
         let Before::NeverTold(Some(ancestor)) = basis.before else { return Ok(false) };
         let then = ancestor.known().get(self, slot)?;
         then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
+    }
+
+    /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.
+    fn may_predate_the_setting(&self, event: &Event, meta: &EventMeta) -> Result<bool> {
+        let follows_a_known_state = match meta.grounds.known_ancestor {
+            Some(ancestor) => self.meta(ancestor)?.state_after_for_reading().is_some(),
+            None => meta.shown_early.is_some() && !meta.was_set_aside,
+        };
+        let setting = self.status.state.event(self, StateEventType::RoomHistoryVisibility)?;
+        let Some(setting) = setting.filter(|_| !follows_a_known_state) else { return Ok(false) };
+        Ok(may_predate(event, &setting, &self.meta(setting.index)?))
     }
 
     /// Whether `user` had gone for good in the state `before` an event. The log does not say: we may
