@@ -8,7 +8,7 @@ use wade_graph::Draft;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_sent, joined_partially, partial_room, show_early},
+    disclosure::{ada_says, is_sent, joined_partially, partial_room},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},

@@ -10,4 +10,3 @@ mod state;
 mod timeline;
 mod waits;
 
-use super::history_states::visibility;
