@@ -145,6 +145,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         model.add(member(FOUNDER, MALLORY, exit));
         let after = model.add(message(FOUNDER, "He has gone"));
         follow(&mut server, &model, start);
+        ada_says(&mut model, &mut server);
         model.add(message(FOUNDER, "Slow"));
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);

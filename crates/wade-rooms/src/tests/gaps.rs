@@ -173,7 +173,10 @@ fn an_event_with_lost_ancestors_is_passed_on_until_they_turn_up() {
     story.server.restart();
     story.server.despair_of_states();
     assert_eq!(owed_to(&story, "early"), limb[1..]);
-    assert!(story.server.serves("early", &limb[0]));
+    assert!(
+        super::disclosure::is_given(&story.server, "early", &limb[0])
+            && story.server.serves("hub", &limb[0])
+    );
     assert_eq!(owed_to(&story, "late"), limb[1..], "they are no ancestors of its join");
 
     story.push(&[lost]);

@@ -27,13 +27,17 @@ fn an_answer_to_a_lie(model: &mut Model) -> (Vec<OwnedEventId>, OwnedEventId, Ow
     (fork, lie, answer)
 }
 
-/// Bo's server, which is no witness, tells a state before the `lie` that has the `later` events. No witness
-/// knows better.
-fn tell(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
+/// Bo's server, which is no witness, tells a state before the `lie` that has the `later` events.
+fn lie_about(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
     let mut told = model[lie].before.clone();
     told.extend(model.oracle.state_of(later.iter().cloned()));
     server.push(model, lie);
     assert!(server.is_told_state(model, lie, &told, "far"));
+}
+
+/// The same, and no witness knows better.
+fn tell(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
+    lie_about(server, model, lie, later);
     server.settle_guesses();
 }
 
@@ -142,8 +146,9 @@ fn a_later_leave_in_a_false_state_closes_no_honest_message() {
     let leave = [model.add_after(member(DEE, DEE, "leave"), &fork, &[])];
     server.push(&model, &leave[0]);
 
-    tell(&mut server, &model, &lie, &leave);
+    lie_about(&mut server, &model, &lie, &leave);
     server.push(&model, &answer);
+    server.ask_a_witness(&model);
 
     assert!(may_read(&server, DEE, &answer));
 }

@@ -441,7 +441,7 @@ fn a_newcomer_does_not_turn_to_itself_for_the_parents_of_its_join() {
 /// Both messages are shallower than our join and dated before it. One is pushed to us, and we fetch
 /// the other as a tip of its server.
 #[test]
-fn a_message_on_old_parents_that_we_alone_have_is_passed_on() {
+fn a_message_on_old_parents_that_we_alone_have_is_passed_on_once_its_state_is_known() {
     let mut model = room();
     let (fork, slow_clock) = (model.heads(), model.clock);
     chatter(&mut model);
@@ -454,7 +454,8 @@ fn a_message_on_old_parents_that_we_alone_have_is_passed_on() {
     server.push(&model, &pushed);
     server.engine.receive_tips(vec![model[&fetched].event.clone()], server_name!("rogue")).unwrap();
     server.resync(&model);
-    scroll_back(&mut server, &model);
 
-    assert_eq!(BTreeSet::from_iter(server.tips_for("hub")), [pushed, fetched].into());
+    assert_eq!(BTreeSet::from_iter(server.tips_for("hub")), [pushed].into());
+    scroll_back(&mut server, &model);
+    assert!(server.serves("hub", &fetched));
 }

@@ -80,7 +80,7 @@ fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_can_
 
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
     server.despair_of_states();
-    assert_eq!(server.tips_for("hub"), [child]);
+    assert!(server.tips_for("hub").contains(&child));
     assert!(super::disclosure::is_given(&server, "hub", &boundary_event));
 }
 

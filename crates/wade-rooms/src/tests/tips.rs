@@ -253,6 +253,8 @@ fn the_events_of_servers_whose_joins_are_lost_or_cut_off_are_tips_within_one_sha
         }
         let survivor = model.add(message(&user, "Saved"));
         server.push(&model, &survivor);
+        server.engine.set_aside(&survivor).unwrap();
+        server.run();
         assert!(server.tips_for("hub").contains(&survivor));
     }
 

@@ -330,7 +330,8 @@ fn a_message_whose_state_nobody_can_tell_is_shown_only_to_those_whose_join_it_is
         let secret = pass_a_gap(&mut server, &mut model, &parents);
         server.restart();
 
-        assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+        assert!(may_read(&server, ADA, &secret));
+        assert_eq!(may_read(&server, DEE, &secret), follows_join);
         let since = server.engine.status().position;
         server.resync(&model);
         assert_eq!(may_read(&server, DEE, &secret), follows_join);

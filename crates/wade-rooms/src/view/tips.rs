@@ -37,15 +37,17 @@ impl View {
             self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
         let mut may_cost_a_state = true;
         for tip in tips {
+            let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             let Some(copy) = self.find_copy_for(server, &tip.event_id())? else {
                 if let Some(event) = self.find(&tip.event_id())?
-                    && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
+// Nobody is asked for the state before a mere outlier.
+ && (is_pending || self.meta(event.index)?.state_before().is_some())
+ && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
                 {
                     put_off.push(*tip);
                 }
                 continue;
             };
-            let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             if is_pending || joins.iter().any(|it| !JoinBoundary::at(it).is_after(&copy)) {
                 owed.push(copy);
             } else if let Some(event) = self.find(&tip.event_id())?

@@ -9,4 +9,3 @@ mod privacy;
 mod state;
 mod timeline;
 mod waits;
-

@@ -135,7 +135,9 @@ impl View {
             ),
             // Others cite it, and `/state` would give it to any member.
             _ if !is_message => Share::All,
-            Before::Known(state) if self.follows_its_removal(server, event, basis, state)? => {
+            Before::Known(state @ RoomState::Full(_))
+                if self.follows_its_removal(server, event, basis, state)? =>
+            {
                 Share::Undecided
             }
             Before::Known(state @ RoomState::Full(_)) if !self.rests_on_one_peer(basis) => all_or(
