@@ -60,6 +60,7 @@ is the machine's load average.
 - [One way in for a peer's events](one-way-in.md)
 - [One way out for events](one-way-out.md)
 - [What a server is given on a guess](giving-on-a-guess.md)
+- [Who reads follows from a state](who-reads.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)

@@ -19,7 +19,7 @@ We used to guess at once. In the simulator a banned server asked a peer for a la
 ## The choice
 
 **What we are about to know better is withheld until we do, unless it is public.** Another server's message that has no state is given to nobody for two minutes after we take it up, by any way out.
-By then the ancestor has come, or a peer has supplied the state, or both have been denied. The wait is in [unjudged.rs](../crates/wade-rooms/src/engine/receive/unjudged.rs), and the guess in [view/tips.rs](../crates/wade-rooms/src/view/tips.rs).
+By then the ancestor has come, or a peer has supplied the state, or both have been denied.
 
 *Public* means that anybody may join and history is shared, as far as we know, and that the server was there before the message. Gossip in a large room would otherwise stop at every gap. A server that a missing ban puts out of
 such a room could join it again with another user.
@@ -42,4 +42,4 @@ Nor would it keep a secret: a resident that lies, or has been deceived, is sent 
 
 ## Whether it still stands
 
-Yes. A backlog that takes over two minutes to fetch is open to the guess from its newer end.
+No. [Who reads now follows from a state](who-reads.md), and the wait and the guess are gone.

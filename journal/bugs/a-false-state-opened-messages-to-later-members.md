@@ -7,7 +7,7 @@ Entries that seem newer than the message were left out, but its depth and date a
 
 **The fix.** The honest descendants bear true dates. So where a user reads a message by an entry that is dated after it, and some open gap's state has that entry, stored events must lead from the message back to it.
 Entries from before our join are exempt, since all that we know rests on those. When a gap is filled in a room whose history has not always been shared, clients get a gap notice. The rule is in
-[view/hearsay.rs](../../crates/wade-rooms/src/view/hearsay.rs). It is about our own users. A server is still served by the state as told, since the liar could as well pass the messages on to it.
+`view/hearsay.rs`, which [a later rule](../who-reads.md) replaced. It is about our own users. A server is still served by the state as told, since the liar could as well pass the messages on to it.
 
 **The tests.** `nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it`, `a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message` and `nor_does_the_join_with_which_our_server_came`.
 For what must stay open, `a_later_change_of_name_in_a_false_state_closes_nothing` and `a_slow_clock_hides_nothing_that_is_known_to_follow_a_join`.

@@ -1,0 +1,51 @@
+# Who reads follows from a state
+
+## The problem
+
+Who may have a message follows from the state before it. Where we lacked that state, something stood in for it: the current state, the state at our join, an estimate, depths, dates, or two minutes of waiting.
+Thirty-four such leaks had been mended one by one, and twenty-one more were known (W6, W18, W21 to W30, W84, W164, W165, W195, W207 and others). On a fresh seed, five of the audit's twenty stories still showed a message
+to somebody who may not read it. Six places decided what a server was given, and five exceptions what a user saw.
+
+## Options
+
+| | result |
+|---|---|
+| Mend each case | What we had been doing. The rate of new leaks did not move. |
+| Know or wait, everywhere | Showing nothing early fails 39 tests, and stalls a busy public room at every late parent. |
+| After two minutes, give a redacted copy | Not built. Synapse keeps the first copy, so a slow gap would blank a message for good, and a timer would still decide. |
+| Go by the [stored kind](told-states.md) of the state, with one exception for open rooms | Built. |
+| The same, and a second exception where we have one user, since the giver's check was then about that user | Not built. The giver may be under partial state or be the banned user's friend, so it leaves W6 as it was. |
+
+## The choice
+
+[view/readers](../crates/wade-rooms/src/view/readers/mod.rs) takes one `Basis` for an event, and answers from it for a user and for a server.
+
+| the state before a message | our user | another server |
+|---|---|---|
+| derived or told | by that state | by that state, and redacted otherwise |
+| provisional, or full before any witness is heard | by that state | by that state, for our users' events and their ancestors, and in an open room for all. Not if a removal or an ACL against it is pending or provisionally rejected. |
+| unknown | waits, unless the room is [open](../crates/wade-rooms/src/open_room.rs) and they are joined by all that we hold | nothing |
+| unknown, and nobody can tell it | if joined, by the same join, at a known ancestor and when we took it in | the same, and redacted otherwise |
+
+In a room that is not open a pending message gets no row, so it comes into the timeline in its place once its state is known. One that has its row before its state, as beside our join, has a gap notice afterwards.
+
+That deleted `unjudged.rs`, `closers.rs`, `early_readers.rs`, `hearsay.rs`, `assumed_members.rs`, `entry_times.rs`, and the guesses in `view/tips.rs` and `view/removal.rs`. With nothing else changed, twelve tests of known leaks began to pass,
+and 43 others failed because they demanded a guess or an early showing. Most now wait for the state, or have every peer deny it.
+
+Showing a message early used to walk 64 ancestors and every waiting removal. It is now a few look-ups, whatever the backlog.
+
+## Wrong guesses
+
+- **"Open" is not enough for a message from before our join.** A room that was `joined` and is now `shared` looks open to a newcomer, which does not hold the old setting. Three tests showed it a secret. So if the setting is from before our join
+  and later than the room's creation, a message within 2,000 generations of it must follow an event whose state we know. That is the one use of depth that is left, and it can only withhold.
+- **A resident is a witness, so its state is told.** It can list a server that has left, which could then fetch everybody's messages (W18). Until a second witness is heard, a full state therefore counts as provisional towards servers.
+- **"All its known members are out" is no removal.** In a large room under partial state a server's only known member often leaves, while others are omitted. In the lab, with one change of membership a second, 17 of 1,750 servers had stopped
+  getting the newcomer's messages after 110 s. In an open room our users' messages now go on to a server whose members left of their own accord.
+- **A message whose auth event is lost can never have a state.** To give nothing would keep it on one server for good. It is given redacted.
+- **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch may be passed over.
+
+## What it lets through
+
+- In an open room a user reads on past a ban or a first stricter setting that has not reached us.
+- Where nobody can tell the state, so does whoever was joined at the known ancestor. A harmless lost parent looks the same.
+- A witness that lies about the state across a gap opens the messages on that branch to a later user. `hearsay.rs` had caught some of that by dates. The witness could as well repeat those messages to them.
