@@ -6,13 +6,14 @@
 //! Every server with full state is ready to, and they wait different times so that few do.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{Error, Result, Room, Status, View, is_dummy};
+use wade_rooms::{CROWD, Error, Result, Room, Status, View, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -27,6 +28,9 @@ const SPREAD: Duration = Duration::from_secs(3);
 /// A member can show each server a fork of its own, which only that server will merge. So each
 /// merge doubles the rest before our next, up to this, and the rest starts over after twice as long.
 const LONGEST_REST: Duration = Duration::from_mins(5);
+
+/// Enough merges for all the heads that a room takes in at once.
+const MOST_IN_A_ROW: usize = 64;
 
 /// Longer than any server waits to merge a fork.
 const OVERLOOKED_AFTER: Duration = Duration::from_mins(6);
@@ -130,11 +134,29 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
         && room.lag().lasts_until().is_none()
         && room.read(|view| view.fork()).await?.is_some()
     {
+        let uncited = HashSet::<_>::from_iter(heads(&room.status()));
         let event = room.merge_heads().await?;
         tracing::info!(room = %room.id(), %event, "merged a lasting fork");
+        // If anybody else has cited one of them, the rest is left to that server.
+        if fork.iter().all(|head| uncited.contains(&head.index)) {
+            merge_crowd(room).await?;
+        }
         return Ok(Outcome::Merged);
     }
     Ok(Outcome::Gone)
+}
+
+/// Events may be waiting for the heads to become fewer, and until then the order of arrival decides
+/// which of them count. So there is no rest. Each of these merges costs a member nine events or more.
+async fn merge_crowd(room: &Room) -> Result<()> {
+    for _ in 0..MOST_IN_A_ROW {
+        let status = room.until(|status| status.is_steady).await;
+        if status.heads.len() < CROWD || !may_merge(&status) {
+            break;
+        }
+        room.merge_heads().await?;
+    }
+    Ok(())
 }
 
 fn may_merge(status: &Status) -> bool {
