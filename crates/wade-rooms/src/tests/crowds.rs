@@ -134,8 +134,6 @@ fn in_a_crowd_a_ban_counts_at_once_though_it_crosses_another_join_of_its_target(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a ban in a conflict waits for a costly resolution")]
-fn so_it_does_if_the_crowd_is_costly_to_resolve() {
-    let is_shown = is_shown_after_a_ban(900);
-    assert!(!is_shown, "known issue: a ban in a conflict waits for a costly resolution");
+fn a_ban_that_crosses_a_join_counts_at_once_though_the_crowd_is_costly_to_resolve() {
+    assert!(!is_shown_after_a_ban(900));
 }

@@ -456,6 +456,7 @@ fn a_message_on_old_parents_that_we_alone_have_is_passed_on_once_its_state_is_kn
     server.resync(&model);
 
     assert_eq!(BTreeSet::from_iter(server.tips_for("hub")), [pushed].into());
-    scroll_back(&mut server, &model);
-    assert!(server.serves("hub", &fetched));
+    assert!(!server.serves("hub", &fetched));
+    server.supply_state(&model, &fetched);
+    assert!(server.tips_for("hub").contains(&fetched) && server.serves("hub", &fetched));
 }

@@ -7,7 +7,8 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     cases::Case,
-    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    disclosure::is_given,
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     later_servers::ada_joins_beside_bob,
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
@@ -49,7 +50,6 @@ fn read_by_joining(
 ) -> String {
     let start = model.order.len();
     model.add(topic(FOUNDER, "A secret"));
-    model.add(member(FOUNDER, "@guest:far", "invite"));
     let last = model.add(message(FOUNDER, "Read the topic"));
     let join = model.add_after(member(user, user, "join"), old, &[]);
     follow(server, model, start);
@@ -132,18 +132,20 @@ fn a_change_in_a_gap_is_given_in_full_only_if_it_is_from_before_the_closing() {
     }
 }
 
-/// It looks just like a server whose join crossed the closing, and which must be shown why it is out.
 #[test]
-#[should_panic(
-    expected = "known issue: an outsider learns who is in a room that was lately closed"
-)]
 fn an_outsider_does_not_learn_who_has_been_invited_since_the_closing() {
     let (mut server, mut model, old) = closed_room();
+    let closing = model.heads().remove(0);
+    let invite = model.add(member(FOUNDER, "@guest:far", "invite"));
+    server.push(&model, &invite);
 
     let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);
 
-    let is_told = given.contains("@guest:far");
-    assert!(!is_told, "known issue: an outsider learns who is in a room that was lately closed");
+    assert!(!given.contains("@guest:far") && !is_given(&server, "outside", &invite));
+    let (view, outside) = (server.view(), server_name!("outside"));
+    let shown = view.removal(outside).unwrap().unwrap().heads;
+    assert_eq!(shown, [view.find(&closing).unwrap().unwrap().index]);
+    assert!(view.status().removed.contains(outside) && is_given(&server, "outside", &closing));
 }
 
 /// Where a peer's word is of no use, our present state stands in for the one before an event.
@@ -247,4 +249,21 @@ fn a_second_ban_opens_no_history_from_after_the_first() {
 #[test]
 fn a_second_ban_that_does_not_cite_the_first_opens_no_history_from_after_that() {
     assert!(!is_read_between_two_bans(false));
+}
+
+/// The resident still lists Bob's server, so we see it go only when our state turns full.
+#[test]
+fn a_change_from_between_a_ban_and_our_join_is_given_to_the_banned_server_only_redacted() {
+    let (bob, mut model) = ("@bob:far", room());
+    model.add(member(bob, bob, "join"));
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, bob, "ban"));
+    let secret = model.add(topic(FOUNDER, "A secret"));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let mut server = Server::new(&Case::chosen(0, &[]).store, "newcomer", &model);
+    ada_joins_beside_bob(&mut server, &mut model, &[]);
+
+    server.resync(&model);
+
+    assert!(is_given(&server, "far", &secret) && !server.serves("far", &secret));
 }

@@ -747,3 +747,22 @@ fn a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follo
         assert_eq!([ADA, DEE].map(|user| may_read(&server, user, &secret)), [true, false]);
     }
 }
+
+/// Nobody tells a server that is out the state there, so the message may never get a verdict.
+#[test]
+fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict() {
+    let (mut server, mut model, _) = under_full_state();
+    let [_, early] = ["Slow", "Early"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &early);
+    show_early(&mut server, &early, &early);
+    assert!(may_read(&server, ADA, &early));
+
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    assert!(!may_read(&server, ADA, &early));
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    assert!(!may_read(&server, ADA, &early));
+    server.resync(&model);
+    assert!(may_read(&server, ADA, &early));
+}

@@ -150,8 +150,15 @@ impl Engine {
         let (current, Some(entry)) = (self.current.state(), event.entry()) else {
             return Ok(false);
         };
-        let follows = current.get(&self.buffer, entry.slot)?
-            == auth_result.before.get(&self.buffer, entry.slot)?;
+        let present = current.get(&self.buffer, entry.slot)?;
+        let replaced = auth_result.before.get(&self.buffer, entry.slot)?;
+        // Resolution puts a ban before any join that it crosses, and its target must not speak meanwhile.
+        let crosses_a_join = entry.membership == Some(Membership::Ban)
+            && [present, replaced]
+                .iter()
+                .all(|it| it.is_some_and(|it| it.membership == Some(Membership::Join)))
+            && self.heads.contains(event.index);
+        let follows = present == replaced || crosses_a_join;
         if follows {
             self.current.saved.state = current.with(&mut self.buffer, entry)?;
         }

@@ -295,7 +295,10 @@ impl Engine {
 
     fn conclude_removal(&mut self, server: OwnedServerName, waiting: Waiting) -> Result<()> {
         self.removals.waiting.remove(&server);
-        self.write_removal(&server, waiting);
+        match self.closing_alone(&server, waiting)? {
+            Some(removal) => self.save_removal(&server, &removal),
+            None => self.write_removal(&server, waiting),
+        }
         if waiting.is_unaware || !has_left_by_itself(&self.buffer, self.current.state(), &server)? {
             self.removals.make_due(server);
         }
@@ -305,10 +308,35 @@ impl Engine {
     fn write_removal(&mut self, server: &ServerName, Waiting { readable_until, .. }: Waiting) {
         let (heads, events_end) = (self.heads.indexes().collect(), self.buffer.events_end());
         let removal = Removal { heads, log_end: self.log.end(), events_end, readable_until };
+        self.save_removal(server, &removal);
+    }
+
+    /// For a server that we did not count in, and that anybody could have made join on old parents. Once
+    /// others have entered the closed room, it is shown only the event that keeps it out, and nothing later.
+    fn closing_alone(&mut self, server: &ServerName, waiting: Waiting) -> Result<Option<Removal>> {
+        let (Waiting { since, readable_until, .. }, now) = (waiting, self.current.state());
+        let is_outsider = readable_until != since && !self.is_public_in(now)?;
+        let Some(row) = self.buffer.log_row(since)?.filter(|_| is_outsider) else {
+            return Ok(None);
+        };
+        let then = self.buffer.meta(row.event)?.state_after().unwrap_or(row.state.known());
+        let changes = then.diff(&self.buffer, now, Prefix::MEMBERS)?;
+        let have_others_entered = changes.iter().filter_map(|change| change.new).any(|member| {
+            !matches!(member.membership, Some(Membership::Leave | Membership::Ban))
+                && !Prefix::server(server).contains(&member.slot)
+        });
+        let (heads, events_end) = (vec![row.event], EventIndex(row.event.0 + 1));
+        let earlier = Removal::read(self.cache(), server)?.filter(|it| it.covers(row.event));
+        let removal =
+            earlier.unwrap_or(Removal { heads, log_end: since.next(), events_end, readable_until });
+        Ok(have_others_entered.then_some(removal))
+    }
+
+    fn save_removal(&mut self, server: &ServerName, removal: &Removal) {
         self.buffer.batch.set_room_field(
             self.buffer.cache.number,
             &Removal::field(server),
-            &removal,
+            removal,
         );
     }
 

@@ -10,6 +10,9 @@ use crate::{LogEntry, Result, View};
 pub(in crate::view) struct Basis {
     pub(super) meta: EventMeta,
     pub(super) before: Before,
+    /// One of our clients sent it. That is not so of an event of ours that has come back after a lost disk.
+    /// It is looked up only while the state is in doubt, since otherwise it changes nothing.
+    pub(super) was_signed_here: bool,
 }
 
 /// What we know of the state before an event.
@@ -55,12 +58,17 @@ impl View {
     ) -> Result<Basis> {
         let (own, exact) =
             (meta.state_for_reading().known(), backfilled.filter(|it| !it.is_partial()));
-        let before = if let Some(state) =
-            own.filter(|it| !it.is_partial() || backfilled.is_none()).or(exact)
-        {
+        let known = own.filter(|it| !it.is_partial() || backfilled.is_none()).or(exact);
+        let is_settled = known.is_some_and(|it| !it.is_partial())
+            && !self.status.state.is_partial()
+            && !self.status.awaits_witnesses;
+        let was_signed_here = !is_settled
+            && event.sender().server_name() == self.status.us
+            && self.transaction_of(event.index)?.is_some();
+        let before = if let Some(state) = known {
             Before::Known(state)
         } else if let Some(state) = meta.state_before()
-            && self.was_signed_here(event)?
+            && was_signed_here
         {
             Before::SignedOn(state)
         } else if let Some(ancestor) = meta.grounds.known_ancestor
@@ -70,13 +78,7 @@ impl View {
         } else {
             Before::Unknown
         };
-        Ok(Basis { meta, before })
-    }
-
-    /// An event of ours that has come back after a lost disk was not: the state that it was signed on is gone.
-    pub(super) fn was_signed_here(&self, event: &Event) -> Result<bool> {
-        Ok(event.sender().server_name() == self.status.us
-            && self.transaction_of(event.index)?.is_some())
+        Ok(Basis { meta, before, was_signed_here })
     }
 
     /// A change of visibility is itself visible under the more open of its two sides.

@@ -123,7 +123,7 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<Share> {
-        if self.seems_out_by(server, event, basis)? && !self.is_sent_to_a_leaver(server, event)? {
+        if self.seems_out_by(server, event, basis)? && !self.is_sent_to_a_leaver(server, basis)? {
             return Ok(Share::Undecided);
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
@@ -157,8 +157,8 @@ impl View {
 
     /// Whether our user's `event` goes to a server whose known members have all left an open room of their own
     /// accord. It probably has others, who must not wait for full state, and otherwise it could join again.
-    fn is_sent_to_a_leaver(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        Ok(self.was_signed_here(event)?
+    fn is_sent_to_a_leaver(&self, server: &ServerName, basis: &Basis) -> Result<bool> {
+        Ok(basis.was_signed_here
             && self.is_open()?
             && has_left_by_itself(self, self.status.state.known(), server)?)
     }
@@ -194,8 +194,7 @@ impl View {
         basis: &Basis,
         state: RoomState,
     ) -> Result<bool> {
-        let (meta, held, is_ours) =
-            (&basis.meta, &self.status.restrictions, self.was_signed_here(message)?);
+        let (meta, held, is_ours) = (&basis.meta, &self.status.restrictions, basis.was_signed_here);
         // If a forgery has had it rejected, the same may have befallen what closes it.
         let provisional = meta.provisional.filter(|_| meta.under_full_state.is_none());
         if provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected) {

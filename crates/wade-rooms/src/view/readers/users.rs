@@ -80,9 +80,13 @@ impl View {
             // What had its verdict before we signed their leave cannot follow that.
             None => member.sender() == user && basis.meta.log_index.is_some(),
         };
+        // One that was shown early in a stay that has ended may never get a verdict.
+        let is_abandoned = basis.meta.log_index.is_none()
+            && entry.log_index.participation() < self.status.log_end.participation();
         // The disk may be ahead of the status, which then lacks the reason for the mark.
         let is_ahead = entry.log_index >= self.status.log_end;
         if !is_in
+            || is_abandoned
             || entry.log_index >= joined_until
             || is_ahead && self.was_withheld(entry.event.index)?
         {
