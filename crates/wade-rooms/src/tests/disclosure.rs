@@ -628,3 +628,23 @@ fn our_users_message_goes_to_a_server_whose_known_member_has_left_only_in_an_ope
         assert_eq!(is_sent(&server, "rogue", &said), [is_open; 2]);
     }
 }
+
+/// Partial state omits the ban, so the join looks just like a new user's. Synapse takes it too.
+#[test]
+fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
+    let (eve, far, mut model) = ("@eve:far", server_name!("far"), room());
+    let first = model.add(member(eve, eve, "join"));
+    model.add(member(FOUNDER, eve, "ban"));
+    chatter(&mut model);
+    let (mut model, mut server) = joined_partially(model);
+    let start = model.order.len();
+    let again = model.add_after(member(eve, eve, "join"), &model.heads(), &[first]);
+
+    follow(&mut server, &model, start);
+    assert!(server.shown(Display::Live).contains(&again) && server.view().is_open_to(far).unwrap());
+    server.resync(&model);
+
+    assert!(
+        !server.shown(Display::Quiet).contains(&again) && !server.view().is_open_to(far).unwrap()
+    );
+}

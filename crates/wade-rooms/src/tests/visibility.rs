@@ -760,9 +760,10 @@ fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_ha
     server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
 
     assert!(!may_read(&server, ADA, &early));
+    chatter(&mut model);
     let join = model.add(member(ADA, ADA, "join"));
     server.join(&model, &join);
     assert!(!may_read(&server, ADA, &early));
-    server.resync(&model);
+    server.supply_state_as(&model, &early, &model[&early].before);
     assert!(may_read(&server, ADA, &early));
 }
