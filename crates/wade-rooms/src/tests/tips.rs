@@ -6,7 +6,9 @@ use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
+    disclosure::is_given,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
+    later_servers::renew_levels,
     model::{FOUNDER, draft, member, message, topic, unproven_copy},
     server::Server,
 };
@@ -32,7 +34,7 @@ fn a_members_rejected_event_is_a_tip_until_it_is_cited_and_a_strangers_is_none()
 }
 
 #[test]
-fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
+fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served_redacted() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -43,24 +45,24 @@ fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
     server.restart();
 
     assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
-    assert!(server.serves("hub", &survivor));
-    assert!(!server.ever_serves("outside", &survivor));
+    assert!(is_given(&server, "hub", &survivor) && !server.serves("hub", &survivor));
+    assert!(!is_given(&server, "outside", &survivor));
 }
 
 #[test]
-fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
+fn a_later_member_does_not_get_a_message_without_a_state_by_claiming_an_early_join() {
     let mut model = room();
     let joined = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), joined));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
+    renew_levels(&mut server, &mut model);
     let (trunk, early) = (model.heads(), model.clock);
     (0..5).for_each(|_| drop(model.add(message(MALLORY, "Lost"))));
     let secret = model.add(message(MALLORY, "Secret"));
     let now = std::mem::replace(&mut model.clock, early) + 100;
     let join = model.add_after(member("@eve:late", "@eve:late", "join"), &trunk, &[]);
     server.push(&model, &join);
-    server.engine.record_entry_times(ruma::MilliSecondsSinceUnixEpoch(now.into()));
     model.clock = now;
     let later = model.add_after(message(MALLORY, "Welcome"), slice::from_ref(&secret), &[]);
 
@@ -69,11 +71,11 @@ fn a_later_member_does_not_get_it_by_claiming_an_early_join() {
     server.despair_of_states();
 
     assert!(server.serves("hub", &secret) && !server.serves("late", &secret));
-    assert!(server.serves("late", &later));
+    assert!(!server.serves("late", &later));
 }
 
 #[test]
-fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_shared_before_it() {
+fn a_message_is_withheld_from_a_later_member_until_its_state_shows_that_history_was_shared() {
     let setting = |it| {
         draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": it}))
     };
@@ -82,6 +84,7 @@ fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_s
         model.add(setting(before));
         let mut server = ada_joins(&mut model);
         server.resync(&model);
+        renew_levels(&mut server, &mut model);
         let lost = model.sign_after(message(MALLORY, "Lost"), &model.heads(), &[]);
         let (trunk, lost) = (model.heads(), model.adopt(lost));
         let secret = model.add_after(message(MALLORY, "Secret"), &[lost], &[]);
@@ -93,10 +96,11 @@ fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_s
         follow(&mut server, &model, start);
 
         server.push(&model, &secret);
-        assert!(before == "shared" || !server.serves("late", &secret), "{after:?}");
+        assert!(!server.serves("late", &secret), "{after:?}");
         server.despair_of_states();
 
-        assert!(server.serves("hub", &secret));
+        assert!(server.serves("hub", &secret) && !server.serves("late", &secret));
+        server.supply_state(&model, &secret);
         assert_eq!(server.serves("late", &secret), before == "shared", "{before} {after:?}");
     }
 }
@@ -249,6 +253,8 @@ fn the_events_of_servers_whose_joins_are_lost_or_cut_off_are_tips_within_one_sha
         }
         let survivor = model.add(message(&user, "Saved"));
         server.push(&model, &survivor);
+        server.engine.set_aside(&survivor).unwrap();
+        server.run();
         assert!(server.tips_for("hub").contains(&survivor));
     }
 
