@@ -27,12 +27,18 @@ fn an_answer_to_a_lie(model: &mut Model) -> (Vec<OwnedEventId>, OwnedEventId, Ow
     (fork, lie, answer)
 }
 
-/// Mallory's server tells a state before her `lie` that has the `later` events.
-fn tell(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
+/// Bo's server, which is no witness, tells a state before the `lie` that has the `later` events.
+fn lie_about(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
     let mut told = model[lie].before.clone();
     told.extend(model.oracle.state_of(later.iter().cloned()));
     server.push(model, lie);
-    assert!(server.is_told_state(model, lie, &told, "rogue"));
+    assert!(server.is_told_state(model, lie, &told, "far"));
+}
+
+/// The same, and no witness knows better.
+fn tell(server: &mut Server, model: &Model, lie: &OwnedEventId, later: &[OwnedEventId]) {
+    lie_about(server, model, lie, later);
+    server.settle_guesses();
 }
 
 #[test]
@@ -117,7 +123,7 @@ fn a_slow_clock_hides_nothing_that_is_known_to_follow_a_join() {
 }
 
 #[test]
-fn across_a_true_gap_it_does_so_until_that_is_filled_and_then_clients_are_told() {
+fn a_slow_clock_hides_nothing_that_follows_a_join_by_a_witnesses_word() {
     let (mut server, mut model) = among_members();
     let slow_clock = model.clock;
     model.clock += 600_000;
@@ -128,20 +134,11 @@ fn across_a_true_gap_it_does_so_until_that_is_filled_and_then_clients_are_told()
     let slow = model.add(message(BO, "Welcome"));
     [&timely, &slow].iter().for_each(|id| server.push(&model, id));
     server.supply_state(&model, &timely);
-    assert!(may_read(&server, DEE, &timely) && !may_read(&server, DEE, &slow));
-    server.wait_for(std::time::Duration::from_secs(10));
-    let since = server.engine.status().position;
 
-    server.fetch_all(&model);
-    server.wait_for(std::time::Duration::from_secs(10));
-
-    assert!(may_read(&server, DEE, &slow));
-    assert!(server.view().noticed_from(since).unwrap().is_some());
+    assert!(may_read(&server, DEE, &timely) && may_read(&server, DEE, &slow));
 }
 
-/// It looks just like a message from a slow clock that does follow her leave.
 #[test]
-#[should_panic(expected = "known issue: a false state across a gap closes a message")]
 fn a_later_leave_in_a_false_state_closes_no_honest_message() {
     let (mut server, mut model) = among_members();
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();
@@ -149,19 +146,15 @@ fn a_later_leave_in_a_false_state_closes_no_honest_message() {
     let leave = [model.add_after(member(DEE, DEE, "leave"), &fork, &[])];
     server.push(&model, &leave[0]);
 
-    tell(&mut server, &model, &lie, &leave);
+    lie_about(&mut server, &model, &lie, &leave);
     server.push(&model, &answer);
+    server.ask_a_witness(&model);
 
-    assert!(
-        may_read(&server, DEE, &answer),
-        "known issue: a false state across a gap closes a message"
-    );
+    assert!(may_read(&server, DEE, &answer));
 }
 
-/// It looks just like a message that follows her join across a true gap.
 #[test]
-#[should_panic(expected = "known issue: a false state across a gap opens a postdated message")]
-fn nor_does_it_open_one_from_a_fast_clock() {
+fn a_later_join_in_a_false_state_opens_no_message_from_a_fast_clock() {
     let (mut server, mut model) = among_members();
     let now = model.clock;
     model.clock += 600_000;
@@ -173,13 +166,12 @@ fn nor_does_it_open_one_from_a_fast_clock() {
     tell(&mut server, &model, &lie, &join);
     server.push(&model, &secret);
 
-    let may_read = may_read(&server, DEE, &secret);
-    assert!(!may_read, "known issue: a false state across a gap opens a postdated message");
+    assert!(!may_read(&server, DEE, &secret));
 }
 
 /// Dee joins on our side of a partition. On the other the room is closed, or not, and then come two
 /// messages. We get only the second, and the true state before it. Says whether Dee may read that.
-fn reads_across_a_partition(join_rule: &str) -> bool {
+fn reads_across_a_partition(join_rule: &str, source: &str) -> bool {
     let (mut server, mut model) = among_members();
     let fork = model.heads();
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();
@@ -189,19 +181,18 @@ fn reads_across_a_partition(join_rule: &str) -> bool {
     let secret = model.add_after(message(BO, "Between us"), &[missing], &[]);
 
     server.push(&model, &secret);
-    assert!(server.is_told_state(&model, &secret, &model[&secret].before, "far"));
+    assert!(server.is_told_state(&model, &secret, &model[&secret].before, source));
+    server.settle_guesses();
+    assert!(may_read(&server, ADA, &secret));
 
     may_read(&server, DEE, &secret)
 }
 
 /// The true state would undo her join, so ours stands in for it.
 #[test]
-#[should_panic(expected = "known issue: a join that is about to lose opens a message across a gap")]
 fn a_join_that_is_about_to_lose_opens_no_message_from_the_other_side_of_a_partition() {
-    assert!(!reads_across_a_partition("public"));
-
-    assert!(
-        !reads_across_a_partition("invite"),
-        "known issue: a join that is about to lose opens a message across a gap"
-    );
+    for source in ["hub", "far"] {
+        assert!(!reads_across_a_partition("public", source));
+        assert!(!reads_across_a_partition("invite", source));
+    }
 }
