@@ -197,7 +197,7 @@ impl Driver {
         let present = candidates.iter().filter(|it| !self.roll_call.is_absent(&it.server));
         let is_enough_if_open = self.machine.unconfirmed(candidates).is_empty()
             || !self.machine.awaits_a_witness(&Vec::from_iter(present.cloned()));
-        Ok(is_enough_if_open && self.room.read(View::is_public).await?)
+        Ok(is_enough_if_open && self.room.read(View::is_open).await?)
     }
 
     /// A hearing that the room awaits is cut short when its witness turns out to be absent. The next
