@@ -3,6 +3,7 @@
 use std::{
     io,
     net::SocketAddr,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,14 +12,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryFutureExt, future, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, StreamExt, TryFutureExt, future,
+    future::{MaybeDone, maybe_done},
+    stream::FuturesUnordered,
+};
 use http::{HeaderValue, Request, Response, header};
 use http_body_util::Full;
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use ruma::ServerName;
 use rustls::pki_types::ServerName as CertificateName;
-use tokio::{net::TcpStream, sync::Semaphore, time};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time,
+};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
 use wade_tasks::{shake_hands, spawn_worker};
@@ -125,17 +135,7 @@ impl Connector {
         let stream =
             time::timeout(CONNECT_TIMEOUT, connecting).await.or(Err(Error::TimedOut))??;
 
-        let (sender, driver) = http1::Builder::new()
-            .max_buf_size(MAX_BUFFER)
-            .handshake(TokioIo::new(stream))
-            .await
-            .map_err(Error::unreachable)?;
-        spawn_worker("outgoing connection", async move {
-            // Whoever is waiting for an answer hears of a failure through `sender`.
-            driver.await.ok();
-            drop(socket);
-        });
-        Ok(Connection { sender, authority, is_reusable: true })
+        Connection::over(Socket { stream: Box::new(stream), _place: socket }, authority).await
     }
 
     /// Every connection is opened here, so the policy sees the very address that is dialled.
@@ -184,9 +184,70 @@ pub(crate) struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
     authority: HeaderValue,
     is_reusable: bool,
+    /// It comes back once `sender` is dropped.
+    socket: oneshot::Receiver<Socket>,
+}
+
+struct Socket {
+    stream: Box<dyn Stream>,
+    _place: OwnedSemaphorePermit,
+}
+
+/// An idle [`Connection`] without hyper's buffers and task. Those take 30 kB, and a server in a large
+/// room keeps thousands of connections.
+pub(crate) struct Parked {
+    authority: HeaderValue,
+    socket: MaybeDone<oneshot::Receiver<Socket>>,
+}
+
+impl Parked {
+    /// A server that says anything unasked is closing the connection.
+    pub(crate) fn is_open(&mut self) -> bool {
+        if (&mut self.socket).now_or_never().is_none() {
+            return true;
+        }
+        let Some(Ok(socket)) = Pin::new(&mut self.socket).output_mut() else { return false };
+        socket.stream.read(&mut [0]).now_or_never().is_none()
+    }
+
+    /// `None` if it has been closed.
+    pub(crate) async fn resume(mut self) -> Option<Connection> {
+        (&mut self.socket).await;
+        let socket = Pin::new(&mut self.socket).take_output()?.ok()?;
+        Connection::over(socket, self.authority).await.ok()
+    }
 }
 
 impl Connection {
+    async fn over(
+        Socket { stream, _place }: Socket,
+        authority: HeaderValue,
+    ) -> Result<Self, Error> {
+        let (sender, driver) = http1::Builder::new()
+            .max_buf_size(MAX_BUFFER)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(Error::unreachable)?;
+        let (give_back, socket) = oneshot::channel();
+        spawn_worker("outgoing connection", async move {
+            // Whoever is waiting for an answer hears of a failure through `sender`.
+            if let Ok(parts) = driver.without_shutdown().await
+                && parts.read_buf.is_empty()
+                && let Err(mut unwanted) =
+                    give_back.send(Socket { stream: parts.io.into_inner(), _place })
+            {
+                unwanted.stream.shutdown().await.ok();
+            }
+        });
+        Ok(Self { sender, authority, is_reusable: true, socket })
+    }
+
+    /// For one whose last answer has been read to its end.
+    pub(crate) fn park(self) -> Option<Parked> {
+        self.is_open()
+            .then(|| Parked { authority: self.authority, socket: maybe_done(self.socket) })
+    }
+
     /// Whether it can take another request.
     pub(crate) fn is_open(&self) -> bool {
         self.is_reusable && !self.sender.is_closed()

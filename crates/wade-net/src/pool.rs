@@ -16,7 +16,7 @@ use wade_tasks::spawn_service;
 
 use crate::{
     Error,
-    connect::{Connection, MAX_CONNECTIONS},
+    connect::{Connection, MAX_CONNECTIONS, Parked},
 };
 
 /// How long an answer may go on. Each kind has turns of its own, so that no request waits for an
@@ -59,7 +59,7 @@ struct Server {
 }
 
 struct Idle {
-    connection: Connection,
+    connection: Parked,
     since: Instant,
     _place: OwnedSemaphorePermit,
 }
@@ -106,6 +106,7 @@ impl Pool {
         let mut idle = turn.server.idle.lock();
         if idle.len() < MAX_IDLE_PER_SERVER
             && let Ok(place) = self.idle_places.clone().try_acquire_owned()
+            && let Some(connection) = connection.park()
         {
             idle.push(Idle { connection, since: Instant::now(), _place: place });
         }
@@ -114,9 +115,10 @@ impl Pool {
 
 impl Turn {
     /// The most recently used connection, so that the surplus of a burst goes idle and closes.
-    pub(crate) fn idle_connection(&self) -> Option<Connection> {
+    pub(crate) fn idle_connection(&self) -> Option<Parked> {
         let mut idle = self.server.idle.lock();
-        std::iter::from_fn(|| idle.pop()).map(|idle| idle.connection).find(Connection::is_open)
+        std::iter::from_fn(|| idle.pop())
+            .find_map(|mut idle| idle.connection.is_open().then_some(idle.connection))
     }
 }
 
@@ -126,7 +128,9 @@ async fn sweep(servers: Weak<Servers>) {
         let Some(servers) = servers.upgrade() else { return };
         servers.lock().retain(|_, server| {
             let mut idle = server.idle.lock();
-            idle.retain(|idle| idle.connection.is_open() && idle.since.elapsed() < IDLE_TIMEOUT);
+            idle.retain_mut(|idle| {
+                idle.connection.is_open() && idle.since.elapsed() < IDLE_TIMEOUT
+            });
             !idle.is_empty() || Arc::strong_count(server) > 1
         });
     }

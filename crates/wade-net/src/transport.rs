@@ -34,7 +34,7 @@ use wade_limits::{Leases, has_too_many_items, members, sizes};
 pub use self::download::Download;
 use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
-    connect::{Connection, Connector},
+    connect::{Connection, Connector, Parked},
     discovery::{DefaultPorts, Discovery},
     dns::Search,
     own_answer::{self, LastAnswers},
@@ -435,7 +435,8 @@ impl Transport {
         let (turn, target) = (self.0.pool.turn(server, length).await?, request.uri().clone());
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
-        let (response, connection) = if let Some(mut connection) = self.idle_connection(&turn)
+        let (response, connection) = if let Some(parked) = self.idle_connection(&turn)
+            && let Some(mut connection) = Box::pin(parked.resume()).await
             && let Ok(response) = connection.send(request.clone()).await
         {
             (response, connection)
@@ -469,7 +470,7 @@ impl Transport {
         last_answers.note(server, Err(error))
     }
 
-    fn idle_connection(&self, turn: &Turn) -> Option<Connection> {
+    fn idle_connection(&self, turn: &Turn) -> Option<Parked> {
         (self.1 == Afterwards::Keep).then(|| turn.idle_connection()).flatten()
     }
 
