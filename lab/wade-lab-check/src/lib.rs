@@ -16,7 +16,7 @@ use std::{
 
 use self::{history::History, judge::Case, oracle::Oracle, report::Measurements};
 pub use self::{
-    judge::{Findings, Fork, Overload, Overturned, Promise, Tally, Violation},
+    judge::{CatchUp, Findings, Fork, Overload, Overturned, Promise, Tally, Violation},
     oracle::{Confirmation, NamedState, Verdict, WholeRoom},
     report::{Cost, Hospitality, JoinFigures, Outcome, Report, Role, Spread},
 };

@@ -56,6 +56,10 @@ pub struct Aims {
     pub hear_within_ms: Option<u64>,
     /// A surge puts the room behind. It keeps its throughput, and is level again within a minute.
     pub overload: bool,
+    /// A server that has been away gets level while the load goes on, which it does until then.
+    pub catch_up: bool,
+    /// No real server ever takes more memory than this.
+    pub memory_mib: Option<u64>,
 }
 
 /// A machine that took part.
@@ -257,6 +261,20 @@ pub struct Usage {
     pub received_bytes: Option<u64>,
     /// The size of its data folder.
     pub disk_bytes: Option<u64>,
+}
+
+impl Usage {
+    /// Turns a counter that falls back at each restart into a total that starts at zero and only grows.
+    pub(crate) fn totals(samples: &[&Self], counter: fn(&Self) -> Option<u64>) -> Vec<(Time, u64)> {
+        let (mut total, mut before) = (0, None);
+        let readings = samples.iter().filter_map(|usage| Some((usage.at, counter(usage)?)));
+        let totals = readings.map(|(at, reading)| {
+            total +=
+                reading.checked_sub(before.replace(reading).unwrap_or(reading)).unwrap_or(reading);
+            (at, total)
+        });
+        totals.collect()
+    }
 }
 
 /// What a resident sent to one storm's joiners, from their joins until they had full state.

@@ -2,10 +2,12 @@
 
 mod bounds;
 mod case;
+mod catch_up;
 mod converge;
 mod coverage;
 mod findings;
 mod join;
+mod memory;
 mod order;
 mod outages;
 mod overload;
@@ -29,6 +31,7 @@ pub(crate) use self::{
     speech::Speech,
 };
 pub use self::{
+    catch_up::CatchUp,
     findings::{Findings, Promise, Tally, Violation},
     overload::Overload,
     upsets::{Fork, Overturned},
@@ -44,6 +47,7 @@ pub(crate) struct Judgement<'h> {
     pub overturned: Option<Overturned>,
     pub fork: Option<Fork>,
     pub overload: Option<Overload>,
+    pub catch_up: Option<CatchUp>,
 }
 
 pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
@@ -64,6 +68,8 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     let overturned = upsets::overturned(case, &streams, &sightings, &mut findings);
     let fork = upsets::fork(case, &streams, &sightings, &mut findings);
     let overload = overload::judge(case, &sightings, &mut findings);
+    let catch_up = catch_up::judge(case, &sightings, &mut findings)?;
+    memory::judge(case, &mut findings);
     findings.violations.sort_by_key(|violation| violation.promise);
-    Ok(Judgement { findings, sightings, arrivals, service, overturned, fork, overload })
+    Ok(Judgement { findings, sightings, arrivals, service, overturned, fork, overload, catch_up })
 }

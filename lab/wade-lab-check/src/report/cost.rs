@@ -61,28 +61,17 @@ pub(super) fn cost(case: &Case, samples: &[&Usage], span: Range<Time>) -> Option
     let samples = samples.get(first..samples.len().min(last + 1))?;
     let [_, .., Usage { server, disk_bytes, .. }] = samples else { return None };
     let total = |totals: &[(Time, u64)]| totals.last().map(|&(_, total)| total as f64 / 1e6);
-    let sent = totals(samples, |usage| usage.sent_bytes);
+    let sent = Usage::totals(samples, |usage| usage.sent_bytes);
     Some(Cost {
         server: server.clone(),
         role: Role::of(server, case),
-        cpu_s: total(&totals(samples, |usage| Some(usage.cpu_us)))?,
+        cpu_s: total(&Usage::totals(samples, |usage| Some(usage.cpu_us)))?,
         peak_rss_mib: samples.iter().map(|it| it.peak_rss_bytes).max()? as f64 / f64::from(1 << 20),
         sent_mb: total(&sent),
-        received_mb: total(&totals(samples, |usage| usage.received_bytes)),
+        received_mb: total(&Usage::totals(samples, |usage| usage.received_bytes)),
         peak_uplink_mbit: peak_mbit(&sent),
         disk_mb: disk_bytes.map(|bytes| bytes as f64 / 1e6),
     })
-}
-
-/// Turns a counter that falls back at each restart into a total that starts at zero and only grows.
-fn totals(samples: &[&Usage], counter: fn(&Usage) -> Option<u64>) -> Vec<(Time, u64)> {
-    let (mut total, mut before) = (0, None);
-    let readings = samples.iter().filter_map(|usage| Some((usage.at, counter(usage)?)));
-    let totals = readings.map(|(at, reading)| {
-        total += reading.checked_sub(before.replace(reading).unwrap_or(reading)).unwrap_or(reading);
-        (at, total)
-    });
-    totals.collect()
 }
 
 fn peak_mbit(totals: &[(Time, u64)]) -> Option<f64> {

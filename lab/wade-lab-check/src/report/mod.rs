@@ -28,7 +28,8 @@ use self::{
 use crate::{
     history::{ServerKind, Stage, Time},
     judge::{
-        Arrival, Case, Findings, Fork, Judgement, Overload, Overturned, Promise, Service, Speech,
+        Arrival, Case, CatchUp, Findings, Fork, Judgement, Overload, Overturned, Promise, Service,
+        Speech,
     },
     oracle::{Confirmation, Ix},
 };
@@ -91,6 +92,7 @@ pub struct Report {
     pub overturned: Option<Overturned>,
     pub fork: Option<Fork>,
     pub overload: Option<Overload>,
+    pub catch_up: Option<CatchUp>,
     pub cpu_us_per_delivery: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
@@ -120,6 +122,7 @@ pub(crate) struct Measurements<'h> {
     overturned: Option<Overturned>,
     fork: Option<Fork>,
     overload: Option<Overload>,
+    catch_up: Option<CatchUp>,
 }
 
 impl<'h> Measurements<'h> {
@@ -148,6 +151,7 @@ impl<'h> Measurements<'h> {
             overturned: judgement.overturned,
             fork: judgement.fork,
             overload: judgement.overload.clone(),
+            catch_up: judgement.catch_up.clone(),
             hospitality: Hospitality::measure(case, &judgement.arrivals),
             arrivals,
             joins,
@@ -200,6 +204,7 @@ impl Report {
             overturned: measured.overturned,
             fork: measured.fork,
             overload: measured.overload.clone(),
+            catch_up: measured.catch_up.clone(),
             cpu_us_per_delivery: cpu_us_per_delivery(case, &servers),
             peak_rss_mib: worst(|cost| Some(cost.peak_rss_mib)),
             peak_uplink_mbit: worst(|cost| cost.peak_uplink_mbit),
@@ -249,6 +254,15 @@ impl Report {
             let at_best = units::duration(MILLISECOND.mul_f64(it.level_at_best_ms));
             time("Level again", Some(it.level_ms), &format!("after the surge; {at_best} at best"))
         });
+        let caught_up = self.catch_up.as_ref().and_then(|it| {
+            let note = format!(
+                "on {} events, at {} µs each; slowest answer {}",
+                count(it.missed),
+                units::number(it.cpu_us_per_event.unwrap_or_default()),
+                units::duration(MILLISECOND.mul_f64(it.slowest_answer_ms)),
+            );
+            time("Caught up", Some(it.level_ms), &note)
+        });
         let hospitality =
             self.resident_sends.map(|Hospitality { calm_ms, storm_ms, p99_ratio }| {
                 let [calm, storm] = [calm_ms, storm_ms]
@@ -272,6 +286,7 @@ impl Report {
             time("Resolved", self.fork.map(|it| it.resolved_ms), "after the fork's last event"),
             overload,
             level,
+            caught_up,
             figure("Messages", self.messages_per_s, "/s", &failed),
             figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),

@@ -1,5 +1,6 @@
 //! The checker can fail: each test breaks an honest history in one way, and it is caught.
 
+mod catch_up;
 mod converge;
 mod coverage;
 mod join;

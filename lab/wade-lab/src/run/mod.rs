@@ -7,6 +7,7 @@ mod failover;
 mod faults;
 mod joiner;
 mod ledger;
+mod level;
 mod load;
 mod meter;
 mod observers;

@@ -25,6 +25,7 @@ use super::{
     Lab, audit, faults,
     joiner::{self, Arrival, Step},
     ledger::{Made, Maker, Unseen},
+    level::Level,
     load,
     meter::Uploads,
     observers::Sight,
@@ -46,6 +47,8 @@ struct Notes {
     now: Time,
     events: usize,
     faults_ended: bool,
+    /// Whether the scenario wants the load to go on for a server that is behind.
+    is_catching_up: bool,
     arrivals: Vec<(HostId, Arrival)>,
 }
 
@@ -64,7 +67,7 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
     }
     let senders = AbortOnDropHandle::new(tokio::spawn(load::play(lab.clone(), start)));
     let faults = AbortOnDropHandle::new(tokio::spawn(faults::play(lab.clone(), start)));
-    let mut uploads = Uploads::new(lab);
+    let (mut uploads, mut level) = (Uploads::new(lab), Level::default());
     lab.sleep_until(start).await;
     lab.enter(Stage::Load);
     lab.stand_ins.set_traffic(scenario.load.of_stand_ins());
@@ -77,6 +80,7 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
             now: lab.recorder.now(),
             events: lab.ledger.made_count(),
             faults_ended: faults.is_finished(),
+            is_catching_up: scenario.aims.catch_up && !level.is_steady(lab),
             arrivals: lab.arrivals.all(),
         };
         let notes = machines.exchange(ours).await?;
@@ -84,7 +88,9 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
         let events: usize = notes.iter().map(|it| it.events).sum();
         uploads.update(lab, &arrivals);
         task.show(format!("{events} events{}{}", describe(&arrivals), lone_resync(lab, &arrivals)));
-        if notes[0].now >= start + scenario.duration
+        let is_catching_up = notes.iter().any(|it| it.is_catching_up);
+        let extra = if is_catching_up { scenario.settling_timeout } else { Duration::ZERO };
+        if notes[0].now >= start + scenario.duration + extra
             && notes.iter().all(|it| it.faults_ended)
             && arrivals.values().all(|it| it.step >= Step::Full)
         {

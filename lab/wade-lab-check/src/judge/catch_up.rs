@@ -1,0 +1,110 @@
+//! Whether a server that has been away gets level again while the load goes on, and what that costs.
+//!
+//! It is what remains of the `join` promise's "at once" after an outage. How long it takes is
+//! reported and not judged, since that depends on the machine.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use serde::Serialize;
+
+use super::{
+    case::Case,
+    findings::{Findings, Promise},
+    join::AT_ONCE,
+    sightings::Sightings,
+};
+use crate::{
+    Error,
+    history::{Push, Time, Usage},
+};
+
+/// How a server fared after its outages. Times count from its last return.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CatchUp {
+    /// The events that were made from its first outage until then.
+    pub missed: usize,
+    /// Until it had shown all that was late, and showed new messages within 3 s again.
+    pub level_ms: f64,
+    /// What it used from its first outage until it was level, for each event that was made meanwhile.
+    pub cpu_us_per_event: Option<f64>,
+    /// The longest that it took meanwhile to acknowledge a stand-in's transaction, connecting included.
+    pub slowest_answer_ms: f64,
+}
+
+/// Gives the figures of the server that took longest.
+pub(super) fn judge(
+    case: &Case,
+    sightings: &Sightings,
+    findings: &mut Findings,
+) -> Result<Option<CatchUp>, Error> {
+    if !case.history.run.aims.catch_up {
+        return Ok(None);
+    }
+    let (absences, mut all) = (absences(case), Vec::new());
+    if absences.is_empty() {
+        findings.doubt("no server came back from an outage".into());
+    }
+    findings.judged(Promise::Join, absences.len(), "returns");
+    for (server, away) in absences {
+        match level_at(case, sightings, server, &away) {
+            Some(level) => all.push(CatchUp::of(case, server, away, level)?),
+            None => {
+                let detail = format!("{server} was never level again while the load lasted");
+                findings.violation(Promise::Join, detail);
+            }
+        }
+    }
+    Ok(all.into_iter().max_by(|one, other| one.level_ms.total_cmp(&other.level_ms)))
+}
+
+/// For each real server, from the start of its first outage to the end of its last.
+fn absences<'h>(case: &Case<'h>) -> BTreeMap<&'h str, Range<Time>> {
+    let mut absences = BTreeMap::new();
+    for fault in case.history.faults.iter().filter(|fault| fault.kind.is_outage()) {
+        let Some(until) = fault.until else { continue };
+        for server in fault.servers.iter().filter(|server| case.is_real(server)) {
+            let away = absences.entry(server.as_str()).or_insert(fault.from..until);
+            *away = away.start.min(fault.from)..away.end.max(until);
+        }
+    }
+    absences
+}
+
+/// When it showed the last of the messages before the first 3 s in which none was late.
+fn level_at(case: &Case, sightings: &Sightings, server: &str, away: &Range<Time>) -> Option<Time> {
+    let (mut level, mut last_late) = (away.end, away.end);
+    for (ix, made) in case.messages().filter(|(_, made)| made.due >= away.start) {
+        if made.due > level.max(last_late) + AT_ONCE {
+            return Some(level);
+        }
+        let shown = sightings.passed(case.oracle, server, ix, made.due);
+        if shown.is_none_or(|shown| shown.since(made.due) > AT_ONCE) {
+            (level, last_late) = (level.max(shown.unwrap_or(level)), made.due);
+        }
+    }
+    None
+}
+
+impl CatchUp {
+    fn of(case: &Case, server: &str, away: Range<Time>, level: Time) -> Result<Self, Error> {
+        let made_until =
+            |end| case.made.iter().filter(|made| (away.start..end).contains(&made.due)).count();
+        let is_since = |it: &&Usage| it.server == server && it.at >= away.start;
+        let samples = Vec::from_iter(case.history.usage.iter().filter(is_since));
+        let used = Usage::totals(&samples, |usage| Some(usage.cpu_us));
+        let used = used.into_iter().find(|&(at, _)| at >= level);
+        let mut slowest = Duration::ZERO;
+        case.history.pushes(|&Push { ref to, sent, done, .. }| {
+            if to == server && (away.end..level).contains(&sent) {
+                slowest = slowest.max(done.since(sent));
+            }
+            Ok(())
+        })?;
+        Ok(Self {
+            missed: made_until(away.end),
+            level_ms: level.since(away.end).as_secs_f64() * 1e3,
+            cpu_us_per_event: used.map(|(at, cpu_us)| cpu_us as f64 / made_until(at).max(1) as f64),
+            slowest_answer_ms: slowest.as_secs_f64() * 1e3,
+        })
+    }
+}
