@@ -11,6 +11,7 @@ mod receipts;
 mod refusals;
 mod reminders;
 mod repeats;
+mod spool;
 
 use std::{
     collections::BTreeMap,
@@ -35,11 +36,16 @@ use wade_rooms::{Error, Result, Room, Rooms, Status};
 use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders, Sighting};
-use self::{admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals};
+use self::{
+    admission::Admission, joins::Joins, key_queue::KeyQueue, refusals::Refusals, spool::Spool,
+};
 use crate::outside::{follows, standing};
 
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A plain server has one queue for all its rooms, so no room keeps it waiting for longer than this.
+const LONGEST_WAIT_FOR_A_ROOM: Duration = Duration::from_millis(1500);
 
 /// What we say of each event whose ID is known. One that is rejected, or that waits for others,
 /// has been taken like any other.
@@ -53,6 +59,7 @@ pub struct Inbox {
     joins: Joins,
     reminders: Reminders,
     key_queue: KeyQueue,
+    pub(crate) spool: Spool,
     admission: Admission,
     refusals: Refusals,
     pushed_by_strangers: Arc<RateLimiter<Address>>,
@@ -89,7 +96,7 @@ fn ids_in(versions: &[RoomVersion], room: &RoomId, pdus: &[Box<RawValue>]) -> Ve
 }
 
 impl Inbox {
-    /// Resumes with the events that were waiting for keys.
+    /// Resumes with the events that were spooled, or waiting for keys.
     pub async fn open(
         store: Store,
         rooms: Rooms,
@@ -97,7 +104,10 @@ impl Inbox {
         joins: Joins,
         reminders: Reminders,
     ) -> wade_store::Result<Self> {
-        let key_queue = KeyQueue::open(store.clone(), rooms.clone(), peer_clients.clone()).await?;
+        let spool = Spool::open(store.clone(), &rooms).await?;
+        let key_queue =
+            KeyQueue::open(store.clone(), rooms.clone(), peer_clients.clone(), spool.clone())
+                .await?;
         Ok(Self {
             store,
             rooms,
@@ -105,6 +115,7 @@ impl Inbox {
             joins,
             reminders,
             key_queue,
+            spool,
             admission: Admission::default(),
             refusals: Refusals::new(),
             pushed_by_strangers: RateLimiter::new(strangers::PUSHED_BYTES, RateLimits::Enforced)
@@ -254,6 +265,8 @@ impl Inbox {
         origin: &OwnedServerName,
     ) -> Result<Report> {
         let way = WayIn::new(route, room, origin);
+        let is_plain = !self.peer_clients.keys.shares(origin, Extension::Heads);
+        let deadline = is_plain.then(|| time::Instant::now() + LONGEST_WAIT_FOR_A_ROOM);
         let (repeated, pdus) = repeats::set_aside(room, pdus, origin).await?;
         let mut report = Report::from_iter(repeated.into_iter().map(|id| (id, Ok(()))));
         let (mut verified, mut keyless) = (Vec::new(), Vec::new());
@@ -277,12 +290,15 @@ impl Inbox {
             let source = self.peer_clients.source(room, origin.clone());
             verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }
-        if !verified.is_empty() {
-            let too_old = room.receive_transaction(verified, origin.clone()).await?;
-            // On any other route the report is for ourselves, and says whether the peer is of use.
-            for id in too_old.into_iter().filter(|_| route == Route::Transaction) {
-                report.insert(id, Err("This server no longer keeps messages of that age".into()));
+        match route {
+            _ if verified.is_empty() => {}
+            Route::Transaction => {
+                let why = || Err("This server no longer keeps messages of that age".into());
+                let too_old = self.spool.receive(room, verified, origin, deadline).await?;
+                report.extend(too_old.into_iter().map(|id| (id, why())));
             }
+            // On any other route the report is for ourselves, and says whether the peer is of use.
+            _ => drop(room.receive_transaction(verified, origin.clone()).await?),
         }
         // Last, so that a full queue keeps out only these, though the whole transaction is refused.
         self.key_queue.queue_for_keys(room, &keyless, origin).await?;

@@ -36,6 +36,11 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 
+/// Bytes of pushed events that wait on disk until their rooms have come near them, by the server that
+/// pushed them. Half of the total is an hour of the busiest room. Beyond this they count as [`PENDING`].
+pub const SPOOLED_BYTES: Quota =
+    Quota { name: "member_spooled_bytes", each: 256 * MIB, light: MIB, total: 2048 * MIB };
+
 /// One server's users who have receipts in a room though its partial state omits them.
 /// A total would let others hold up an honest server's queue.
 pub const UNCONFIRMED_READERS: usize = 20_000;

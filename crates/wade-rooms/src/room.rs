@@ -4,6 +4,7 @@ mod joining;
 mod policy;
 mod receiving;
 mod sending;
+mod spooled;
 mod supplied_states;
 
 use std::{

@@ -13,9 +13,11 @@ use wade_resync::{
     peer_client::PeerClients,
     waiting_quota::{HAS_A_PLACE_FOR, WaitingQuota},
 };
-use wade_rooms::{Arrival, Error, Result, Room, Rooms};
+use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 use wade_tasks::{Backoff, spawn_worker};
+
+use super::spool::Spool;
 
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 
@@ -27,6 +29,7 @@ pub(super) struct KeyQueue {
     store: Store,
     rooms: Rooms,
     peer_clients: PeerClients,
+    spool: Spool,
     places: Arc<Mutex<WaitingQuota>>,
 }
 
@@ -35,11 +38,12 @@ impl KeyQueue {
         store: Store,
         rooms: Rooms,
         peer_clients: PeerClients,
+        spool: Spool,
     ) -> wade_store::Result<Self> {
         let tickets = store.read(Store::parked).await?;
         let places =
             Arc::new(WaitingQuota::new(members::AWAITING_KEYS, strangers::AWAITING_KEYS).into());
-        let key_queue = Self { store, rooms, peer_clients, places };
+        let key_queue = Self { store, rooms, peer_clients, spool, places };
         let young = tickets.into_iter().filter(|ticket| ticket.age() < HAS_A_PLACE_FOR);
         young.for_each(|ticket| key_queue.attend(ticket));
         spawn_worker("wait long for keys", key_queue.clone().attend_the_old());
@@ -137,7 +141,7 @@ impl KeyQueue {
             Ok(copy) => {
                 let copy =
                     self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
-                room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
+                self.spool.receive(&room, vec![copy], &ticket.origin, None).await?;
             }
             Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn),
             Err(_) => {}

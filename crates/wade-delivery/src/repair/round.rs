@@ -16,8 +16,7 @@ use wade_resync::{
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
 use wade_rooms::{
-    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, TipCursor,
-    View,
+    Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, TipCursor, View,
 };
 
 use super::{
@@ -188,7 +187,8 @@ impl Round {
         self.fetch(self.difference(heads).await?).await?;
         let mut status = self.room.watch();
         loop {
-            let is_awaiting_any = status.borrow_and_update().pending > 0;
+            let is_any_spooled = self.shared.inbox.spool.has_more_for(&self.room);
+            let is_awaiting_any = status.borrow_and_update().pending > 0 || is_any_spooled;
             if self.difference(heads).await?.lacking.is_empty() {
                 return Ok(true);
             } else if !is_awaiting_any || time::timeout(timeout, status.changed()).await.is_err() {
@@ -229,7 +229,7 @@ impl Round {
         let mut events = self.fetch_some(difference.lacking).await?;
         events.retain(|event| wants_old || !boundary.is_after(event));
         if !events.is_empty() {
-            self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
+            self.shared.inbox.spool.receive(&self.room, events, &self.peer, None).await?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod record;
 mod roots;
 mod sender_order;
 mod size;
+mod spool;
 mod transactions;
 
 use ruma::{OwnedRoomId, RoomId};
@@ -33,6 +34,7 @@ pub use self::{
     record::{AuthNumbers, PackedEvent, Summary},
     sender_order::{LastShown, SenderKey},
     size::RoomSize,
+    spool::{SpoolKey, SpoolShare, Spooled},
     transactions::ClientTransaction,
 };
 pub use crate::numbers::RoomNumber;

@@ -16,7 +16,11 @@ pub struct PendingRecord {
     pub origin: OwnedServerName,
 }
 
-fn pending_record(bytes: &[u8]) -> Result<PendingRecord> {
+pub(super) fn pack_pending(event: &Verified, origin: &ServerName) -> Vec<u8> {
+    pack(&(event.hash(), origin.as_str(), event.body() == Body::Intact, event.json().get()))
+}
+
+pub(super) fn pending_record(bytes: &[u8]) -> Result<PendingRecord> {
     let (hash, origin, intact, json): (_, &str, _, _) = unpack(bytes)?;
     let origin = origin.try_into().map_err(Error::damaged)?;
     let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
@@ -44,9 +48,8 @@ impl Store {
 
 impl Batch {
     pub fn set_pending(&mut self, room: RoomNumber, event: &Verified, origin: &ServerName) {
-        let record =
-            (event.hash(), origin.as_str(), event.body() == Body::Intact, event.json().get());
-        self.changes.set(NamedTable::Pending, room, &event.hash().0, Some(pack(&record)));
+        let record = pack_pending(event, origin);
+        self.changes.set(NamedTable::Pending, room, &event.hash().0, Some(record));
     }
 
     pub fn remove_pending(&mut self, room: RoomNumber, hash: EventHash) {

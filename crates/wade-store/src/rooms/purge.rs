@@ -89,6 +89,7 @@ const BY_NUMBER: &[Rows] = &[
     rows!("relations" ("room, parent, log_index") where "room = ?1"),
     rows!("room_notes" ("room, name") where "room = ?1"),
     rows!("speakers" ("room, sender") where "room = ?1"),
+    rows!("spool" ("room, place, number") where "room = ?1"),
     rows!("swept" ("room") where "room = ?1"),
     rows!("withdrawals" ("room, position, event_id") where "room = ?1"),
 ];

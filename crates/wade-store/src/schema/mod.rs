@@ -58,6 +58,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("knocks.sql"),
     include_str!("ranked_moves.sql"),
     include_str!("restores.sql"),
+    include_str!("spool.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

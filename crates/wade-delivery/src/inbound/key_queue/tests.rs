@@ -26,7 +26,8 @@ async fn queue_and_room(folder: &Path) -> (KeyQueue, Room) {
     let (keys, snapshots) = (keys.await.unwrap(), Snapshots::new(us, folder, 0));
     let verifier = Verifier::new(keys.clone());
     let peers = PeerClients::new(store.clone(), transport, keys, verifier, snapshots, folder);
-    (KeyQueue::open(store, rooms, peers).await.unwrap(), room)
+    let spool = Spool::open(store.clone(), &rooms).await.unwrap();
+    (KeyQueue::open(store, rooms, peers, spool).await.unwrap(), room)
 }
 
 /// The knock of a stranger's `number`th user.

@@ -29,6 +29,7 @@ mod senders_who_were_out;
 pub(super) mod shelf;
 pub(super) mod shelf_quota;
 pub(super) mod soft_failure;
+mod spooled;
 pub(super) mod stalled_timeline;
 pub(super) mod stand_ins;
 pub(super) mod stuck;

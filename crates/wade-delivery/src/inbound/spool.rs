@@ -1,0 +1,218 @@
+//! Keeping members' events on disk until their room has come near them (journal/the-spool.md).
+//!
+//! After an outage all servers push their queues at once, and each event's parents are in other
+//! queues. Given to the room as they came, all would wait in memory and have their parents searched
+//! for. So what is far ahead of the heads is stored and acknowledged, and a [`feeder`] gives it to the
+//! room oldest first. It then costs no more than a live event, however long the backlog is.
+//!
+//! Depths and times are their senders' claims. Here they decide only when the room is given an event,
+//! and never what becomes of it.
+
+mod feeder;
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use futures_util::future::OptionFuture;
+use parking_lot::Mutex;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, UInt};
+use tokio::time::{self, Instant};
+use wade_graph::{EventHash, Graph, Pdu, Verified};
+use wade_limits::{Usage, members};
+use wade_rooms::{Result, Room, Rooms, View};
+use wade_store::{
+    Batch, Store,
+    rooms::{SpoolKey, Spooled},
+};
+use wade_tasks::{joined, spawn};
+
+use self::feeder::Feeder;
+
+/// An event is near the heads if it is at most this many generations past them. That is a few seconds
+/// of the busiest room, which is more than live events overtake each other by.
+const NEAR: u64 = 100;
+
+/// Where depth has stopped growing, so many milliseconds count as a generation.
+const GENERATION_MS: u64 = 50;
+
+/// Clones share their rooms.
+#[derive(Clone)]
+pub(crate) struct Spool {
+    store: Store,
+    usage: Charges,
+    next_number: Arc<AtomicU64>,
+    feeders: Arc<Mutex<HashMap<OwnedRoomId, Arc<Feeder>>>>,
+}
+
+/// The bytes that each server has in the spool.
+#[derive(Clone)]
+struct Charges(Arc<Mutex<Usage<OwnedServerName>>>);
+
+impl Charges {
+    /// Says whether they fit.
+    fn charge(&self, origin: &OwnedServerName, bytes: usize) -> bool {
+        let mut usage = self.0.lock();
+        usage.check(origin, bytes).map(|()| usage.add(origin.clone(), bytes)).is_ok()
+    }
+
+    /// A commit that failed may be on disk all the same, and its events are then refunded twice.
+    fn refund(&self, origin: &OwnedServerName, bytes: usize) {
+        let mut usage = self.0.lock();
+        let bytes = bytes.min(usage.of(origin));
+        usage.remove(origin, bytes);
+    }
+}
+
+impl Spool {
+    /// Resumes with what was spooled before a restart.
+    pub(super) async fn open(store: Store, rooms: &Rooms) -> wade_store::Result<Self> {
+        let shares = store.read(Store::spool_shares).await?;
+        let next_number = shares.iter().map(|share| share.last_number + 1).max().unwrap_or(0);
+        let spool = Self {
+            store,
+            usage: Charges(Arc::new(Usage::new(members::SPOOLED_BYTES).into())),
+            next_number: Arc::new(next_number.into()),
+            feeders: Arc::default(),
+        };
+        let rooms = rooms.all().into_iter().map(|room| (room.view().number(), room));
+        let rooms = HashMap::<_, _>::from_iter(rooms);
+        for share in shares {
+            if let Some(room) = rooms.get(&share.room) {
+                spool.usage.0.lock().add(share.origin, share.bytes as usize);
+                spool.feeder(room).wake(SpoolKey::default(), SpoolKey::default());
+            }
+        }
+        Ok(spool)
+    }
+
+    /// Whether `room` has yet to be offered some of its spooled events.
+    pub(crate) fn has_more_for(&self, room: &Room) -> bool {
+        self.feeders.lock().get(room.id()).is_some_and(|feeder| feeder.has_more())
+    }
+
+    /// Gives `room` the `events` that `origin` has pushed, now or later, and returns once they are on
+    /// disk. If the room has not taken them by `deadline`, they are spooled wherever they belong.
+    /// Gives those that are too old to keep.
+    pub(crate) async fn receive(
+        &self,
+        room: &Room,
+        events: Vec<Verified>,
+        origin: &OwnedServerName,
+        deadline: Option<Instant>,
+    ) -> Result<Vec<OwnedEventId>> {
+        if !may_be_spooled(room, &events, origin) {
+            return room.receive_transaction(events, origin.clone()).await;
+        }
+        let feeder = self.feeder(room);
+        let is_for_later = deadline.is_some() && feeder.is_room_slow()
+            || are_far_ahead(room, &feeder, &events).await?;
+        if is_for_later && self.put(room, events.clone(), origin).await? {
+            return Ok(Vec::new());
+        }
+        let (copy, copies, from) = (room.clone(), events.clone(), origin.clone());
+        let mut taking = Box::pin(async move { copy.receive_transaction(copies, from).await });
+        let overdue = pin!(OptionFuture::from(deadline.map(time::sleep_until)));
+        tokio::select! {
+            biased;
+            outcome = &mut taking => return outcome,
+            Some(()) = overdue => {}
+        }
+        let taking = spawn(feeder.count_as_slow_during(taking));
+        match self.put(room, events, origin).await? {
+            true => Ok(Vec::new()),
+            false => joined(taking).await,
+        }
+    }
+
+    /// Says whether `origin` had the quota for them.
+    async fn put(
+        &self,
+        room: &Room,
+        events: Vec<Verified>,
+        origin: &OwnedServerName,
+    ) -> Result<bool> {
+        let bytes = events.iter().map(|event| event.size()).sum();
+        if !self.usage.charge(origin, bytes) {
+            return Ok(false);
+        }
+        let (mut batch, number, mut keys) = (Batch::default(), room.view().number(), Vec::new());
+        for event in events {
+            let key = SpoolKey {
+                place: place(&event),
+                number: self.next_number.fetch_add(1, Ordering::Relaxed),
+            };
+            batch.spool(number, &Spooled { key, event, origin: origin.clone() });
+            keys.push(key);
+        }
+        let (spool, feeder, origin) = (self.clone(), self.feeder(room), origin.clone());
+        // The feeder must hear of them even if their sender hangs up.
+        joined(spawn(async move {
+            let outcome = spool.store.commit(batch).await;
+            if let Some((&first, &last)) = keys.iter().min().zip(keys.iter().max()) {
+                feeder.wake(first, last);
+            }
+            outcome.inspect_err(|_| spool.usage.refund(&origin, bytes))?;
+            Ok(true)
+        }))
+        .await
+    }
+
+    fn feeder(&self, room: &Room) -> Arc<Feeder> {
+        let mut feeders = self.feeders.lock();
+        feeders.get(room.id()).cloned().unwrap_or_else(|| {
+            let feeder = Arc::new(Feeder::new(room.clone(), self.usage.clone()));
+            feeders.insert(room.id().to_owned(), feeder.clone());
+            feeder
+        })
+    }
+}
+
+/// Strangers have no quota here. An event of our own may show that we have lost some, and then the
+/// room must stop signing at once.
+fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) -> bool {
+    let status = room.watch();
+    let status = status.borrow();
+    status.is_live()
+        && status.destinations.contains(origin)
+        && events.iter().all(|event| event.sender().server_name() != status.us)
+}
+
+/// Whether `events` lack a parent, and reach too far past the heads for it to be on its way.
+async fn are_far_ahead(room: &Room, feeder: &Arc<Feeder>, events: &[Verified]) -> Result<bool> {
+    let last = events.iter().map(|event| place(event)).max().unwrap_or(0);
+    // So a room that keeps up reads its heads only once in many generations.
+    if last <= feeder.known_reach() {
+        return Ok(false);
+    }
+    let (feeder, events) = (feeder.clone(), events.to_vec());
+    room.read(move |view| Ok(last > feeder.reach(view)? && lack_a_parent(view, &events)?)).await
+}
+
+fn lack_a_parent(view: &View, events: &[Verified]) -> Result<bool> {
+    for parent in events.iter().flat_map(|it| it.prev_events()).filter_map(|id| EventHash::of(id)) {
+        if events.iter().all(|event| event.hash() != parent) && !view.is_in_graph(parent)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The last place that is near the room's heads.
+fn reach(view: &View) -> Result<u64> {
+    let furthest = |most: u64, &head| Ok(most.max(place(&*view.event(head)?) + NEAR));
+    view.status().heads.iter().try_fold(0, furthest)
+}
+
+/// How many generations into its room an event claims to be.
+fn place(event: &Pdu) -> u64 {
+    match event.depth() < u64::from(UInt::MAX) {
+        true => event.depth(),
+        false => u64::from(UInt::MAX) + u64::from(event.origin_server_ts().0) / GENERATION_MS,
+    }
+}

@@ -1,0 +1,19 @@
+//! Moving events from the spool into the room.
+
+use wade_store::rooms::Spooled;
+
+use super::intake::Arrival;
+use crate::{Error, Result, engine::Engine};
+
+impl Engine {
+    /// Says whether the event was taken. If so, the same commit removes it from the spool.
+    pub(crate) fn receive_spooled(&mut self, spooled: &Spooled) -> Result<bool> {
+        match self.receive(vec![spooled.event.clone()], &spooled.origin, Arrival::Pushed) {
+            Err(Error::Busy) => return Ok(false),
+            outcome => outcome?,
+        }
+        let room = self.cache().number;
+        self.buffer.batch.unspool(room, spooled.key);
+        Ok(true)
+    }
+}

@@ -1,0 +1,38 @@
+//! Taking the events that have waited in the spool.
+
+use wade_store::rooms::Spooled;
+
+use super::Room;
+use crate::{Result, engine::Engine};
+
+impl Room {
+    /// Takes each of `page` as if its origin had pushed it now, and removes it from the spool in the
+    /// same commit. Gives those that it took. The others are over a quota, and stay spooled.
+    pub async fn receive_spooled(&self, page: Vec<Spooled>) -> Result<Vec<Spooled>> {
+        if page.is_empty() {
+            return Ok(page);
+        }
+        let events = self.read_ahead(page.iter().map(|it| it.event.clone()).collect()).await?;
+        let (events, refused) = self.screen(events).await?;
+        let take = move |engine: &mut Engine| {
+            let mut taken = Vec::new();
+            engine.receive_screened(refused, |engine| {
+                for (spooled, event) in page.into_iter().zip(events) {
+                    let spooled = Spooled { event, ..spooled };
+                    taken.extend(engine.receive_spooled(&spooled)?.then_some(spooled));
+                }
+                Ok(())
+            })?;
+            Ok(taken)
+        };
+        self.writer.call(take).await
+    }
+
+    /// Records that a page of a backlog has been added to the log, and that there are more. A newcomer
+    /// never counts as behind, since much of what it lacks comes only if it asks.
+    pub fn expect_next_page(&self) {
+        if !self.status.borrow().state.is_partial() {
+            self.lag.expect_next_page();
+        }
+    }
+}
