@@ -18,6 +18,7 @@ mod round;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -29,11 +30,11 @@ use wade_resync::{
     fetch::PullBacklog,
     peer_client::{MAX_HEADS, PeerClients},
 };
-use wade_rooms::{LogIndex, Room, RoomLocks, Rooms};
+use wade_rooms::{LogIndex, Room, Rooms};
 use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
-use self::{catch_up::CatchUp, driver::Driver, round::Round};
+use self::{catch_up::CatchUp, driver::Driver, round::Round, turns::PullTurns};
 use crate::inbound::Inbox;
 
 const MAX_CLAIMS: usize = 64;
@@ -57,8 +58,7 @@ struct Shared {
     peer_clients: PeerClients,
     inbox: Inbox,
     asking: Semaphore,
-    /// Taken for a few pages at a time, so that two peers are not asked for the same ones.
-    pulling: RoomLocks,
+    pulling: PullTurns,
 }
 
 impl Repair {
@@ -78,7 +78,7 @@ impl Repair {
             peer_clients,
             inbox,
             asking: Semaphore::new(MAX_ASKING),
-            pulling: RoomLocks::default(),
+            pulling: PullTurns::new(),
         });
         let catch_up = CatchUp::new(shared.clone(), store, restored_wait);
         if !catch_up_wait.is_zero() {

@@ -17,7 +17,7 @@ use wade_store::{
     rooms::{OutboxIndex, RoomNumber},
 };
 
-use crate::{Error, Result, tuning::Tuning};
+use crate::{Error, Result, latest_rows::LatestRows, tuning::Tuning};
 
 const EVENT_BYTES: u64 = 12 << 20;
 /// Enough for one whole state of 120,000 entries, and for the branches of any.
@@ -44,6 +44,7 @@ pub(crate) struct Caches {
     pub(crate) resolving: Semaphore,
     /// The weight of each room's pending events.
     pub(crate) pending: Claims<RoomNumber>,
+    pub(crate) latest_rows: LatestRows,
 }
 
 #[derive(PartialEq, Eq)]
@@ -62,6 +63,7 @@ impl Default for Caches {
             purpose: Purpose::Serving,
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::new(PENDING_IN_ALL_ROOMS),
+            latest_rows: LatestRows::default(),
         }
     }
 }

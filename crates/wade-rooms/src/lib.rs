@@ -37,6 +37,7 @@ mod import;
 mod in_flight;
 mod join_boundary;
 mod lag;
+mod latest_rows;
 mod notifier;
 mod read_ahead;
 mod redactions;

@@ -11,6 +11,7 @@ use wade_keys::Route;
 use wade_protocol::missed::{self, Listing};
 use wade_resync::failure::Result;
 use wade_rooms::{LogIndex, NeededAs, View};
+use wade_tasks::{joined, spawn};
 
 use super::{
     Shared,
@@ -27,11 +28,14 @@ const TURN: Duration = Duration::from_secs(10);
 /// A peer that has none of our heads may begin a little before our histories part.
 const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
+/// Once other sources have brought this many events, a peer finds our place anew. To list its log
+/// from the old one would take a round trip for each page that we have.
+const OVERTAKEN_BY: u64 = 4 * missed::MAX_EVENTS as u64;
 
 /// How far a pull goes.
 #[derive(Clone, Copy)]
-enum Until<'a> {
-    WeHave(&'a [OwnedEventId]),
+enum Until {
+    WeHaveItsHeads,
     /// For a neighbour whose stream we could not keep up with, and can then read again.
     ItsLogEnds,
 }
@@ -62,7 +66,7 @@ impl Round {
             return outcome;
         }
         let start = Listing { from, events: Vec::new() };
-        self.pull_pages(Some(start), Until::ItsLogEnds).await.map(drop)
+        self.pull_pages(heads, Some(start), Until::ItsLogEnds).await.map(drop)
     }
 
     async fn until_we_have(&self, heads: &[OwnedEventId]) -> Result<()> {
@@ -98,30 +102,45 @@ impl Round {
     }
 
     /// Says whether we have seen all that the peer has, though some of it may still be pending.
+    /// It lasts for as long as it flows, even if the caller cannot wait for that.
     pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<bool> {
-        let has_seen_all = self.pull_pages(None, Until::WeHave(heads)).await;
-        self.shared.peer_clients.backlogs.end(&self.room);
-        has_seen_all
+        let only_one = self.shared.pulling.begin(&self.room, &self.peer).await;
+        let (round, heads) = (self.clone(), heads.to_vec());
+        joined(spawn(async move {
+            let has_seen_all = round.pull_pages(&heads, None, Until::WeHaveItsHeads).await;
+            round.shared.peer_clients.backlogs.end(&round.room);
+            drop(only_one);
+            has_seen_all
+        }))
+        .await
     }
 
     /// Within a turn, each page is asked for while the last is being taken.
-    async fn pull_pages(&self, mut listing: Option<Listing>, until: Until<'_>) -> Result<bool> {
+    async fn pull_pages(
+        &self,
+        heads: &[OwnedEventId],
+        mut listing: Option<Listing>,
+        until: Until,
+    ) -> Result<bool> {
         let (source, mut last, mut idle_pages) = (self.source(&self.peer), Vec::new(), 0);
-        let (mut turn, mut was_given_any) = (None, false);
+        let (mut turn, mut was_given_any, mut fruitless_pages) = (None, false, 0);
         let mut ahead: Option<Result<missed::Response>> = None;
-        for _ in 0..MAX_PAGES {
+        while fruitless_pages < MAX_PAGES {
             if ahead.is_none() {
                 drop(turn.take());
-                turn = Some((self.shared.pulling.take(self.room.id()).await, Instant::now()));
+                let before = self.log_end();
+                turn =
+                    Some((self.shared.pulling.take(&self.room, &self.peer).await?, Instant::now()));
+                if self.log_end().saturating_sub(before) > OVERTAKEN_BY {
+                    (listing, last) = (None, Vec::new());
+                }
+                // Only here. A page that has come already has what the peer has added since it named its
+                // heads, and its pushes would bring that only after they had repeated the whole backlog.
+                if self.lacking(heads).await?.is_empty() {
+                    return Ok(true);
+                }
             }
-            // A page that is here already has what the peer has added since it named its heads. Its
-            // pushes would bring that only after they had repeated the whole backlog.
-            if let Until::WeHave(heads) = until
-                && ahead.is_none()
-                && self.lacking(heads).await?.is_empty()
-            {
-                return Ok(true);
-            }
+            let before = self.log_end();
             let mut page = match (ahead.take(), listing.take()) {
                 (Some(page), _) => page?,
                 (None, Some(listing)) => source.missed_of(listing).await?,
@@ -142,6 +161,7 @@ impl Round {
                 // We lack something earlier, or had it all. The peer must search again.
                 (listing, idle_pages) = (None, idle_pages + 1);
             }
+            fruitless_pages += usize::from(last.is_empty() || self.log_end() == before);
             if !has_more {
                 // A peer that knows none of our events cannot tell what we lack, and gives nothing.
                 return Ok(was_given_any);
@@ -152,15 +172,19 @@ impl Round {
         Ok(false)
     }
 
+    fn log_end(&self) -> u64 {
+        self.room.watch().borrow().log_end.0
+    }
+
     /// Gives a page to the room, and says whether it is worth going on from there.
-    async fn take(&self, page: missed::Response, until: Until<'_>) -> Result<bool> {
+    async fn take(&self, page: missed::Response, until: Until) -> Result<bool> {
         let (room, count) = (self.room.id(), page.pdus.len() as u64);
-        let (began, before) = (Instant::now(), self.room.status().log_end);
+        let (began, before) = (Instant::now(), self.log_end());
         tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
         let Shared { inbox, peer_clients, .. } = &*self.shared;
         let last = page.pdus.last().cloned();
         let report = inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
-        let rows = self.room.status().log_end.0.saturating_sub(before.0);
+        let rows = self.log_end().saturating_sub(before);
         self.room.record_batch(rows.min(count), began.elapsed());
         // Live events lengthen the log too, so a few rows prove nothing. Pushes may have come first.
         let is_in_graph = move |view: &View| {
@@ -170,7 +194,7 @@ impl Round {
         let was_added = rows > count / 2 || self.room.read(is_in_graph).await?;
         let is_flowing = was_added && page.has_more && count > 0;
         Ok(match until {
-            Until::WeHave(_) => {
+            Until::WeHaveItsHeads => {
                 if is_flowing && peer_clients.backlogs.expect_more(&self.room) {
                     self.room.lag().expect_next_page();
                 } else if !page.has_more && count > 0 && !peer_clients.overload.is_under_way(room) {

@@ -35,6 +35,7 @@ const MAX_REMINDED: usize = 4;
 const PUSH_ATTEMPTS: u32 = 4;
 const PUSH_PAUSE: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub(super) struct Round {
     pub(super) room: Room,
     pub(super) peer: OwnedServerName,

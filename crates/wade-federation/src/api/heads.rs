@@ -61,18 +61,20 @@ pub(crate) async fn heads(
     Ok(answer)
 }
 
-/// It takes as much reading as one page of [`missed`], and is `None` if `server` lacks more.
+/// It takes as much reading as one page of [`missed`]. It is `None` if `server` lacks more than that,
+/// and we have restarted since or have taken an event of its own since.
 fn lacks_own_events(
     view: &View,
     server: &ServerName,
     heads: &[OwnedEventId],
 ) -> wade_rooms::Result<Option<bool>> {
     let peer = LaggingPeer { server, known: heads, join_boundary: JoinBoundary::default() };
-    let Missed { events, has_more, .. } =
+    let Missed { events, end, has_more } =
         view.missed_by(&peer, LogIndex::MIN..view.status().log_end, missed::MAX_EVENTS)?;
     let lacks_own = events.iter().any(|event| event.author() == Some(server));
+    let has_seen_all = !has_more || view.has_nothing_later_by(server, heads, end)?;
     // We also find nothing if we know none of its heads.
-    Ok((lacks_own || !has_more && !events.is_empty()).then_some(lacks_own))
+    Ok((lacks_own || has_seen_all && !events.is_empty()).then_some(lacks_own))
 }
 
 pub(crate) async fn missed(

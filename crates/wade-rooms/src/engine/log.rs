@@ -118,6 +118,8 @@ impl Engine {
             Some(_) => Display::Hidden,
         };
         let log_index = self.append_row(event.index, display);
+        let ReadCache { caches, number, .. } = self.cache();
+        caches.latest_rows.record(*number, event.sender().server_name(), log_index);
         let is_shown_early = self.early_row(event.index)?.is_some();
         if is_shown_early || earlier.is_none_or(|row| row.display == Display::Hidden) {
             self.buffer.amend(event.index, |meta| meta.log_index = Some(log_index))?;
