@@ -13,6 +13,8 @@
 //! | [`Quota`] | [`Usage`], [`Claims`] | what cannot, such as an acknowledged event | the next to ask is refused |
 //! | [`Rate`] | [`RateLimiter`] | what is used up, such as guesses or disk | the next to ask is told how long to wait |
 //!
+//! The quotas of what waits in memory also shrink as the process fills its budget of [`memory`].
+//!
 //! Their use shows in the metrics `wade_limit_used`, `wade_limit_capacity`, `wade_limit_spent_total`
 //! and `wade_limit_refusals_total`, labelled with the limit's name. This crate never knows what a
 //! request or an event is.
@@ -23,6 +25,7 @@ pub mod directory;
 pub mod encryption;
 pub mod media;
 pub mod members;
+pub mod memory;
 mod meter;
 mod payer;
 mod quota;

@@ -4,7 +4,10 @@ use std::{borrow::Borrow, collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::meter::{Exceeded, Meter, RETRY_SOON};
+use crate::{
+    memory,
+    meter::{Exceeded, Meter, RETRY_SOON},
+};
 
 /// A share for each holder, and a total for all of them.
 ///
@@ -35,13 +38,25 @@ impl Quota {
 /// How much of a [`Quota`] each holder has, for an owner that does its own bookkeeping.
 pub struct Usage<K> {
     quota: Quota,
+    shrinks_with_memory: bool,
     meter: Meter,
     by_holder: BTreeMap<K, usize>,
 }
 
 impl<K: Ord> Usage<K> {
     pub fn new(quota: Quota) -> Self {
-        Self { quota, meter: Meter::new(quota.name, quota.total), by_holder: BTreeMap::new() }
+        let meter = Meter::new(quota.name, quota.total);
+        Self { quota, shrinks_with_memory: false, meter, by_holder: BTreeMap::new() }
+    }
+
+    /// For a quota that shrinks as the process fills its budget of [`memory`].
+    pub fn in_memory(quota: Quota) -> Self {
+        Self { shrinks_with_memory: true, ..Self::new(quota) }
+    }
+
+    /// The quota as it is now.
+    pub fn quota(&self) -> Quota {
+        if self.shrinks_with_memory { memory::shrink(self.quota) } else { self.quota }
     }
 
     /// What `holder` has.
@@ -62,7 +77,7 @@ impl<K: Ord> Usage<K> {
     where
         K: Borrow<Q>,
     {
-        self.quota.check(self.of(holder) + amount, self.in_all() + amount)
+        self.quota().check(self.of(holder) + amount, self.in_all() + amount)
     }
 
     /// Charges without checking, since what was accepted before a restart must be counted too.
@@ -97,6 +112,11 @@ pub struct Claim<K: Ord> {
 impl<K: Clone + Ord> Claims<K> {
     pub fn new(quota: Quota) -> Self {
         Self(Arc::new(Usage::new(quota).into()))
+    }
+
+    /// See [`Usage::in_memory`].
+    pub fn in_memory(quota: Quota) -> Self {
+        Self(Arc::new(Usage::in_memory(quota).into()))
     }
 
     pub fn take(&self, holder: K, amount: usize) -> Result<Claim<K>, Exceeded> {

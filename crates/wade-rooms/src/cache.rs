@@ -62,7 +62,7 @@ impl Default for Caches {
             acl_verdicts: Cache::new(ACL_VERDICTS),
             purpose: Purpose::Serving,
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
-            pending: Claims::new(PENDING_IN_ALL_ROOMS),
+            pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),
         }
     }

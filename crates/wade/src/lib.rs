@@ -19,6 +19,7 @@ mod init;
 mod last_commit;
 mod listener;
 mod log;
+mod memory;
 mod metrics;
 mod migrate;
 mod moderation;

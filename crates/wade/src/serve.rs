@@ -16,6 +16,7 @@ use crate::{
     home::Home,
     https::Https,
     listener::Listener,
+    memory,
     metrics::Metrics,
     one_port::one_port,
     process,
@@ -29,6 +30,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let mut stop_signal = pin!(process::stop_signal()?);
     let hangups = process::hangups()?;
     process::raise_open_files_limit();
+    wade_tasks::spawn_worker("measuring memory", memory::measure(settings.memory_bytes));
 
     // A folder in use is the likeliest reason for a port in use, so it is reported first. A new
     // folder is made last, so that a start that fails leaves nothing behind.

@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, UInt};
 use tokio::time::{self, Instant};
 use wade_graph::{EventHash, Graph, Pdu, Verified};
-use wade_limits::{Usage, members};
-use wade_rooms::{Result, Room, Rooms, View};
+use wade_limits::{Usage, members, memory};
+use wade_rooms::{Error, Result, Room, Rooms, View};
 use wade_store::{
     Batch, Store,
     rooms::{SpoolKey, Spooled},
@@ -120,7 +120,12 @@ impl Spool {
         let overdue = pin!(OptionFuture::from(deadline.map(time::sleep_until)));
         tokio::select! {
             biased;
-            outcome = &mut taking => return outcome,
+            outcome = &mut taking => {
+                // Its quota in memory has shrunk through no fault of its own.
+                let is_crowded_out = matches!(outcome, Err(Error::Busy)) && memory::is_short();
+                let is_spooled = is_crowded_out && deadline.is_some() && self.put(room, events, origin).await?;
+                return if is_spooled { Ok(Vec::new()) } else { outcome };
+            }
             Some(()) = overdue => {}
         }
         let taking = spawn(feeder.count_as_slow_during(taking));

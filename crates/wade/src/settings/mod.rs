@@ -62,6 +62,7 @@ pub(crate) struct Settings {
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
+    pub memory_bytes: Option<u64>,
     /// `None` for SQLite in the data folder.
     pub postgres: Option<postgres::Address>,
     pub trusted_proxies: Vec<wade_net::IpNet>,
@@ -140,6 +141,7 @@ impl Settings {
             Some(false) => RateLimits::Off,
             Some(true) | None => RateLimits::Enforced,
         };
+        let memory_mib: Option<std::num::NonZeroU32> = source.take("limits.memory_mib")?;
         let federation = Federation::read(&mut source, rate_limits)?;
         let has_acme = source.take("acme.enabled")?.unwrap_or(false);
         let acme_directory: Option<String> = source.take("acme.directory")?;
@@ -216,6 +218,7 @@ impl Settings {
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
             rate_limits,
+            memory_bytes: memory_mib.map(|mib| u64::from(mib.get()) << 20),
             postgres,
             trusted_proxies: match proxies {
                 Some(ranges) => ranges.into_iter().map(|range| range.0).collect(),

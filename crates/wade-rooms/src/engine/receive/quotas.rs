@@ -83,7 +83,7 @@ impl Quotas {
     pub(crate) fn new(cache: &ReadCache, in_room: Destinations) -> Self {
         Self {
             in_room,
-            members: Usage::new(members::PENDING),
+            members: Usage::in_memory(members::PENDING),
             fetched: Usage::new(members::FETCHED),
             strangers: Usage::new(strangers::PENDING),
             overdraft: Usage::new(members::PENDING_OVERDRAFT),
@@ -109,7 +109,7 @@ impl Quotas {
 
     pub(super) fn has_room_for(&self, origin: &ServerName, weight: usize) -> bool {
         let (quota, own, all) = match self.in_room.contains(origin) {
-            true => (members::PENDING, self.members.of(origin), self.members.in_all()),
+            true => (self.members.quota(), self.members.of(origin), self.members.in_all()),
             false => (strangers::PENDING, self.strangers.in_all(), self.strangers.in_all()),
         };
         quota.allows(own + weight, all + weight) && self.of_room.check(weight).is_ok()
