@@ -6,10 +6,8 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use ruma::{OwnedEventId, OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use wade_store::rooms::{LogIndex, RoomNumber};
-
-use crate::{Result, View};
 
 /// Names are free, so with more than this a room's record begins anew.
 const MOST_SERVERS: usize = 8192;
@@ -36,21 +34,16 @@ impl LatestRows {
             None => drop(room.by_server.insert(server.to_owned(), row)),
         }
     }
-}
 
-impl View {
-    /// Whether the log, `from` that row on, surely has no event of `server` that comes after its `heads`.
-    pub fn has_nothing_later_by(
+    /// The last row of `server`, if that is `from` or later. `None` if the record begins after `from`.
+    pub(crate) fn from(
         &self,
+        room: RoomNumber,
         server: &ServerName,
-        heads: &[OwnedEventId],
         from: LogIndex,
-    ) -> Result<bool> {
-        let latest = match self.cache.caches.latest_rows.0.lock().get(&self.number()) {
-            Some(room) if room.since <= from => room.by_server.get(server).copied(),
-            _ => return Ok(false),
-        };
-        let Some(latest) = latest.filter(|&row| row >= from) else { return Ok(true) };
-        Ok(self.ids_from(latest, 1)?.first().is_some_and(|event| heads.contains(event)))
+    ) -> Option<Option<LogIndex>> {
+        let rooms = self.0.lock();
+        let room = rooms.get(&room).filter(|room| room.since <= from)?;
+        Some(room.by_server.get(server).copied().filter(|&row| row >= from))
     }
 }

@@ -8,6 +8,7 @@ mod heads;
 mod hearsay;
 mod history;
 mod join_state;
+mod latest_rows;
 mod losers;
 mod lost_settings;
 mod made_up;
