@@ -10,7 +10,7 @@ mod key_queue;
 mod receipts;
 mod refusals;
 mod reminders;
-mod repeats;
+pub(crate) mod repeats;
 mod spool;
 
 use std::{
@@ -267,12 +267,12 @@ impl Inbox {
         let way = WayIn::new(route, room, origin);
         let is_plain = !self.peer_clients.keys.shares(origin, Extension::Heads);
         let deadline = is_plain.then(|| time::Instant::now() + LONGEST_WAIT_FOR_A_ROOM);
-        let (repeated, pdus) = repeats::set_aside(room, pdus, origin).await?;
+        let verifier = &self.peer_clients.verifier;
+        let (repeated, outcomes) =
+            repeats::verify_the_new(verifier, &way, room, pdus, origin).await?;
         let mut report = Report::from_iter(repeated.into_iter().map(|id| (id, Ok(()))));
         let (mut verified, mut keyless) = (Vec::new(), Vec::new());
-        for (id, outcome) in
-            self.peer_clients.verifier.parse_and_verify(&way, room.version(), pdus).await
-        {
+        for (id, outcome) in outcomes {
             let taken = match outcome {
                 Ok(event) => {
                     verified.push(event);

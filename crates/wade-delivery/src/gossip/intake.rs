@@ -20,6 +20,7 @@ use super::{
     driver::Input,
     seen::{Print, Seen},
 };
+use crate::inbound::repeats::is_repeat;
 
 /// What comes sooner after the last commit waits, and shares the next. So do the frames and the
 /// syncs that follow from it (journal/what-a-delivery-costs.md).
@@ -32,6 +33,9 @@ const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 /// If fewer events than this make a tick long, then it is not the streams that strain us.
 const STRAINING: usize = 12;
+
+/// Twice what a tick brings at the peak.
+const MORE_THAN_LIVE: usize = 100;
 
 /// Streams are not read while this much waits.
 const MAX_WAITING_BYTES: u32 = 1 << 20;
@@ -112,6 +116,7 @@ impl Worker {
         let mut runs = Vec::new();
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
             let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
+            let runs = self.without_late_copies(runs).await;
             let (verifier, room) = (self.parts.peer_clients.verifier.clone(), self.room.clone());
             let events = runs.iter().flat_map(|run| &run.events);
             let (count, log_end) = (events.clone().count(), self.log_end());
@@ -129,6 +134,23 @@ impl Worker {
             self.room.record_batch(added as u64, began.elapsed());
             time::sleep_until(began + tick).await;
         }
+    }
+
+    /// Drops the events that were pulled, or that [`Seen`] has forgotten. A room that keeps up has
+    /// none, and is spared the look-ups.
+    async fn without_late_copies(&self, mut runs: Vec<Run>) -> Vec<Run> {
+        let count: usize = runs.iter().map(|run| run.events.len()).sum();
+        if count < MORE_THAN_LIVE && self.room.lag().lasts_until().is_none() {
+            return runs;
+        }
+        let view = self.room.view();
+        let sift = move || {
+            // If the store fails, the room will say so.
+            let is_new = |(_, event): &(_, Unverified)| !is_repeat(&view, event).unwrap_or(false);
+            runs.iter_mut().for_each(|run| run.events.retain(is_new));
+            runs
+        };
+        self.parts.peer_clients.verifier.run(sift).await
     }
 
     fn log_end(&self) -> LogIndex {

@@ -1,41 +1,49 @@
-//! Acknowledging at little cost the events that a member sends again.
+//! Recognizing at little cost the events that a member sends again, however late.
 //!
 //! After a partition we pull a backlog ten times as fast as its origin can push it, and the origin
-//! pushes all of it none the less. Its live events wait behind those copies.
+//! pushes all of it none the less. In an overload, each neighbour's stream brings what we pulled minutes ago.
 
 use ruma::{OwnedEventId, ServerName};
 use serde_json::value::RawValue;
-use wade_keys::verify::parse;
+use wade_graph::Unverified;
+use wade_keys::{
+    WayIn,
+    verify::{Outcome, Verifier, parse, usable},
+};
 use wade_rooms::{HeadStatus, Result, Room, View};
 
 use crate::transaction::MAX_PDUS;
 
-type Pdus = Vec<Box<RawValue>>;
+/// Whether the room has taken `event` before, so that this copy need not be verified.
+pub(crate) fn is_repeat(view: &View, event: &Unverified) -> Result<bool> {
+    Ok(view.has_intact(event.id())? && matches!(view.head_status(event.id())?, HeadStatus::Known))
+}
 
-/// Splits off those at the start of `pdus` that the room has taken before. Only a full transaction is
-/// looked at, so that live events cost nothing more.
-pub(super) async fn set_aside(
+/// Gives the IDs of the repeats among `pdus`, and verifies the rest. Less than a full transaction is
+/// not searched for repeats, so that live events cost nothing more.
+pub(super) async fn verify_the_new(
+    verifier: &Verifier,
+    way: &WayIn,
     room: &Room,
-    pdus: Pdus,
+    pdus: Vec<Box<RawValue>>,
     origin: &ServerName,
-) -> Result<(Vec<OwnedEventId>, Pdus)> {
+) -> Result<(Vec<OwnedEventId>, Vec<(OwnedEventId, Outcome)>)> {
     // A push from any other server also tells the room that it may not know that it is out.
     if pdus.len() < MAX_PDUS as usize || !room.watch().borrow().destinations.contains(origin) {
-        return Ok((Vec::new(), pdus));
+        return Ok((Vec::new(), verifier.parse_and_verify(way, room.version(), pdus).await));
     }
-    let id = room.id().to_owned();
-    let split = move |view: &View| {
-        let mut repeated = Vec::new();
-        for pdu in &pdus {
-            let Ok(event) = parse(view.version(), &id, pdu) else { break };
-            let is_known = matches!(view.head_status(event.id())?, HeadStatus::Known);
-            if !is_known || !view.has_intact(event.id())? {
-                break;
+    let view = room.view();
+    let split = move || -> Result<_> {
+        let (mut repeated, mut new) = (Vec::new(), Vec::new());
+        for event in pdus.iter().filter_map(|pdu| usable(parse(view.version(), view.id(), pdu))) {
+            match is_repeat(&view, &event)? {
+                true => repeated.push(event.id().to_owned()),
+                false => new.push(event),
             }
-            repeated.push(event.id().to_owned());
         }
-        let rest = pdus.into_iter().skip(repeated.len()).collect();
-        Ok((repeated, rest))
+        Ok((repeated, new))
     };
-    room.read(split).await
+    let (repeated, new) = verifier.run(split).await?;
+    let ids = Vec::from_iter(new.iter().map(|event| event.id().to_owned()));
+    Ok((repeated, ids.into_iter().zip(verifier.verify(way, new).await).collect()))
 }
