@@ -99,11 +99,7 @@ impl Victim {
 
     /// The value of one line of the server's metrics, or 0 if there is none.
     pub(crate) async fn metric(&self, name_and_labels: &str) -> f64 {
-        let mut wire = super::Wire::plain(self.metrics_port.address()).await;
-        wire.send_head("GET", "/metrics", &["Connection: close"]).await;
-        let text = wire.read_to_end().await;
-        let value = text.lines().find_map(|line| line.strip_prefix(name_and_labels));
-        value.map_or(0.0, |value| value.trim().parse().unwrap())
+        metric(&self.metrics_port, name_and_labels).await
     }
 
     /// How often the limit of that name has refused or revoked something.
@@ -143,4 +139,13 @@ async fn hear(listener: &User, room: &str, id: &str, token: &mut String) {
             return;
         }
     }
+}
+
+/// The value of one line of the metrics at `port`, or 0 if there is none.
+pub(crate) async fn metric(port: &Port, name_and_labels: &str) -> f64 {
+    let mut wire = super::Wire::plain(port.address()).await;
+    wire.send_head("GET", "/metrics", &["Connection: close"]).await;
+    let text = wire.read_to_end().await;
+    let value = text.lines().find_map(|line| line.strip_prefix(name_and_labels));
+    value.map_or(0.0, |value| value.trim().parse().unwrap())
 }

@@ -29,7 +29,7 @@ mod world;
 use std::time::Duration;
 
 pub(crate) use self::{
-    attack::Victim,
+    attack::{Victim, metric},
     client::{Answer, Client, content, escape, texts},
     gate::Gate,
     policy_server::PolicyServer,

@@ -4,6 +4,7 @@
 //! peer is a server with its extensions and its repair off, which compares heads with nobody.
 
 mod absence;
+mod backlogs;
 mod gaps;
 mod held_heads;
 mod limits;

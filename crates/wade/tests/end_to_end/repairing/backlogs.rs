@@ -1,0 +1,152 @@
+//! A backlog that is pushed out of order waits on disk, and is taken in order.
+
+use ruma::{MilliSecondsSinceUnixEpoch, UInt};
+use serde_json::json;
+use wade_graph::Verified;
+use wade_protocol::heads;
+
+use crate::{
+    harness::{PolicyServer, Port, Puppet, Server, User, World, escape, eventually, metric},
+    joining::{Pen, pdu, push},
+};
+
+/// Ada's server and room, and two plain servers that can join it.
+struct Scene {
+    world: World,
+    server: Server,
+    metrics: Port,
+    ada: User,
+    room: String,
+    peers: [Puppet; 2],
+}
+
+impl Scene {
+    async fn new(memory_mib: u32) -> Self {
+        let (world, metrics) = (World::new(), Port::reserve());
+        let mut server = Server::new(&world);
+        server.set("metrics.listen", metrics.address()).set("limits.memory_mib", memory_mib);
+        server.start().await;
+        let ada = server.user("ada").await;
+        let room = ada.create_room(json!({ "preset": "public_chat", "room_version": "12" })).await;
+        let peers = [Puppet::new(&world).await, Puppet::new(&world).await];
+        Self { world, server, metrics, ada, room, peers }
+    }
+
+    /// A chain of numbered messages, which the two peers send in turn, a tenth of a second apart.
+    /// Its start has been pushed, and is at `depth`.
+    async fn conversation(&self, depth: u64, count: u32) -> Vec<Verified> {
+        let Self { server, ada, room, peers, .. } = self;
+        let mut next = Pen::of(&peers[0], server, ada, room).await;
+        let mut other = Pen::of(&peers[1], server, ada, room).await.at_depth(depth);
+        let start = other.event("org.example.start", None, json!({}), &ada.say(room, "Hi").await);
+        push(&peers[1], server, &[pdu(&start)]).await.ok();
+        let mut chain = vec![start];
+        for number in 1..=count {
+            let parent = &chain[chain.len() - 1];
+            let date = MilliSecondsSinceUnixEpoch(parent.origin_server_ts().0 + UInt::from(100_u8));
+            let pen = next.at_depth((depth + u64::from(number)).min(UInt::MAX.into())).dated(date);
+            chain.push(pen.message(&number.to_string(), parent.id().as_str()));
+            (next, other) = (other, pen);
+        }
+        chain.split_off(1)
+    }
+
+    /// One of the peers pushes its own messages.
+    async fn push_queue(&self, peer: usize, chain: &[Verified]) {
+        for some in Vec::from_iter(chain.iter().skip(peer).step_by(2).map(pdu)).chunks(50) {
+            let answer = push(&self.peers[peer], &self.server, some).await.ok();
+            assert!(!answer.to_string().contains("error"), "{answer}");
+        }
+    }
+
+    async fn used(&self, limit: &str) -> f64 {
+        metric(&self.metrics, &format!("wade_limit_used{{limit=\"{limit}\"}}")).await
+    }
+
+    async fn shows_in_order(&self, chain: &[Verified]) {
+        let Self { ada, room, .. } = self;
+        let last = escape(chain[chain.len() - 1].id().as_str());
+        let is_over = async || {
+            let is_shown = ada.event(room, &last).await.status == 200;
+            (is_shown && self.used("member_spooled_bytes").await == 0.0).then_some(())
+        };
+        eventually("the spool is empty", is_over).await;
+        let all = Vec::from_iter((1..=chain.len()).map(|number| number.to_string()));
+        eventually("all is shown", async || (ada.history(room).await[1..] == all).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn one_servers_queue_waits_on_disk_for_anothers_even_across_a_crash() {
+    for depth in [10, UInt::MAX.into()] {
+        let mut scene = Scene::new(1024).await;
+        let chain = scene.conversation(depth, 1000).await;
+
+        scene.push_queue(0, &chain).await;
+        assert!(scene.used("member_spooled_bytes").await > 0.0);
+        scene.server.crash_and_restart().await;
+        scene.push_queue(1, &chain).await;
+
+        scene.shows_in_order(&chain).await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_spooled_event_lacks_is_searched_for_if_nobody_pushes_it() {
+    let scene = Scene::new(1024).await;
+    let chain = scene.conversation(10, 301).await;
+
+    scene.push_queue(0, &chain[300..]).await;
+
+    let is_asked = || scene.peers[0].requests().concat().contains("/get_missing_events/");
+    eventually("its sender is asked", async || is_asked().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_room_that_is_slow_does_not_keep_a_plain_server_waiting() {
+    let scene = Scene::new(1024).await;
+    let chain = scene.conversation(10, 1).await;
+    let policy_server = PolicyServer::new(&scene.world).await;
+    policy_server.take_charge_of(&scene.room, &scene.ada).await;
+    policy_server.set_silent(true);
+
+    scene.push_queue(0, &chain).await;
+
+    assert!(scene.used("member_spooled_bytes").await > 0.0);
+    policy_server.set_silent(false);
+    scene.shows_in_order(&chain).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_out_of_memory_lets_few_events_wait_in_it_and_loses_none() {
+    let scene = Scene::new(1).await;
+    // None is far enough ahead to be spooled for that.
+    let chain = scene.conversation(10, 100).await;
+
+    scene.push_queue(1, &chain).await;
+
+    let pending = scene.used("member_pending").await;
+    assert!(pending <= wade_limits::members::PENDING.light as f64, "{pending}");
+    scene.push_queue(0, &chain).await;
+    scene.shows_in_order(&chain).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_has_restarted_is_told_that_a_long_gap_has_nothing_of_its_own_only_if_so() {
+    let Scene { server, ada, room, peers: [peer, _], .. } = &Scene::new(1024).await;
+    let pen = Pen::of(peer, server, ada, room).await;
+    let (head, mut last) = (ada.say(room, "Before").await, String::new());
+    for number in 0..wade_protocol::missed::MAX_EVENTS + 10 {
+        last = ada.say(room, &number.to_string()).await;
+    }
+    let lacks_own_events = async || {
+        let request = heads::Request::new(room.parse().unwrap(), vec![head.parse().unwrap()]);
+        let request = heads::Request { has_restarted: true, ..request };
+        peer.ask(server.name(), request).await.ok()["lacks_own_events"].take()
+    };
+    assert_eq!(lacks_own_events().await, false);
+
+    push(peer, server, &[pdu(&pen.message("Lost with its disk", &last))]).await.ok();
+    assert_ne!(lacks_own_events().await, false);
+}
