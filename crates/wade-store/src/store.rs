@@ -1,6 +1,6 @@
 //! The handle through which everything is read and written.
 
-use std::{path::Path, sync::Arc};
+use std::{num::NonZero, path::Path, sync::Arc, thread};
 
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
@@ -27,6 +27,8 @@ const COMMITS_AT_ONCE: usize = 256;
 /// Each read takes a thread. More than this would only wait for a connection, and an overloaded
 /// server would start hundreds.
 const READS_AT_ONCE: usize = 16;
+/// Reads of a local database wait only for a core, and must leave some of the few threads to the writers.
+const READS_FOR_A_CORE: usize = 4;
 
 /// Cheap to clone. Each table's module adds the methods that read it, and they all block:
 /// from async code, call them inside [`Self::read`].
@@ -58,6 +60,8 @@ impl Store {
         let position = last_position(&database)?;
         let (mut runs, run) = (Run::earlier(&database)?, Run::after(position));
         runs.push(run);
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let reads = if database.is_remote() { READS_AT_ONCE } else { cores * READS_FOR_A_CORE };
         let (found, damage) = watch::channel(None);
         let database = Arc::new(Guarded { database, damage: found });
         Ok(Self {
@@ -69,7 +73,7 @@ impl Store {
             damage,
             runs: runs.into(),
             commits: Arc::new(Semaphore::new(COMMITS_AT_ONCE)),
-            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
+            reads: Arc::new(Semaphore::new(reads.min(READS_AT_ONCE))),
         })
     }
 

@@ -116,7 +116,7 @@ fn run(Arguments { config, command }: Arguments) -> Result<()> {
 
 fn run_with(settings: Settings, command: Configured) -> Result<()> {
     log::start(settings.log.clone(), settings.log_format);
-    let runtime = process::runtime()?;
+    let runtime = process::runtime(settings.postgres.is_some())?;
     let outcome = match command {
         Configured::Serve => runtime.block_on(serve::serve(settings)),
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),

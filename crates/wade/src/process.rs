@@ -19,12 +19,20 @@ const MAX_ASYNC_THREADS: usize = 4;
 /// a server that is short of CPU starts a thread for every request that it is behind on.
 const MAX_BLOCKING_THREADS: usize = 24;
 
-pub(crate) fn runtime() -> io::Result<Runtime> {
+/// Each thread keeps some 3 MiB that it has freed, and a server that is behind uses all that it may.
+/// So it has only a few more than its cores can keep busy, unless they wait for a remote database.
+const BLOCKING_THREADS_FOR_A_CORE: usize = 4;
+
+pub(crate) fn runtime(has_remote_database: bool) -> io::Result<Runtime> {
     // This honours CPU affinity and a container's quota.
     let cpus = thread::available_parallelism().map_or(1, NonZero::get);
+    let blocking_threads = match has_remote_database {
+        true => MAX_BLOCKING_THREADS,
+        false => MAX_BLOCKING_THREADS.min((cpus + 1) * BLOCKING_THREADS_FOR_A_CORE),
+    };
     runtime::Builder::new_multi_thread()
         .worker_threads(cpus.min(MAX_ASYNC_THREADS))
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .max_blocking_threads(blocking_threads)
         .thread_keep_alive(Duration::from_secs(5))
         .enable_all()
         .build()
