@@ -22,6 +22,18 @@ fn invented_ids(count: usize) -> Vec<String> {
     (0..count).map(|_| invented_id()).collect()
 }
 
+/// Depths at which an event that lacks its parent is pending at once, and at which it is spooled first.
+const NEAR: u64 = 100;
+const FAR_AHEAD: u64 = 1000;
+
+/// A large message that passes its auth events, and whose parent does not exist.
+fn orphan(by: &Member, room: &str, depth: u64) -> Signed {
+    let mut fields = large(&invented_ids(1));
+    fields["auth_events"] = json!([by.join, by.rules[0]]);
+    fields["depth"] = depth.into();
+    event(&by.server, room, fields)
+}
+
 /// An honest member's message overtakes its parent, and both must be shown.
 async fn an_early_message_is_taken(victim: &Victim, honest: &Member) {
     let Victim { server, ada, room, .. } = victim;
@@ -48,24 +60,23 @@ async fn outsiders_cannot_fill_the_room_that_members_events_wait_in() {
 
 #[tokio::test]
 async fn members_with_many_names_leave_room_for_the_others_events_to_wait() {
-    let victim = Victim::new().await;
-    let honest = Member::join(&victim).await;
-    let hostile = join_all((0..24).map(|_| Member::join(&victim))).await;
-    let body = "x".repeat(63_000);
-    let flood = async |by: &Member| {
-        let make = || by.message(&victim.room, &invented_ids(1), &body);
-        until_refused(&by.server, &victim, (10, 400), make).await
-    };
-    victim.withstands(join_all(hostile.iter().map(flood))).await;
-    an_early_message_is_taken(&victim, &honest).await;
+    for depth in [NEAR, FAR_AHEAD] {
+        let victim = Victim::new().await;
+        let honest = Member::join(&victim).await;
+        let hostile = join_all((0..24).map(|_| Member::join(&victim))).await;
+        let flood = async |by: &Member| {
+            until_refused(&by.server, &victim, (10, 400), || orphan(by, &victim.room, depth)).await
+        };
+        victim.withstands(join_all(hostile.iter().map(flood))).await;
+        an_early_message_is_taken(&victim, &honest).await;
+    }
 }
 
 #[tokio::test]
 async fn a_room_that_refuses_a_servers_events_does_not_keep_out_its_messages_to_devices() {
     let victim = Victim::new().await;
     let (Victim { server, ada, room, .. }, member) = (&victim, Member::join(&victim).await);
-    let body = "x".repeat(63_000);
-    let make = || member.message(room, &invented_ids(1), &body);
+    let make = || orphan(&member, room, NEAR);
     until_refused(&member.server, &victim, (10, 400), make).await;
     let (sender, messages) = (member.server.user(), json!({ &ada.id: { "*": {} } }));
     let edu = json!({ "sender": sender, "type": "key", "message_id": "1", "messages": messages });
@@ -122,12 +133,11 @@ async fn members_of_many_rooms_share_one_total_and_leave_room_for_a_quiet_room()
     let victim = Victim::new().await;
     let Victim { world, server, ada, .. } = &victim;
     let honest = Member::join(&victim).await;
-    let body = "x".repeat(63_000);
     for _ in 0..5 {
         let room = ada.create_public_room().await;
         for puppet in names(world, 2).await {
             let member = Member::join_through(puppet, server, ada, &room).await;
-            let make = || member.message(&room, &invented_ids(1), &body);
+            let make = || orphan(&member, &room, NEAR);
             until_refused(&member.server, &victim, (10, 400), make).await;
         }
     }
