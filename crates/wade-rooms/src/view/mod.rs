@@ -11,7 +11,6 @@ mod hearsay;
 mod history;
 mod join_state;
 mod latest_rows;
-mod losers;
 mod lost_settings;
 mod made_up;
 mod moderators;
