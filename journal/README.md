@@ -76,6 +76,8 @@ is the machine's load average.
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A gap of any length closes](long-gaps.md)
+- [A pushed backlog waits on disk, and is taken in order](the-spool.md)
+- [One budget of memory, and few threads](one-budget-of-memory.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 - [Only the other program's own answer is an answer](whose-answer-it-is.md)

@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use metrics::gauge;
 
-use crate::Quota;
-
 /// Quotas begin to shrink at this percentage of the budget, and are at their smallest at that.
 /// The rest is for taking in what has been acknowledged, and for resolving states.
 const SHRINKING_FROM: u64 = 50;
@@ -27,11 +25,11 @@ pub fn record_use(used: u64, budget: u64) {
 
 /// Whether quotas have begun to shrink.
 pub fn is_short() -> bool {
-    LEFT.load(Ordering::Relaxed) < 100
+    percent_left() < 100
 }
 
-pub(crate) fn shrink(quota: Quota) -> Quota {
-    shrink_to(quota, LEFT.load(Ordering::Relaxed))
+pub(crate) fn percent_left() -> usize {
+    LEFT.load(Ordering::Relaxed)
 }
 
 fn left_at(used: u64, budget: u64) -> usize {
@@ -39,20 +37,16 @@ fn left_at(used: u64, budget: u64) -> usize {
     (100 * (SMALLEST_AT - filled) / (SMALLEST_AT - SHRINKING_FROM)) as usize
 }
 
-fn shrink_to(quota: Quota, percent: usize) -> Quota {
-    let most = quota.each.min(quota.total / 2);
-    Quota { each: quota.light.max(most * percent / 100), ..quota }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Quota;
 
     #[test]
     fn as_memory_fills_the_heaviest_holders_are_refused_first_and_light_ones_never() {
         let quota = Quota { name: "test", each: 1000, light: 10, total: 100_000 };
         let allowed_at = |used| {
-            let quota = shrink_to(quota, left_at(used, 1000));
+            let quota = quota.shrunk_to(left_at(used, 1000));
             [10, 100, 1000].into_iter().filter(|&own| quota.allows(own, own)).max()
         };
         let allowed = [0, 500, 600, 750, 5000].map(allowed_at);

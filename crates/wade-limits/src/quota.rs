@@ -29,6 +29,11 @@ impl Quota {
         own <= self.each && all <= if own <= self.light { self.total } else { self.total / 2 }
     }
 
+    /// The same with a smaller share for each holder, though never less than a light one needs.
+    pub(crate) fn shrunk_to(self, percent: usize) -> Self {
+        Self { each: self.light.max(self.each.min(self.total / 2) * percent / 100), ..self }
+    }
+
     /// [`Self::allows`], with a refusal counted in the metrics.
     pub fn check(&self, own: usize, all: usize) -> Result<(), Exceeded> {
         if self.allows(own, all) { Ok(()) } else { Err(Exceeded::counted(self.name, RETRY_SOON)) }
@@ -56,7 +61,11 @@ impl<K: Ord> Usage<K> {
 
     /// The quota as it is now.
     pub fn quota(&self) -> Quota {
-        if self.shrinks_with_memory { memory::shrink(self.quota) } else { self.quota }
+        if self.shrinks_with_memory {
+            self.quota.shrunk_to(memory::percent_left())
+        } else {
+            self.quota
+        }
     }
 
     /// What `holder` has.
