@@ -31,7 +31,7 @@ So the room sees the traffic that it missed, as it would have seen it live, only
   A gap that must be [walked back](long-gaps.md), or that never closes, is thus met as before, half a second to five seconds later.
 - **A slow room holds no plain server up.** After 1.5 s its transaction is spooled wherever it belongs. A Wade peer waits for the room.
 - **Quotas.** A server has 256 MiB of spool, and all have 2 GiB. Beyond that its events go to the room as before. What the room has no quota for stays spooled,
-  and the rest pass it. Strangers' events are never spooled, nor are our own, which may show that we have lost a disk.
+  and the rest pass it. Strangers' events are never spooled, nor are our own, which may show that we have lost a disk, nor those that [keep readers out](who-reads.md) while they are pending.
 
 ## What failed
 

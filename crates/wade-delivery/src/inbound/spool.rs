@@ -25,7 +25,7 @@ use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, UInt};
 use tokio::time::{self, Instant};
 use wade_graph::{EventHash, Graph, Pdu, Verified};
 use wade_limits::{Usage, members, memory};
-use wade_rooms::{Error, Result, Room, Rooms, View};
+use wade_rooms::{Error, Result, Room, Rooms, Status, View};
 use wade_store::{
     Batch, Store,
     rooms::{SpoolKey, Spooled},
@@ -178,14 +178,10 @@ impl Spool {
     }
 }
 
-/// Strangers have no quota here. An event of our own may show that we have lost some, and then the
-/// room must stop signing at once.
+/// Strangers have no quota here.
 fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) -> bool {
-    let status = room.watch();
-    let status = status.borrow();
-    status.is_live()
-        && status.destinations.contains(origin)
-        && events.iter().all(|event| event.sender().server_name() != status.us)
+    let is_member = |status: &Status| status.is_live() && status.destinations.contains(origin);
+    !events.iter().any(|event| room.needs_at_once(event)) && is_member(&room.watch().borrow())
 }
 
 /// Whether `events` lack a parent, and reach too far past the heads for it to be on its way.

@@ -1,11 +1,21 @@
 //! Taking the events that have waited in the spool.
 
+use wade_graph::Pdu;
 use wade_store::rooms::Spooled;
 
 use super::Room;
-use crate::{Result, engine::Engine};
+use crate::{Result, engine::Engine, restrictions::Restriction};
 
 impl Room {
+    /// Whether `event` has an effect even while it is pending, and so must not be spooled. One of our own
+    /// may show that we have lost some, and a restriction keeps readers out where a state is not derived.
+    pub fn needs_at_once(&self, event: &Pdu) -> bool {
+        let status = self.status.borrow();
+        let is_about_others = event.target().is_some_and(|user| user.server_name() != status.us);
+        event.sender().server_name() == status.us
+            || Restriction::of(event).is_some() && (status.state.is_partial() || !is_about_others)
+    }
+
     /// Takes each of `page` as if its origin had pushed it now, and removes it from the spool in the
     /// same commit. Gives those that it took. The others are over a quota, and stay spooled.
     pub async fn receive_spooled(&self, page: Vec<Spooled>) -> Result<Vec<Spooled>> {
