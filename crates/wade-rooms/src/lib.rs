@@ -38,6 +38,7 @@ mod import;
 mod in_flight;
 mod join_boundary;
 mod lag;
+mod latest_rows;
 mod losers;
 mod notifier;
 mod open_room;
