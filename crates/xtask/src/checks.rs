@@ -59,7 +59,8 @@ pub(crate) fn scenarios() -> Result<()> {
         let commands = scenarios.iter().copied().map(lab::scenario).collect::<Result<_>>()?;
         anyhow::Ok(Stage { name, share, commands })
     };
-    let mut stages = vec![stage("faults", 1, &["chaos-short", "fanout-gaps", "wild-short"])?];
+    let mut stages =
+        vec![stage("faults", 1, &["chaos-short", "fanout-gaps", "falls-behind", "wild-short"])?];
     if cores()?.len() >= MANY_CORES {
         stages.push(stage("peak", 3, &["peak-300"])?);
     }
