@@ -61,6 +61,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("mentions.sql"),
     include_str!("followed_upgrades.sql"),
     include_str!("to_device_stranger_times.sql"),
+    include_str!("spool.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

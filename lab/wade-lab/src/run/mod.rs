@@ -8,6 +8,7 @@ mod faults;
 mod join_figures;
 mod joiner;
 mod ledger;
+mod level;
 mod load;
 mod meter;
 mod observers;
