@@ -39,6 +39,7 @@ pub mod parked;
 pub mod postgres;
 mod published_rooms;
 pub mod pushers;
+mod read_queue;
 pub mod receipts;
 mod records;
 mod redaction_targets;

@@ -13,6 +13,7 @@ use crate::{
     damage::Guarded,
     numbers::RoomNumber,
     parallel,
+    read_queue::ReadQueue,
     runs::{Loss, Moment, Run, last_position},
     schema,
     tables::Memory,
@@ -45,7 +46,7 @@ pub struct Store {
     loss: Arc<watch::Sender<bool>>,
     limits: Limits,
     commits: Arc<Semaphore>,
-    reads: Arc<Semaphore>,
+    reads: Arc<ReadQueue>,
 }
 
 impl Store {
@@ -73,7 +74,7 @@ impl Store {
             damage,
             runs: runs.into(),
             commits: Arc::new(Semaphore::new(COMMITS_AT_ONCE)),
-            reads: Arc::new(Semaphore::new(reads.min(READS_AT_ONCE))),
+            reads: ReadQueue::new(reads.min(READS_AT_ONCE)),
         })
     }
 
@@ -85,7 +86,7 @@ impl Store {
     /// The same store with a queue of its own for [`Self::read`], `at_once` reads wide. Work that
     /// comes in floods reads through such a handle, so that it delays nobody else.
     pub fn with_own_reads(&self, at_once: usize) -> Self {
-        Self { reads: Arc::new(Semaphore::new(at_once)), ..self.clone() }
+        Self { reads: ReadQueue::new(at_once), ..self.clone() }
     }
 
     /// Every batch up to this position is durable and can be read.
@@ -176,18 +177,8 @@ impl Store {
         read: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let store = self.clone();
-        let turn = self.reads.clone().acquire_owned().await.map_err(stopped)?;
-        let outcome = wade_tasks::blocking(move || {
-            // Held by the thread, which runs on even if the caller gives up.
-            let _turn = turn;
-            read(&store)
-        });
-        match outcome.await {
-            Ok(outcome) => outcome,
-            // Only a runtime that is shutting down cancels it, and that ends the caller too.
-            Err(error) if error.is_cancelled() => std::future::pending().await,
-            Err(error) => Err(Error::Failed(error.to_string()).into()),
-        }
+        let outcome = self.reads.run(move || read(&store)).await;
+        outcome.unwrap_or_else(|| Err(Error::Failed("a read has panicked".to_owned()).into()))
     }
 
     /// See [`Database::is_remote`].
