@@ -21,7 +21,7 @@ use std::{
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, UInt};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{EventHash, Graph, Pdu, Verified};
 use wade_limits::{Usage, members, memory};
@@ -212,8 +212,5 @@ fn reach(view: &View) -> Result<u64> {
 
 /// How many generations into its room an event claims to be.
 fn place(event: &Pdu) -> u64 {
-    match event.depth() < u64::from(UInt::MAX) {
-        true => event.depth(),
-        false => u64::from(UInt::MAX) + u64::from(event.origin_server_ts().0) / GENERATION_MS,
-    }
+    event.stated_depth() + (event.depth() - event.stated_depth()) / GENERATION_MS
 }

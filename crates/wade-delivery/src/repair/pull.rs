@@ -7,7 +7,7 @@ use futures_util::future::OptionFuture;
 use ruma::OwnedEventId;
 use tokio::time;
 use wade_graph::Unverified;
-use wade_keys::Route;
+use wade_keys::{Route, Witnesses};
 use wade_protocol::missed::{self, Listing};
 use wade_resync::failure::Result;
 use wade_rooms::{LogIndex, NeededAs, View};
@@ -29,7 +29,8 @@ const TURN: Duration = Duration::from_secs(10);
 const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
 /// Once other sources have brought this many events, a peer finds our place anew. To list its log
-/// from the old one would take a round trip for each page that we have.
+/// from the old one would take a round trip for each page that we have. A neighbour is not asked
+/// to: among several streams our place is spread over its log, and takes it seconds to find.
 const OVERTAKEN_BY: u64 = 4 * missed::MAX_EVENTS as u64;
 
 /// How far a pull goes.
@@ -129,9 +130,13 @@ impl Round {
             if ahead.is_none() {
                 drop(turn.take());
                 let before = self.log_end();
+                // Neighbours are few, so they keep no witness waiting for long.
+                let is_neighbour = matches!(until, Until::ItsLogEnds);
+                let goes_first =
+                    is_neighbour || Witnesses::of(&self.room).await?.includes(&self.peer);
                 turn =
-                    Some((self.shared.pulling.take(&self.room, &self.peer).await?, Instant::now()));
-                if self.log_end().saturating_sub(before) > OVERTAKEN_BY {
+                    Some((self.shared.pulling.take(&self.room, goes_first).await, Instant::now()));
+                if !is_neighbour && self.log_end().saturating_sub(before) > OVERTAKEN_BY {
                     (listing, last) = (None, Vec::new());
                 }
                 // Only here. A page that has come already has what the peer has added since it named its

@@ -2,8 +2,7 @@
 
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::OwnedSemaphorePermit;
-use wade_keys::Witnesses;
-use wade_rooms::{Result, Room};
+use wade_rooms::Room;
 use wade_tasks::Turns;
 
 pub(super) struct PullTurns {
@@ -29,12 +28,12 @@ impl PullTurns {
         self.by_peer.take((room.id().to_owned(), peer.clone())).await
     }
 
-    /// No crowd of names keeps a witness waiting for more than one turn.
-    pub(super) async fn take(&self, room: &Room, peer: &OwnedServerName) -> Result<Turn> {
-        let _among_mere_members = match Witnesses::of(room).await?.includes(peer) {
+    /// No crowd of names keeps one that `goes_first`, such as a witness, waiting for more than one turn.
+    pub(super) async fn take(&self, room: &Room, goes_first: bool) -> Turn {
+        let _among_mere_members = match goes_first {
             true => None,
             false => Some(self.mere_members.take(room.id().to_owned()).await),
         };
-        Ok(Turn { _of_room: self.by_room.take(room.id().to_owned()).await, _among_mere_members })
+        Turn { _of_room: self.by_room.take(room.id().to_owned()).await, _among_mere_members }
     }
 }
