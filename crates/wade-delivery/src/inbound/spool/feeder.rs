@@ -31,6 +31,8 @@ const PAGE: usize = 256;
 /// after each pause, up to a page. That soon outruns the busiest room's live events.
 const FIRST_BEYOND_REACH: usize = 16;
 const PAUSE: Duration = Duration::from_millis(250);
+/// A room that has been given what is near has this long to fetch what that lacks, before it stands still.
+const TIME_TO_SEARCH: Duration = Duration::from_millis(1500);
 
 /// The room is given nothing but what is near for this long after the first event is spooled, and after
 /// each sign that servers are pushing their queues. To search from the far end costs ten times as much.
@@ -66,6 +68,7 @@ struct Cursor {
     filling_until: Option<Instant>,
     /// Until when a sign of that counts.
     signs_count_until: Option<Instant>,
+    last_sign: Option<Instant>,
 }
 
 impl Cursor {
@@ -122,7 +125,9 @@ impl Feeder {
         }
         cursor.add(first);
         cursor.furthest = cursor.furthest.max(last.place);
-        if first.place + NEAR < cursor.furthest && Some(now) < cursor.signs_count_until {
+        let is_sign = first.place + NEAR < cursor.furthest;
+        cursor.last_sign = is_sign.then_some(now).or(cursor.last_sign);
+        if is_sign && Some(now) < cursor.signs_count_until {
             cursor.filling_until = Some(now + WAIT_FOR_MORE_QUEUES);
             self.room.expect_next_page();
         }
@@ -192,8 +197,12 @@ impl Feeder {
             let Offered { taken, mut refused } = self.offer(Portion::WithinReach).await;
             let is_page_full = taken + refused == PAGE;
             if taken >= FIRST_BEYOND_REACH {
-                (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + PAUSE);
-                self.room.expect_next_page();
+                (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
+                // Otherwise they lack what nobody is pushing, and the search for that must not be put off.
+                let have_most_passed = status.borrow().pending < pending + taken / 2;
+                if have_most_passed && pending < PAGE || self.are_queues_coming() {
+                    self.room.expect_next_page();
+                }
             } else if due + self.patience() <= Instant::now() {
                 refused += self.offer(Portion::Oldest(beyond_reach)).await.refused;
                 (beyond_reach, due) = (PAGE.min(2 * beyond_reach), Instant::now() + PAUSE);
@@ -206,6 +215,10 @@ impl Feeder {
             }
         }
         pending_at_refusal
+    }
+
+    fn are_queues_coming(&self) -> bool {
+        self.cursor.lock().last_sign.is_some_and(|at| at.elapsed() < WAIT_FOR_A_QUEUE)
     }
 
     /// A room that is behind is on its way here, such as by a pull.
