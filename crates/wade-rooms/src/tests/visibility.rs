@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::{
     cases::Case,
-    disclosure::show_early,
+    disclosure::{is_given, partial_room, show_early},
     history_states::{read_page, visibility},
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message, reissued},
@@ -722,7 +722,7 @@ fn history_without_a_state_is_given_only_redacted_to_a_server_that_had_left() {
 
     server.resync(&model);
 
-    assert!(super::disclosure::is_given(&server, "far", &said) && !server.serves("far", &secret));
+    assert!(is_given(&server, "far", &said) && !server.serves("far", &secret));
 }
 
 #[test]
@@ -766,4 +766,29 @@ fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_ha
     assert!(!may_read(&server, ADA, &early));
     server.supply_state_as(&model, &early, &model[&early].before);
     assert!(may_read(&server, ADA, &early));
+}
+
+#[test]
+fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unless_a_ban_waits_too()
+{
+    for is_banned in [false, true] {
+        let (mut model, mut server) = partial_room();
+        let start = model.order.len();
+        model.add(message(FOUNDER, "Hello"));
+        follow(&mut server, &model, start);
+        let start = model.order.len();
+        let stuck = model.add(message(MALLORY, "Her join is omitted"));
+        is_banned.then(|| model.add(member(FOUNDER, ADA, "ban")));
+        let said = model.add(message(FOUNDER, "Welcome"));
+
+        model.order[start..].iter().for_each(|id| server.push(&model, id));
+        server.wait_for(Duration::from_secs(5));
+
+        assert!(server.view().find(&stuck).unwrap().is_none());
+        assert_eq!(may_read(&server, ADA, &said), !is_banned);
+        assert!(!is_given(&server, "rogue", &said));
+        let since = server.engine.status().position;
+        server.resync(&model);
+        assert_eq!(server.view().noticed_from(since).unwrap(), None);
+    }
 }

@@ -41,8 +41,10 @@ pub struct Grounds {
     /// that follows all of them and whose state has been settled.
     pub settled_until: Option<LogIndex>,
     /// Its latest ancestor whose state is known, if its own is not. A pending event has one only once
-    /// nobody has been able to tell its state.
+    /// nobody has been able to tell its state, or if it lacks no ancestor.
     pub known_ancestor: Option<EventIndex>,
+    /// While it was pending, we held every event between it and known states.
+    pub lacks_no_ancestor: bool,
 }
 
 /// An event has the greatest of its parents'.
@@ -69,7 +71,14 @@ pub enum FullGround {
 
 impl Grounds {
     pub(super) fn states(self) -> impl Iterator<Item = State> {
-        let Self { told, full, partial: _, settled_until: _, known_ancestor: _ } = self;
+        let Self {
+            told,
+            full,
+            partial: _,
+            settled_until: _,
+            known_ancestor: _,
+            lacks_no_ancestor: _,
+        } = self;
         let unedited = match full {
             FullGround::Edited { before, after } => Some([before, after]),
             FullGround::Known | FullGround::Unknown { .. } => None,

@@ -4,8 +4,9 @@
 //! peer may have to supply it, or a deep fork be resolved. In a busy room every later event soon
 //! descends from the one that waits. So in an [open room](crate::open_room) a message that has waited a
 //! moment is shown *early*, if its own auth events and the current state allow it. In any other, that
-//! happens only if [nobody can tell its state](super::known_ancestors). It stays pending, is authorized
-//! like any other event once the state is known, and is withdrawn if it then fails.
+//! happens only if [no ancestor is missing, or nobody can tell its state](super::known_ancestors). It
+//! stays pending, is authorized like any other event once the state is known, and is withdrawn if it then
+//! fails.
 //!
 //! Nothing else follows from being shown early. The message is no head, and state events and
 //! redactions take effect only once they are authorized.
@@ -95,11 +96,11 @@ impl Engine {
         let event = self.buffer.event(index)?;
         // If its sender's clock was put back, only its ancestors can tell which event is the later.
         if meta.log_index.or(meta.shown_early).is_none()
-            && self.has_readers_without_state(&event, &meta)?
             && self.pending.may_keep_on_disk(id)
             && self.deeper_one_shown(&event)?.is_none()
             && self.may_be_shown_early(&event)?
             && self.display(&event, arrival)? == Display::Live
+            && self.has_readers_without_state(&event, &meta)?
         {
             self.show_early(&event)?;
         }
@@ -164,8 +165,14 @@ impl Engine {
         } else if meta.grounds.known_ancestor.is_some() {
             return Ok(true);
         }
-        Ok(self.is_open()?
-            && (!self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?))
+        Ok(match self.is_open()? {
+            true => {
+                !self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?
+            }
+            false => {
+                !self.holds_a_restriction_on_us() && self.is_for_our_present_members(message)?
+            }
+        })
     }
 
     /// Whether a parent of `message` has a known state, or was itself shown early for following one.

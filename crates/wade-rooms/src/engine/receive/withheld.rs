@@ -49,10 +49,15 @@ impl Engine {
 
     /// Whether one of our joined users may be kept from `message` while its state is unknown.
     pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
+        Ok(self.holds_a_restriction_on_us()
+            || !self.buffer.meta(message.index)?.grounds.lacks_no_ancestor
+                && (!self.is_open()? || self.may_predate_the_setting(message)?))
+    }
+
+    /// Whether an event that has no final verdict may put one of our users out, or undo their join.
+    pub(super) fn holds_a_restriction_on_us(&self) -> bool {
         let (lists, us) = (self.restrictions.held().unsettled(), &self.identity.server_name);
-        Ok(!self.is_open()?
-            || lists.iter().any(|it| it.has_a_removal_on(us))
-            || self.may_predate_the_setting(message)?)
+        lists.iter().any(|it| it.has_a_closing() || it.has_a_removal_on(us))
     }
 
     pub(super) fn may_predate_the_setting(&mut self, message: &Event) -> Result<bool> {

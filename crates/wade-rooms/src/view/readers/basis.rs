@@ -22,7 +22,9 @@ pub(super) enum Before {
     Known(RoomState),
     /// It is unknown, but the event is our own, and we signed it on this one.
     SignedOn(RoomState),
-    /// No witness can tell it. This is the state after the latest ancestor that has one.
+    /// It is slow to come, and no ancestor is missing. This is the state after the latest that has one.
+    Slow(Option<RoomState>),
+    /// No witness can tell it. This too is the state after the latest ancestor that has one.
     NeverTold(Option<RoomState>),
     Unknown,
 }
@@ -31,7 +33,7 @@ impl Before {
     pub(super) fn state(self) -> Option<RoomState> {
         match self {
             Self::Known(state) | Self::SignedOn(state) => Some(state),
-            Self::NeverTold(_) | Self::Unknown => None,
+            Self::Slow(_) | Self::NeverTold(_) | Self::Unknown => None,
         }
     }
 }
@@ -74,7 +76,9 @@ impl View {
         } else if let Some(ancestor) = meta.grounds.known_ancestor
             && (meta.under_full_state.is_none() || self.no_witness_can_tell(event.index)?)
         {
-            Before::NeverTold(self.meta(ancestor)?.state_after_for_reading())
+            let state = self.meta(ancestor)?.state_after_for_reading();
+            let is_slow = meta.grounds.lacks_no_ancestor && meta.under_full_state.is_none();
+            if is_slow { Before::Slow(state) } else { Before::NeverTold(state) }
         } else {
             Before::Unknown
         };

@@ -150,6 +150,7 @@ impl View {
             Before::NeverTold(Some(ancestor)) => {
                 all_or(self.has_been_in_since(server, ancestor)?, Share::Redacted)
             }
+            Before::Slow(_) => Share::Undecided,
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::NeverTold(None) | Before::Unknown => Share::Redacted,
         })

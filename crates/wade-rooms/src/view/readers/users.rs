@@ -94,7 +94,10 @@ impl View {
         } else if self.is_open()? && !self.may_predate_the_setting(&entry.event, &basis.meta)? {
             return Ok(true);
         }
-        let Before::NeverTold(Some(ancestor)) = basis.before else { return Ok(false) };
+        let (Before::Slow(Some(ancestor)) | Before::NeverTold(Some(ancestor))) = basis.before
+        else {
+            return Ok(false);
+        };
         let then = ancestor.known().get(self, slot)?;
         then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
     }
