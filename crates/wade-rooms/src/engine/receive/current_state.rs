@@ -6,7 +6,7 @@
 //! each there is a pause, so that they leave most of the time for taking the fork in.
 
 use serde::{Deserialize, Serialize};
-use wade_graph::{Edits, Event, Prefix, State};
+use wade_graph::{Edits, Event, Membership, Prefix, State};
 use wade_store::{Batch, rooms::AuthResult};
 
 use super::{merge_queue::Payer, resolve::Merge};
