@@ -151,24 +151,22 @@ fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
     assert!(server.serves("far", &before));
 }
 
-/// Mallory's server has been in the room all along, but we have no state that says so for this message.
 #[test]
-fn backfilled_history_is_given_to_an_old_member_once_the_wait_for_witnesses_ends() {
+fn history_whose_state_is_known_is_shared_once_the_wait_for_witnesses_ends() {
     let mut model = room();
     model.add(message(FOUNDER, "Long ago"));
     let page = ["Before", "Welcome"].map(|text| model.add(message(FOUNDER, text))).to_vec();
+    model.add(member(BOB, BOB, "join"));
     let mut server = ada_joins(&mut model);
     server.resync_on_one_peers_word(&model);
     server.store_outliers(&model, page.clone());
-    let history = crate::History { events: page.clone(), ..Default::default() };
-    server.engine.backfill(1, &history).unwrap();
-    server.run();
-    assert!(!server.serves("rogue", &page[0]));
+    server.supply_state(&model, &page[0]);
+    assert!(!server.serves("far", &page[0]));
 
     server.engine.stop_awaiting_witnesses();
 
     assert!(!server.engine.status().unchecked.is_empty());
-    assert!(server.serves("rogue", &page[0]));
+    assert!(server.serves("far", &page[0]) && !server.serves("far", &page[1]));
 }
 
 #[test]
