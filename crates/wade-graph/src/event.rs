@@ -2,6 +2,7 @@
 
 mod depth;
 pub(crate) mod excerpt;
+mod irregular;
 pub(crate) mod level_values;
 mod pdu;
 pub(crate) mod receipt;

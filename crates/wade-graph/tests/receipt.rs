@@ -323,3 +323,28 @@ fn an_acl_of_the_most_awkward_globs_is_answered() {
     let allows = |host: String| acl.allows(host.as_str().try_into().unwrap());
     assert!(allows("a".repeat(250)) && !allows("a".repeat(250) + "b"));
 }
+
+#[test]
+fn an_old_change_of_state_may_have_many_parents_or_a_fraction_that_a_redaction_strips() {
+    let lenient = |event: &Value| {
+        Unverified::parse_leniently(RoomVersion::V11, &to_raw_value(event).unwrap())
+    };
+    let content = json!({"membership": "join", "zoom": 1});
+    let join = signed(RoomVersion::V11, "m.room.member", Some("@ada:hub"), content).unwrap();
+    assert_eq!(lenient(&join).unwrap().irregularity(), None);
+
+    let mut odd = join.clone();
+    odd["content"]["zoom"] = json!(1.5);
+    let copy = lenient(&odd).unwrap();
+    assert!(parse(&odd).is_err() && copy.irregularity().is_some());
+    assert_eq!((copy.hash(), copy.body()), (parse(&join).unwrap().hash(), Body::Redacted));
+    odd["content"]["membership"] = json!(1.5);
+    assert!(lenient(&odd).is_err(), "the ID covers that");
+
+    for (mut event, parents, is_taken) in
+        [(join.clone(), 25, true), (join, 101, false), (message("Hello"), 25, false)]
+    {
+        event["prev_events"] = (0..parents).map(|it| format!("${it:042}A")).collect();
+        assert_eq!(lenient(&event).is_ok_and(|it| it.irregularity().is_some()), is_taken);
+    }
+}

@@ -117,7 +117,7 @@ impl Verifier {
                 Route::MissingEvents | Route::State | Route::BetterCopy => {
                     event.make_storable_or_redact().err()
                 }
-                _ => event.make_storable().err(),
+                _ => event.irregularity().cloned().or_else(|| event.make_storable().err()),
             };
             flaw.map(|flaw| way.logged(event, Refused::Unstorable(flaw)))
         }));
@@ -447,7 +447,7 @@ pub fn parse(
     if json.get().len() > sizes::EVENT_AS_RECEIVED {
         return Err(Malformed::TooLarge);
     }
-    let event = Unverified::parse(version, json)?;
+    let event = Unverified::parse_leniently(version, json)?;
     if event.room_id() != room {
         return Err(Malformed::Invalid(format!("it does not belong to {room}")));
     }

@@ -7,6 +7,7 @@
 mod agenda;
 mod auth_batches;
 mod driver;
+mod forgone;
 mod missing_events;
 mod sources;
 mod state;

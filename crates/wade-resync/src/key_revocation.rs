@@ -113,7 +113,8 @@ async fn inquire(
     let us = room.status().us;
     let others = witnesses.all().filter(|w| *w != signer && **w != us).map(|witness| ask(witness));
     let (own, others) = future::join(ask(signer), future::join_all(others)).await;
-    let is_complete = !others.iter().any(|sighting| matches!(sighting, Sighting::Silent));
+    let is_complete =
+        !others.iter().any(|sighting| matches!(sighting, Sighting::Silent | Sighting::Useless));
     let finding = weigh(own, others);
     if matches!(finding, Authenticity::Forged) {
         tracing::warn!(room = %room.id(), event = %event.id(), "it was signed with a false key");

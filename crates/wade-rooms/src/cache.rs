@@ -126,6 +126,11 @@ pub(crate) fn stripped_field(levels: EventIndex) -> String {
     format!("stripped levels {}", levels.0)
 }
 
+/// The name of the saved field that says whether `levels` are [vouched for](wade_graph::Pdu::vouched_for).
+pub(crate) fn vouched_field(levels: EventIndex) -> String {
+    format!("vouched levels {}", levels.0)
+}
+
 #[derive(Clone)]
 pub(crate) struct ReadCache {
     pub(crate) number: RoomNumber,
@@ -163,6 +168,11 @@ impl ReadCache {
         event.is_stripped = *event.kind() == TimelineEventType::RoomPowerLevels
             && self.store.may_be_targeted(event.hash())
             && self.times_stripped_or_restored(event.index)? % 2 == 1;
+        if *event.kind() == TimelineEventType::RoomPowerLevels
+            && self.store.room_field(self.number, &vouched_field(event.index))? == Some(true)
+        {
+            event.pdu = event.vouched_for();
+        }
         Ok(Arc::new(event))
     }
 

@@ -56,7 +56,9 @@ impl Notifier {
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);
         }
-        if before.map_or(!now.guesses.is_empty(), |it| now.guesses.has_more_than(&it.guesses)) {
+        if before.map_or(!now.guesses.is_empty(), |it| now.guesses.has_more_than(&it.guesses))
+            || !now.forgone.is_empty() && before.is_none_or(|it| it.forgone.is_empty())
+        {
             self.guesses.mark(room);
         }
         let is_known = |before: &Status| {

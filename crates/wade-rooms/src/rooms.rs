@@ -289,7 +289,7 @@ impl Rooms {
         self.attend(&self.0.news.checks).await
     }
 
-    /// Waits for rooms that have a new guessed state. For one caller only.
+    /// Waits for rooms that have a new guessed state, or do without an event. For one caller only.
     pub async fn awaiting_witnesses(&self) -> Vec<Room> {
         self.attend(&self.0.news.guesses).await
     }

@@ -79,6 +79,9 @@ pub struct Status {
     /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
     pub guesses: crate::Guesses,
+    /// The events that the state [does without](crate::Room::forgo).
+    pub forgone: Arc<BTreeSet<EventHash>>,
+    pub(crate) has_doubtful_levels: bool,
     /// The state is full, but some witness has yet to be heard on the state at our join. That may lack
     /// a ban or a stricter history visibility, so we let no server in, and share no history.
     pub awaits_witnesses: bool,

@@ -6,6 +6,7 @@
 //! and the hash proves whether that is what was sent.
 //!
 //! It does not prove that this was allowed. Anybody can hash one content and send only its redacted form.
+//! Where the hash does not settle it, a witness may [vouch](Pdu::vouched_for) for the stripped fields.
 
 use std::sync::Arc;
 
@@ -31,7 +32,11 @@ impl AuthEvents {
             let others = self.iter().filter(|it| it.index != replaced.index).cloned();
             Self::from_iter(others.chain([levels]))
         };
-        if let Some(sent) = restored(version, replaced, pdu) {
+        let is_stripped = |levels: &Pdu| levels.intact_with(CanonicalJsonObject::new()).is_none();
+        if pdu.is_vouched_for() && (is_stripped(replaced) || is_stripped(pdu)) {
+            let rest = with_levels(replaced.redacted(version));
+            rest.check_as_sent(version, &pdu.redacted(version)).is_ok()
+        } else if let Some(sent) = restored(version, replaced, pdu) {
             self.sender_outranks_stripped(version, &sent)
                 && with_levels(sent).check_as_sent(version, pdu).is_ok()
         } else if let Some(sent) = restored(version, pdu, replaced) {

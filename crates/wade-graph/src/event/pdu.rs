@@ -39,6 +39,7 @@ struct Parsed {
     fields: Fields,
     restated: OnceLock<Option<Box<Restated>>>,
     levels: OnceLock<Option<Box<Levels>>>,
+    is_vouched_for: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -98,6 +99,7 @@ impl Pdu {
             fields,
             restated: OnceLock::new(),
             levels: OnceLock::new(),
+            is_vouched_for: false,
         })))
     }
 
@@ -264,6 +266,18 @@ impl Pdu {
     /// The same event, stripped to what its ID and signatures cover.
     pub fn redacted(&self, version: RoomVersion) -> Self {
         self.edited(|object| redaction::redact(version, object).is_ok())
+    }
+
+    /// The same power levels, once a witness has vouched that what a redaction has stripped from them,
+    /// or from those that they replace, allows them.
+    pub fn vouched_for(&self) -> Self {
+        let mut copy = self.edited(|_| true);
+        Arc::get_mut(&mut copy.0).expect("it is new").is_vouched_for = true;
+        copy
+    }
+
+    pub(crate) fn is_vouched_for(&self) -> bool {
+        self.0.is_vouched_for
     }
 
     /// The event as it was sent, if its content hash proves that it lacks just these `fields`.

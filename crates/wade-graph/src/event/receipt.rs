@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
 use super::{
-    redaction,
+    irregular, redaction,
     restated::{AUTHORIZER, server_of},
     storable,
 };
@@ -28,8 +28,13 @@ pub const MAX_PDU_BYTES: usize = 65_536;
 /// The limit on an event's type, state key and sender.
 pub(crate) const MAX_NAME: usize = 255;
 
-const MAX_PREV_EVENTS: usize = 20;
-const MAX_AUTH_EVENTS: usize = 10;
+const MAX_CITED: Cited = Cited { prev_events: 20, auth_events: 10 };
+
+/// How many events one may cite.
+pub(super) struct Cited {
+    pub(super) prev_events: usize,
+    pub(super) auth_events: usize,
+}
 
 /// Why some JSON is not an event. It is dropped, not rejected: it never had an ID to reject.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,20 +81,57 @@ pub struct Unverified {
     body: Body,
     signed_bytes: String,
     required: Vec<Signatures>,
+    /// Why [`Self::parse`] refuses it, if it does.
+    irregularity: Option<Box<Malformed>>,
 }
 
 impl Unverified {
     /// An event that we hold, in the form in which its signatures can be looked at again.
     pub fn of_stored(version: RoomVersion, event: &Pdu) -> Result<Self, Malformed> {
-        Self::parse(version, event.json())
+        Self::parse_within(version, event.json(), irregular::MAX_CITED)
     }
 
     /// Checks the format, derives the ID, and redacts the event if its content hash is wrong.
     pub fn parse(version: RoomVersion, json: &RawValue) -> Result<Self, Malformed> {
-        match Object::parse(json.get()) {
-            Some(object) => Self::from_canonical(version, json, &object),
-            None => Self::from_object(version, without_unsigned(json)?),
+        Self::parse_within(version, json, MAX_CITED)
+    }
+
+    /// The same, but a change of state may have an [irregularity](Self::irregularity).
+    pub fn parse_leniently(version: RoomVersion, json: &RawValue) -> Result<Self, Malformed> {
+        Self::parse(version, json).or_else(|flaw| {
+            let event = Self::parse_within(version, json, irregular::MAX_CITED).ok();
+            match event.or_else(|| irregular::without_odd_content(version, json)) {
+                Some(event) if event.pdu.state_key().is_some() => {
+                    Ok(Self { irregularity: Some(flaw.into()), ..event })
+                }
+                _ => Err(flaw),
+            }
+        })
+    }
+
+    /// What keeps it from being news, though a state or an auth chain may have it (ruling 20).
+    pub fn irregularity(&self) -> Option<&Malformed> {
+        self.irregularity.as_deref()
+    }
+
+    pub(super) fn parse_within(
+        version: RoomVersion,
+        json: &RawValue,
+        most: Cited,
+    ) -> Result<Self, Malformed> {
+        let event = match Object::parse(json.get()) {
+            Some(object) => Self::from_canonical(version, json, &object)?,
+            None => {
+                let json = to_raw_value(&without_unsigned(json)?)?;
+                Self::from_canonical(version, &json, &members_of(&json)?)?
+            }
+        };
+        if event.pdu.prev_events().len() > most.prev_events {
+            return Err(Malformed::because("it has too many `prev_events`"));
+        } else if event.pdu.auth_events().len() > most.auth_events {
+            return Err(Malformed::because("it has too many `auth_events`"));
         }
+        Ok(event)
     }
 
     pub fn from_object(
@@ -97,7 +139,8 @@ impl Unverified {
         object: CanonicalJsonObject,
     ) -> Result<Self, Malformed> {
         let json = to_raw_value(&object)?;
-        Self::from_canonical(version, &json, &members_of(&json)?)
+        members_of(&json)?;
+        Self::parse(version, &json)
     }
 
     fn from_canonical(
@@ -134,7 +177,7 @@ impl Unverified {
         };
         let signers = required_signers(version, &pdu)?;
         let required = signers.iter().map(|server| Signatures::of(server, object)).collect();
-        Ok(Self { version, pdu, body, signed_bytes, required })
+        Ok(Self { version, pdu, body, signed_bytes, required, irregularity: None })
     }
 
     /// For an event that we may come to build on. It fails if Synapse could not store this copy.
@@ -391,8 +434,6 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
     require(is_object("content"), "`content` must be an object")?;
     require(object.get("state_key") != Some("null"), "`state_key` must be a string")?;
     require(object.get("event_id").is_none(), "the event ID is derived, and must not be stated")?;
-    require(pdu.prev_events().len() <= MAX_PREV_EVENTS, "it has too many `prev_events`")?;
-    require(pdu.auth_events().len() <= MAX_AUTH_EVENTS, "it has too many `auth_events`")?;
 
     // Synapse once counted characters, so up to version 10 it keeps such an event, as rejected.
     let length = |name: &str| match version <= RoomVersion::V10 {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use tokio::time::{self, Instant};
 use wade_graph::Prefix;
@@ -17,7 +17,10 @@ use wade_protocol::states::MAX_EVENTS;
 use wade_rooms::{Room, Rooms, StateBefore, Status, SuppliedState, View};
 use wade_tasks::{Backoff, spawn_worker};
 
-use super::state::{roll_call::TIME_TO_ANSWER, search::FIRST_TIMEOUT};
+use super::{
+    forgone,
+    state::{roll_call::TIME_TO_ANSWER, search::FIRST_TIMEOUT},
+};
 use crate::{
     failure::{Failure, Result},
     peer_client::{Accounts, PeerClient, PeerClients, Precedent},
@@ -33,15 +36,16 @@ const LISTED_IN_A_ROUND: u32 = 5_000;
 /// How long the witnesses are awaited if none of them answers.
 const SILENCE: Duration = Duration::from_mins(2);
 
-/// Keeps asking for every room that has a guessed state, for as long as the server runs.
+/// Keeps asking for every room that has a guessed state or does without an event, for as long as the server runs.
 pub(super) async fn supervise(rooms: Rooms, clients: PeerClients) {
     let mut workers = HashMap::<OwnedRoomId, tokio::task::JoinHandle<()>>::new();
     loop {
         for room in rooms.awaiting_witnesses().await {
             if workers.get(room.id()).is_none_or(|worker| worker.is_finished()) {
                 let id = room.id().to_owned();
-                let inquiry = Inquiry::new(room, clients.clone());
-                workers.insert(id, spawn_worker("guessed states", inquiry.run()));
+                let seeking = forgone::keep_seeking(room.clone(), clients.clone());
+                let both = future::join(Inquiry::new(room, clients.clone()).run(), seeking);
+                workers.insert(id, spawn_worker("ask witnesses", both.map(drop)));
             }
         }
     }

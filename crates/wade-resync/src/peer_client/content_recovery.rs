@@ -12,9 +12,9 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rand::seq::IteratorRandom;
-use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName, events::StateEventType};
 use tokio::time::{self, Instant};
-use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
+use wade_graph::{Body, EventHash, Graph, Prefix, Slot, Verified};
 use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
 use wade_rooms::{Rooms, View};
@@ -31,6 +31,8 @@ const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hou
 /// Beside the author. Perhaps only one server has the content, so none is asked twice before the rest.
 const ASKED_AT_ONCE: usize = 2;
 const MAX_IN_TURN: usize = 32;
+/// A resolution seldom replays older power levels than so many.
+const MAX_EARLIER_LEVELS: usize = 32;
 
 /// Until an event is this old, its intact copies may still be on their way.
 const FRESH_FOR: Duration = Duration::from_mins(10);
@@ -125,6 +127,12 @@ impl PeerClient {
                 let entry = entry?;
                 if !view.has_intact(&entry.hash.event_id())? {
                     found.push(view.event(entry.event)?);
+                }
+            }
+            let slot = Slot::of(StateEventType::RoomPowerLevels);
+            if let Some(levels) = view.status().state.known().event(view, slot)? {
+                for replaced in view.member_line(levels, MAX_EARLIER_LEVELS)?.into_iter().skip(1) {
+                    found.extend((!view.has_intact(replaced.id())?).then_some(replaced));
                 }
             }
             Ok(found)

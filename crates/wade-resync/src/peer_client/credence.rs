@@ -26,7 +26,7 @@ impl PeerClient {
             return Ok(Credence::Witnessed);
         }
         let sightings = future::join_all(others.into_iter().take(WITNESSES_ASKED).map(&ask)).await;
-        if sightings.iter().any(|it| !matches!(it, Sighting::Denied | Sighting::Silent)) {
+        if sightings.iter().any(Sighting::has_copy) {
             return Ok(Credence::Witnessed);
         }
         // Anybody can make a member event, so only a witness speaks for one.
@@ -34,7 +34,7 @@ impl PeerClient {
             && author != self.server
             && copy.claimed().membership().is_none()
             && self.is_allowed_now(copy).await?
-            && matches!(ask(&author).await, Sighting::Silent);
+            && matches!(ask(&author).await, Sighting::Silent | Sighting::Useless);
         Ok(if is_plausible { Credence::Plausible } else { Credence::None })
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, events::TimelineEventType};
 use wade_graph::{Body, Verified};
 use wade_keys::Route;
 use wade_net::Limits;
@@ -88,6 +88,10 @@ impl PeerClient {
 
     /// [`wade_rooms::Room::store_outliers`], at the server's expense if it has listed them in a state.
     pub(super) async fn store(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
+        // A verdict may turn on what these lack.
+        for levels in events.iter().filter(|it| *it.kind() == TimelineEventType::RoomPowerLevels) {
+            self.recover_content_later(levels).await;
+        }
         if self.route != Route::State || self.room.status().state.is_partial() {
             return Ok(self.room.store_outliers(events).await?);
         }
@@ -162,6 +166,8 @@ impl PeerClient {
         let answers = stream::iter(questions).map(|question| pace.ask(self, question));
         let events = answers.buffer_unordered(REQUESTS_AT_ONCE).map(|answer| match answer {
             Err(failure) if failure.status().is_some_and(|status| status != 429) => Ok(Vec::new()),
+            // Synapse answers with no event for one that it no longer finds valid.
+            Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => Ok(Vec::new()),
             answer => answer.map(|answer| answer.events),
         });
         let (mut answers, mut all, mut bytes) = (pin!(events), Vec::new(), 0);

@@ -6,6 +6,7 @@ use wade_graph::{Unverified, Verified};
 use wade_keys::{Refused, Route, verify::parse};
 
 use super::PeerClient;
+use crate::failure::Failure;
 
 pub enum Sighting {
     Proven(Box<Verified>),
@@ -14,7 +15,15 @@ pub enum Sighting {
     /// It has the event, in a copy on which this server's signature is wrong.
     BadSignature(Box<Unverified>, OwnedServerName),
     Denied,
+    /// It answers, with nothing that we can read as that event.
+    Useless,
     Silent,
+}
+
+impl Sighting {
+    pub(super) fn has_copy(&self) -> bool {
+        matches!(self, Self::Proven(_) | Self::Unproven(_) | Self::BadSignature(..))
+    }
 }
 
 impl PeerClient {
@@ -22,10 +31,11 @@ impl PeerClient {
         let pdu = match self.send(get_event::v1::Request::new(id.to_owned())).await {
             Ok(answer) => answer.pdu,
             Err(why) if why.denial() == Some(StatusCode::NOT_FOUND) => return Sighting::Denied,
+            Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => return Sighting::Useless,
             Err(_) => return Sighting::Silent,
         };
         let copy = parse(self.room.version(), self.room.id(), &pdu).ok();
-        let Some(copy) = copy.filter(|copy| copy.id() == id) else { return Sighting::Silent };
+        let Some(copy) = copy.filter(|copy| copy.id() == id) else { return Sighting::Useless };
         let way = self.by(Route::BetterCopy).way_in().without_waiting();
         match self.clients.verifier.verify_one(&way, copy.clone()).await {
             Ok(copy) => Sighting::Proven(copy.into()),

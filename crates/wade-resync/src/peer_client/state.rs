@@ -212,7 +212,7 @@ impl PeerClient {
         event: &EventId,
         state: Arc<StateIds>,
         timeout: Duration,
-        attempt: impl Fn(Arc<StateIds>) -> F,
+        attempt: impl Fn(Arc<StateIds>) -> F + Sync,
     ) -> Result<(T, Heard)> {
         let source = self.by(Route::State);
         let outcome = match source.supply(event, &state, timeout, || attempt(state.clone())).await?
@@ -230,7 +230,7 @@ impl PeerClient {
         event: &EventId,
         state: &Arc<StateIds>,
         timeout: Duration,
-        attempt: impl Fn() -> F,
+        attempt: impl Fn() -> F + Sync,
     ) -> Result<Result<T, Lacking>> {
         let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, &**state) {
             (Err(Lacking::Many), _) => true,
@@ -240,6 +240,10 @@ impl PeerClient {
             _ => false,
         };
 
+        let attempt = || async {
+            self.room.hear_on_levels(state.clone(), self.server.clone()).await?;
+            attempt().await
+        };
         let mut outcome = attempt().await?;
         if lacks_much(&outcome) {
             let is_second = self.whole_states().is_taken(self.room.id());

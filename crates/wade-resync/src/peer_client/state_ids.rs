@@ -131,12 +131,19 @@ impl PeerClient {
     fn ids_in(&self, answer: Answer, base: Option<FullState>) -> Result<StateIds> {
         let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
         match (answer.pdu_ids, base.zip(answer.difference)) {
-            (Some(ids), _) => Ok(StateIds::Whole(ids)),
-            (None, Some((base, Difference { removed, added }))) => {
-                Ok(StateIds::Relative { base, removed: set(removed), added: set(added) })
-            }
+            (Some(ids), _) => Ok(StateIds::Whole(self.without_forgone(ids))),
+            (None, Some((base, Difference { removed, added }))) => Ok(StateIds::Relative {
+                base,
+                removed: set(removed),
+                added: self.without_forgone(set(added)),
+            }),
             (None, None) => Err(Failure::bad_answer(&self.server, "`pdu_ids` is missing")),
         }
+    }
+
+    fn without_forgone(&self, mut ids: BTreeSet<EventHash>) -> BTreeSet<EventHash> {
+        self.room.status().forgone.iter().for_each(|event| _ = ids.remove(event));
+        ids
     }
 
     fn has_snapshots(&self) -> bool {
@@ -170,7 +177,11 @@ impl PeerClient {
         let guessed = BTreeSet::from_iter(answer.guessed);
         for SharedState { before, difference } in answer.states {
             let ids = difference.map(|Difference { removed, added }| {
-                Arc::new(StateIds::Relative { base, removed: set(removed), added: set(added) })
+                Arc::new(StateIds::Relative {
+                    base,
+                    removed: set(removed),
+                    added: self.without_forgone(set(added)),
+                })
             });
             for event in before {
                 let is_guess = guessed.contains(&event);

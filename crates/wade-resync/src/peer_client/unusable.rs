@@ -1,4 +1,5 @@
-//! Using a peer's state without the events that no key verifies (ruling 4).
+//! Using a peer's state without the events that no key verifies (ruling 4), and those that nobody
+//! serves (ruling 20, journal/old-rooms.md).
 //!
 //! One such event must not make the whole state unusable, or every later change would wait with it.
 
@@ -11,7 +12,8 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use ruma::{EventId, OwnedEventId};
+use rand::seq::IteratorRandom;
+use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_graph::{EventHash, FullState, Listed, Unverified, Verified};
 use wade_keys::{Route, Witnesses};
 use wade_rooms::{Credence, Lacking, StateIds};
@@ -19,8 +21,14 @@ use wade_rooms::{Credence, Lacking, StateIds};
 use super::{PeerClient, Sighting};
 use crate::failure::Result;
 
-/// How many of a state's events, and of their auth events, are looked into.
+/// How many of a state's events, and of their auth events, are looked into, unless a witness lists
+/// them and they are merely keyless.
 const MAX_LOOKED_AT: usize = 16_000;
+/// Each event that a mere member lists and does not serve costs requests to other servers.
+const MAX_UNSERVED_BY_A_MEMBER: usize = 16;
+const MEMBERS_ASKED: usize = 3;
+/// How long a witness may be out of reach, before we do without an event that it may have.
+const SILENCE: Duration = Duration::from_mins(2);
 const REQUESTS_AT_ONCE: usize = 8;
 /// How many witnesses are asked for a better copy of an event.
 pub(super) const WITNESSES_ASKED: usize = 3;
@@ -29,18 +37,22 @@ pub(super) const WITNESSES_ASKED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_REMEMBERED: usize = 4 * MAX_LOOKED_AT;
 
-/// When each event was first found to have no key that verifies it. Clones share it.
+/// When each event was first found to have no key that verifies it, or no copy. Clones share it.
 #[derive(Clone, Default)]
 pub(super) struct KeylessSince(Arc<Mutex<HashMap<EventHash, Instant>>>);
 
 impl KeylessSince {
     /// Notes that `event` is keyless, and says whether it has been so for long enough to do without it.
     pub(super) fn is_overdue(&self, event: EventHash) -> bool {
+        self.age(event) >= PATIENCE
+    }
+
+    fn age(&self, event: EventHash) -> Duration {
         let mut all = self.0.lock();
         if all.len() == MAX_REMEMBERED {
             all.clear();
         }
-        all.entry(event).or_insert_with(Instant::now).elapsed() >= PATIENCE
+        all.entry(event).or_insert_with(Instant::now).elapsed()
     }
 }
 
@@ -50,11 +62,37 @@ struct Causes {
     /// Those that verify, and so can be lacking only for want of an auth event.
     sound: Vec<Verified>,
     keyless: Vec<Listed>,
+    unserved: Vec<EventHash>,
+}
+
+/// Who is asked for the events that a server lists and does not serve: every witness, and a few members.
+struct Others {
+    witnesses: BTreeSet<OwnedServerName>,
+    in_reach: Mutex<BTreeSet<OwnedServerName>>,
+}
+
+impl Others {
+    fn has_silent_witness(&self) -> bool {
+        !self.witnesses.is_subset(&self.in_reach.lock())
+    }
+}
+
+/// `events`, and those of `others` that have one of them in their auth chain.
+fn with_citers(events: Vec<EventHash>, mut others: Vec<Verified>) -> Vec<EventHash> {
+    let (mut all, mut left) = (BTreeSet::from_iter(events), usize::MAX);
+    others.sort_by_key(|event| event.depth());
+    while mem::replace(&mut left, others.len()) > others.len() {
+        others.retain(|event| {
+            let mut cited = event.auth_events().iter().filter_map(|id| EventHash::of(id));
+            !(cited.any(|it| all.contains(&it)) && all.insert(event.hash()))
+        });
+    }
+    Vec::from_iter(all)
 }
 
 impl PeerClient {
     /// The state `ids`, some of whose events the room could not be given, with our own entries
-    /// in their place. It is still lacking if the server merely fails to serve one of them.
+    /// in their place. It is still lacking while some server may yet give one of them.
     pub(super) async fn assemble_without(
         &self,
         ids: Arc<StateIds>,
@@ -63,10 +101,10 @@ impl PeerClient {
         let (listed, is_partial) = (ids.clone(), self.room.status().state.is_partial());
         let lacking = match &why {
             Lacking::Few(few) => few.clone(),
-            Lacking::Many if is_partial => return Ok(Err(why)),
+            Lacking::Many if is_partial && self.route != Route::StateAtJoin => return Ok(Err(why)),
             Lacking::Many => self.room.read(move |view| view.not_held(&listed)).await?,
         };
-        let Some(Causes { sound, mut keyless }) = self.causes(&lacking).await? else {
+        let Some(Causes { sound, mut keyless, unserved }) = self.causes(&lacking).await? else {
             return Ok(Err(why));
         };
         let cited =
@@ -88,6 +126,11 @@ impl PeerClient {
         }));
         let lacking = BTreeSet::from_iter(lacking);
         keyless.retain(|event| lacking.contains(&event.hash));
+        let forgone = with_citers(unserved, unstored);
+        let ids = ids.without(&forgone);
+        if !forgone.is_empty() && self.is_witness().await? {
+            self.room.forgo(forgone).await?;
+        }
         let ids = self.room.read(move |view| view.with_stand_ins(&ids, &keyless)).await?;
         Ok(self.room.assemble(ids.into()).await?)
     }
@@ -95,16 +138,24 @@ impl PeerClient {
     async fn causes(&self, lacking: &[EventHash]) -> Result<Option<Causes>> {
         let mut unvisited = Vec::from_iter(lacking.iter().map(EventHash::event_id));
         let (mut visited, mut causes) = (BTreeSet::new(), Causes::default());
-        let mut is_overdue = true;
+        let (mut is_overdue, is_witness) = (true, self.is_witness().await?);
+        let most_unserved = if is_witness { MAX_LOOKED_AT } else { MAX_UNSERVED_BY_A_MEMBER };
+        let others = &self.others_to_ask().await?;
         while !unvisited.is_empty() {
             visited.extend(unvisited.iter().cloned());
-            if visited.len() > MAX_LOOKED_AT {
+            if visited.len() > MAX_LOOKED_AT && !is_witness {
                 return Ok(None);
             }
-            let look = |id: OwnedEventId| async move { self.best_sighting(&id).await };
+            let look = |id: OwnedEventId| async move {
+                let sighting = self.look_into(&id, others).await;
+                (EventHash::of(&id), sighting)
+            };
             let sightings = stream::iter(mem::take(&mut unvisited)).map(look);
             let mut sightings = sightings.buffer_unordered(REQUESTS_AT_ONCE);
-            while let Some(sighting) = sightings.next().await {
+            while let Some((hash, sighting)) = sightings.next().await {
+                if causes.sound.len() > MAX_LOOKED_AT || causes.unserved.len() > most_unserved {
+                    return Ok(None);
+                }
                 match sighting? {
                     Sighting::Proven(event) => causes.sound.push(*event),
                     Sighting::BadSignature(copy, signer) if signer == self.server => {
@@ -113,16 +164,76 @@ impl PeerClient {
                     Sighting::Unproven(copy) | Sighting::BadSignature(copy, _)
                         if self.may_do_without(&copy) =>
                     {
-                        is_overdue &= self.clients.keyless_since.is_overdue(copy.hash());
+                        // So many are a dead server's, and the first of them stand for the rest.
+                        is_overdue &= causes.keyless.len() >= MAX_LOOKED_AT
+                            || self.clients.keyless_since.is_overdue(copy.hash());
                         causes.keyless.extend(copy.listed());
                     }
-                    _ => return Ok(None),
+                    Sighting::Unproven(_) | Sighting::BadSignature(..) => return Ok(None),
+                    unserved @ (Sighting::Denied | Sighting::Useless | Sighting::Silent) => {
+                        let Some(hash) = hash else { continue };
+                        let age = self.clients.keyless_since.age(hash);
+                        let is_held = self.room.read(move |view| view.has(hash)).await?;
+                        let is_silent = matches!(unserved, Sighting::Silent);
+                        // Each further event would cost a silent lister's whole time-out.
+                        if is_held || is_silent && causes.unserved.len() > MAX_UNSERVED_BY_A_MEMBER
+                        {
+                            return Ok(None);
+                        }
+                        let may_be_had = is_silent || others.has_silent_witness();
+                        is_overdue &= age >= if may_be_had { SILENCE } else { PATIENCE };
+                        causes.unserved.push(hash);
+                    }
                 }
             }
             (_, unvisited) = self.missing_links(&causes.sound).await?;
             unvisited.retain(|id| !visited.contains(id));
         }
         Ok(is_overdue.then_some(causes))
+    }
+
+    /// The best copy that this server or the `others` have. If none has any, what this one said.
+    async fn look_into(&self, id: &EventId, others: &Others) -> Result<Sighting> {
+        let (mut sighting, mut holder) = (self.best_sighting(id).await?, self.server.clone());
+        if !sighting.has_copy() {
+            let ask = |server: OwnedServerName| async move {
+                (self.clients.source(&self.room, server.clone()).sighting(id).await, server)
+            };
+            let in_reach = others.in_reach.lock().clone();
+            for (theirs, server) in future::join_all(in_reach.into_iter().map(ask)).await {
+                if matches!(theirs, Sighting::Silent) {
+                    others.in_reach.lock().remove(&server);
+                } else if theirs.has_copy() && !matches!(sighting, Sighting::Proven(_)) {
+                    (sighting, holder) = (theirs, server);
+                }
+            }
+        }
+        // A witness has listed its hash, so it is taken without proof whoever serves it.
+        if self.route == Route::StateAtJoin
+            && let Sighting::Unproven(copy) = &sighting
+            && !self.may_do_without(copy)
+            && let (hash, holder) =
+                (copy.hash(), self.clients.source(&self.room, holder).by(self.route))
+            && !self.room.read(move |view| view.has(hash)).await?
+            && let Some(copy) = holder.fetch(vec![id.to_owned()]).await?.pop()
+        {
+            sighting = Sighting::Proven(copy.into());
+        }
+        Ok(sighting)
+    }
+
+    async fn others_to_ask(&self) -> Result<Others> {
+        let witnesses = Witnesses::of(&self.room).await?;
+        let witnesses =
+            BTreeSet::from_iter(witnesses.all().filter(|it| **it != self.server).cloned());
+        let status = self.room.status();
+        let members = status
+            .destinations
+            .servers()
+            .filter(|it| **it != self.server && !witnesses.contains(*it));
+        let members = members.cloned().sample(&mut rand::rng(), MEMBERS_ASKED);
+        let in_reach = Mutex::new(witnesses.iter().cloned().chain(members).collect());
+        Ok(Others { witnesses, in_reach })
     }
 
     /// The state at our join takes such events without proof, unless they are in our own name. Other

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field},
+    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, vouched_field},
 };
 
 /// A pending event is compared with the stored copy each time that it is looked at.
@@ -256,6 +256,15 @@ impl WriteBuffer {
         levels.is_stripped = !levels.is_stripped;
         self.batch.set_room_field(self.cache.number, &stripped_field(levels.index), &(changes + 1));
         self.draft.events.insert(levels.index, (Arc::new(levels), body));
+        Ok(())
+    }
+
+    pub(super) fn vouch_for(&mut self, levels: &Event) -> Result<()> {
+        let body = self.find_copy(levels.id())?.map_or(Body::Intact, |(_, body)| body);
+        let mut vouched = levels.clone();
+        vouched.pdu = levels.vouched_for();
+        self.batch.set_room_field(self.cache.number, &vouched_field(levels.index), &true);
+        self.draft.events.insert(levels.index, (Arc::new(vouched), body));
         Ok(())
     }
 

@@ -368,6 +368,8 @@ impl Engine {
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
             guesses: self.supplied.guesses.clone(),
+            forgone: Arc::clone(&self.supplied.forgone),
+            has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),
             awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),

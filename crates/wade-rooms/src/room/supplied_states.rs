@@ -137,6 +137,30 @@ impl Room {
         self.writer.call(move |engine| engine.settle_guesses(until, &heads)).await
     }
 
+    /// Has the room do without `events`, which a witness lists as state and nobody serves.
+    pub async fn forgo(&self, events: Vec<EventHash>) -> Result<()> {
+        self.update(move |engine| engine.forgo(events)).await
+    }
+
+    /// If any of those has been stored since, has the supplied states checked again, and says so.
+    pub async fn review_forgone(&self) -> Result<bool> {
+        self.writer.call(Engine::review_forgone).await
+    }
+
+    /// If `server` is a witness, lets its `state` decide on those changes of the power levels whose verdict
+    /// turns on what a redaction has stripped.
+    pub async fn hear_on_levels(
+        &self,
+        state: Arc<StateIds>,
+        server: OwnedServerName,
+    ) -> Result<()> {
+        let (has_any, teller) = (self.status.borrow().has_doubtful_levels, server.clone());
+        if has_any && self.read(move |view| view.is_present_witness(&teller)).await? {
+            self.writer.call(move |engine| engine.hear_on_levels(&state, &server)).await?;
+        }
+        Ok(())
+    }
+
     /// Takes `supplied` off [`crate::Status::unchecked`].
     pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
         self.update(move |engine| supplied.into_iter().for_each(|event| engine.mark_checked(event)))

@@ -2,21 +2,18 @@
 
 use ruma::OwnedEventId;
 use serde_json::{Value, json};
-use wade_graph::RoomVersion;
+use wade_graph::{EventHash, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::MALLORY,
-    model::{FOUNDER, Model, member},
+    latecomers::{ADA, MALLORY},
+    model::{FOUNDER, Model, member, message, redacted_copy},
     server::Server,
 };
+use crate::{StateIds, engine::Demand};
 
 /// The founder sends levels with the first of `fields`, and then a moderator with the second.
-pub(super) fn change_counts(
-    version: RoomVersion,
-    fields: [Value; 2],
-    is_redacted: [bool; 2],
-) -> bool {
+fn change_counts(version: RoomVersion, fields: [Value; 2], is_redacted: [bool; 2]) -> bool {
     change_counts_after(FOUNDER, json!({}), version, fields, is_redacted)
 }
 
@@ -162,33 +159,9 @@ fn nor_one_that_keeps_what_a_moderator_has_only_hashed() {
     }
 }
 
-#[test]
-#[should_panic(
-    expected = "known issue: a moderator's redacted levels reject a change that keeps `invite`"
-)]
-fn a_change_that_keeps_a_level_counts_though_a_moderator_sent_the_redacted_ones() {
-    let kept = || json!({"invite": 100});
-    assert!(
-        change_counts_after(MALLORY, kept(), RoomVersion::V10, [kept(), kept()], [true, false]),
-        "known issue: a moderator's redacted levels reject a change that keeps `invite`"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a redacted change that set an odd value is rejected")]
-fn a_change_that_keeps_a_level_counts_though_it_is_redacted_and_set_an_odd_value() {
-    let fields = [json!({"invite": 100}), json!({"invite": 100, "note": "New"})];
-    let counts =
-        |is_redacted| change_counts(RoomVersion::V10, fields.clone(), [false, is_redacted]);
-
-    assert!(counts(false));
-    assert!(counts(true), "known issue: a redacted change that set an odd value is rejected");
-}
-
 /// A moderator keeps `invite` while the founder lowers it. Replayed after that, her change raises it
 /// as it was sent, and only removes it as a redacted copy.
 #[test]
-#[should_panic(expected = "known issue: a redacted change of the levels wins a fork")]
 fn a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted() {
     let mut model = Model::new(RoomVersion::V10, 1);
     let mut add = |sender, invite: i32, parent: Option<&OwnedEventId>| {
@@ -201,6 +174,7 @@ fn a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted() {
     let earlier = add(FOUNDER, 100, None);
     let change = add(MALLORY, 100, Some(&earlier));
     add(FOUNDER, 0, Some(&earlier));
+    model.add(message(FOUNDER, "Merged"));
 
     let [whole, redacted] = [Server::push, Server::push_redacted].map(|push_change| {
         let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
@@ -212,8 +186,65 @@ fn a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted() {
                 server.push(&model, id)
             }
         }
+        server.ask_a_witness(&model);
         counts(&server, &model, &change)
     });
 
-    assert_eq!(whole, redacted, "known issue: a redacted change of the levels wins a fork");
+    assert_eq!(whole, redacted);
+}
+
+/// Only the hash is left of a value that is neither kept nor usual, or of one that a moderator has kept.
+fn changes_that_no_hash_proves() -> [(Server, Model, [OwnedEventId; 2]); 3] {
+    let (kept, version) = (|| json!({"invite": 100}), RoomVersion::V10);
+    let odd = |note| json!({"invite": 100, "note": note});
+    [
+        given(FOUNDER, json!({}), version, [odd("Old"), odd("New")], [true, false]),
+        given(FOUNDER, json!({}), version, [kept(), odd("New")], [false, true]),
+        given(MALLORY, kept(), version, [kept(), kept()], [true, false]),
+    ]
+}
+
+#[test]
+fn a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it() {
+    for (mut server, mut model, [_, change]) in changes_that_no_hash_proves() {
+        let next = model.add(message(FOUNDER, "Fine"));
+        server.push(&model, &next);
+        assert_eq!(server.view().guessed().unwrap(), std::slice::from_ref(&next));
+        let listed = model[&next].before.values().filter_map(|id| EventHash::of(id));
+        let listed = StateIds::Whole(listed.collect());
+
+        for (witness, is_heard) in [("rogue", false), ("hub", true)] {
+            server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
+            server.run();
+            assert_eq!(counts(&server, &model, &change), is_heard, "{witness}");
+        }
+
+        server.restart();
+        server.engine.reauthorize_from(crate::LogIndex::start_of(1));
+        server.engine.reassess(&server.view().find(&change).unwrap().unwrap()).unwrap();
+        server.run();
+        server.assert_agrees(&model);
+        assert!(server.engine.status().guesses.is_empty());
+    }
+}
+
+#[test]
+fn a_room_can_be_joined_whose_levels_replace_an_odd_value_that_is_redacted() {
+    let [(_, mut model, [earlier, change]), ..] = changes_that_no_hash_proves();
+    let join = model.add(member(ADA, ADA, "join"));
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", &model);
+    let copy = |id: &OwnedEventId| match *id == earlier {
+        true => redacted_copy(RoomVersion::V10, &model[id].event),
+        false => model[id].event.clone(),
+    };
+
+    let answer = model.order.iter().filter(|id| **id != join).map(copy).collect();
+    server.engine.store_outliers(answer, Demand::Soon).unwrap();
+    server.run();
+
+    let join = &model[&join].event;
+    assert!(join.auth_events().contains(&change));
+    let auth = server.engine.stored_authorizers(join).unwrap();
+    assert_eq!(server.engine.check_cited(join, &auth).unwrap(), Ok(()));
 }

@@ -4,9 +4,9 @@
 //! tell us the state before it. So that state is never taken as it is told. What it adds is replayed
 //! onto our own state, and what it omits removes nothing.
 
-use ruma::{ServerName, api::Direction};
+use ruma::{ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
 use wade_graph::{
-    AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve,
+    AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, filled, resolve,
     without_forbidden,
 };
 use wade_store::rooms::{Display, EventMeta, LogIndex};
@@ -90,12 +90,45 @@ impl View {
             // Our state says nothing of what was allowed before our join.
             return Ok(None);
         }
-        let believed = if is_harmless { theirs } else { safe };
+        let mut believed = if is_harmless { theirs } else { safe };
+        if is_witness
+            && let Some(levels) = self.winner_among_redacted_levels(event, told, source)?
+        {
+            believed = believed.edited(scratch, Edits::from([(levels.slot, Some(levels))]))?;
+        }
         if self.would_come_back(scratch, event, believed, ours)? {
             return Ok(None);
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// The power levels in `told`, if a parent of `event` has them, and we have those of some parent
+    /// only as a redacted copy. We cannot tell which win, and no server is heard in its own cause.
+    fn winner_among_redacted_levels(
+        &self,
+        event: &Event,
+        told: State,
+        source: &ServerName,
+    ) -> Result<Option<Entry>> {
+        let slot = Slot::of(RoomPowerLevels);
+        let (mut winner, mut has_redacted) = (None, false);
+        for parent in self.states_of_parents(event, |meta, _| meta.state_after())? {
+            let Some(levels) = parent.event(self, slot)? else { continue };
+            has_redacted |= !self.has_intact(levels.id())?;
+            if told.get(self, slot)? == levels.entry()
+                && (levels.sender().server_name() != source || self.is_outranked_by_none(source)?)
+            {
+                winner = levels.entry();
+            }
+        }
+        let derived = self.meta(event.index)?.under_full_state.map(|it| it.before.get(self, slot));
+        Ok(match (winner, derived.transpose()?.flatten()) {
+            (Some(winner), Some(ours)) if has_redacted && !cites(self, ours, winner)? => {
+                Some(winner)
+            }
+            _ => None,
+        })
     }
 
     /// Our own state, which a word on the state before `event` must not harm. If that word replaces a guess,

@@ -4,6 +4,7 @@ pub(super) mod assumed_members;
 pub(super) mod bridges;
 pub(super) mod disowned_auth;
 pub(super) mod forgery;
+mod forgone;
 pub(super) mod from_creation;
 pub(super) mod gather;
 mod guesses;

@@ -46,6 +46,10 @@ pub(crate) struct SuppliedStates {
     /// Whether the events' grounds say which were a witness's word. Older databases do not.
     has_grounds: Saved<bool>,
     pub(crate) guesses: Saved<Guesses>,
+    /// See [`super::forgone`].
+    pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
+    /// The changes of the power levels that only a witness's state can make count.
+    pub(crate) doubtful_levels: Saved<Arc<BTreeSet<EventIndex>>>,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -62,6 +66,8 @@ impl SuppliedStates {
             wanted: Saved::load(cache, "wanted states")?,
             has_grounds: Saved::load(cache, "supplied states have grounds")?,
             guesses: Saved::load(cache, "guessed states")?,
+            forgone: Saved::load(cache, "forgone events")?,
+            doubtful_levels: Saved::load(cache, "doubtful levels")?,
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -166,6 +172,8 @@ impl Part for SuppliedStates {
         self.wanted.save(cache, batch);
         self.has_grounds.save(cache, batch);
         self.guesses.save(cache, batch);
+        self.forgone.save(cache, batch);
+        self.doubtful_levels.save(cache, batch);
         self.children.save(cache, batch);
     }
 }

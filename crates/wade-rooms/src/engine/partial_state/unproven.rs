@@ -15,11 +15,15 @@ impl Engine {
     /// Whether a peer may give us `event` without proof. Only a join that begins a participation has
     /// use for that, and we can have lost a key of our own only together with the room.
     pub(crate) fn takes_unproven(&self, event: &Pdu) -> bool {
-        let is_joining = self.join.is_partial()
-            || self.announced.local_members() == 0
-            || self.confirmation.is_refuted();
         let is_in_our_name = event.sender().server_name() == self.identity.server_name;
-        is_joining && (!is_in_our_name || !self.has_had_full_state() || self.is_signed_by_us(event))
+        self.is_joining()
+            && (!is_in_our_name || !self.has_had_full_state() || self.is_signed_by_us(event))
+    }
+
+    pub(crate) fn is_joining(&self) -> bool {
+        self.join.is_partial()
+            || self.announced.local_members() == 0
+            || self.confirmation.is_refuted()
     }
 
     pub(crate) fn note_unproven(&mut self, event: EventIndex) {

@@ -127,7 +127,8 @@ impl Engine {
         }
 
         let (mut states, mut latest_guess) = (Vec::new(), None);
-        let (mut has_edited, mut has_ours) = (false, false);
+        let (mut has_edited, mut has_ours, mut has_doubtful_levels) = (false, false, false);
+        let row = own.log_index.unwrap_or(self.log.end());
         for ((index, parent), mut state) in parents {
             match parent.grounds.full {
                 FullGround::Known => has_ours = true,
@@ -137,12 +138,15 @@ impl Engine {
                     let is_new = parent.below_join
                         || parent.is_rejected()
                         || self.buffer.is_from_outside(index)?;
-                    let row = own.log_index.unwrap_or(self.log.end());
                     latest_guess =
                         latest_guess.max(Some(if is_new { since.max(row) } else { since }));
                 }
             }
             states.push(state);
+            has_doubtful_levels |= self.is_doubtful(index)?;
+        }
+        if has_doubtful_levels || self.differ_in_redacted_levels(&states)? {
+            latest_guess = latest_guess.max(Some(row));
         }
         if let Some(since) = latest_guess.filter(|&since| Some(since) >= settled_until) {
             settled_until = settled_until.max(self.settlement_behind(event, since)?);

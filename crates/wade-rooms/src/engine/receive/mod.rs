@@ -4,6 +4,7 @@ pub(super) mod add_to_graph;
 pub(super) mod authorize;
 pub(super) mod cascade;
 pub(super) mod current_state;
+mod doubtful_levels;
 pub(super) mod early_messages;
 mod early_order;
 pub(super) mod early_readers;

@@ -34,6 +34,10 @@ impl Engine {
             match self.authorizers_or_stand_ins(&event)? {
                 Ok(auth) => {
                     let stored = self.store_event(event, auth, demand)?;
+                    // The state at our join is its witnesses' word.
+                    if self.is_joining() {
+                        self.vouch_if_doubtful(&stored)?;
+                    }
                     events.extend(waiting.remove(stored.id()).into_iter().flatten());
                 }
                 Err(mut lacking) => waiting.entry(lacking.swap_remove(0)).or_default().push(event),
@@ -103,6 +107,7 @@ impl Engine {
         if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = true)?;
+            self.list_if_doubtful(&event)?;
             // Only such an event can cite a message.
             for &cited in &event.auth {
                 if self.buffer.event(cited)?.state_key().is_none() {

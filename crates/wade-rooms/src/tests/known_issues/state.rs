@@ -10,7 +10,6 @@ use crate::{
         kicks_across_a_gap::{mallory_gets, obeys},
         latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message, topic},
-        redacted_levels::change_counts,
         returns::{leaves, returns, under_full_state},
         server::Server,
     },
@@ -75,17 +74,6 @@ fn a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_ha
     assert!(
         a_join_counts_after_a_shallow_branch_that_ends_with(EVE),
         "known issue: a join on a leaver's shallow branch is set aside"
-    );
-}
-
-/// Only its hash is left of a value that is neither kept nor usual.
-#[test]
-#[should_panic(expected = "known issue: redacted power levels reject a change that keeps `invite`")]
-fn a_change_of_levels_counts_though_it_replaces_an_odd_value_that_is_redacted() {
-    let forms = [json!({"invite": 100, "note": "Old"}), json!({"invite": 100, "note": "New"})];
-    assert!(
-        change_counts(RoomVersion::V10, forms, [true, false]),
-        "known issue: redacted power levels reject a change that keeps `invite`"
     );
 }
 

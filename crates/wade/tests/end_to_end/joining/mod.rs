@@ -11,6 +11,7 @@ mod keys;
 mod leaving;
 mod lies;
 mod lost_settings;
+mod old_rooms;
 mod overtaken;
 mod redacted_copies;
 mod resync;

@@ -1,0 +1,45 @@
+//! Events that a witness lists as state, and that nobody serves in a usable form (ruling 20).
+//!
+//! Old rooms have them, and Synapse does without them too. Their slots are unknown, so they are simply
+//! left out of every peer's list. If one turns up, the witnesses' lists put it back.
+
+use std::sync::Arc;
+
+use wade_graph::EventHash;
+
+use crate::{Result, engine::Engine};
+
+/// The list is saved whole. Any further event is done without in one state only, and is not sought.
+const MAX_FORGONE: usize = 16_384;
+/// How many of them a warning names.
+const NAMED: usize = 10;
+
+impl Engine {
+    /// See [`crate::Room::forgo`].
+    pub(crate) fn forgo(&mut self, events: Vec<EventHash>) {
+        let some = Vec::from_iter(events.iter().take(NAMED).map(EventHash::event_id));
+        tracing::warn!(
+            room = %self.cache().id, count = events.len(), ?some,
+            "no server has a usable copy of some events of the room's state, so it does without them until one does"
+        );
+        let room = MAX_FORGONE.saturating_sub(self.supplied.forgone.len());
+        Arc::make_mut(&mut self.supplied.forgone).extend(events.into_iter().take(room));
+    }
+
+    /// See [`crate::Room::review_forgone`].
+    pub(crate) fn review_forgone(&mut self) -> Result<bool> {
+        let before = Arc::clone(&self.supplied.forgone);
+        for event in &*before {
+            if self.buffer.find_meta_of(*event)?.is_some() {
+                Arc::make_mut(&mut self.supplied.forgone).remove(event);
+            }
+        }
+        let has_found = self.supplied.forgone.len() < before.len();
+        if has_found {
+            for event in self.supplied.at().clone() {
+                self.supplied.check(event, &self.identity.server_name);
+            }
+        }
+        Ok(has_found)
+    }
+}
