@@ -25,7 +25,7 @@ impl Glob {
         Self { pairs: Pairs::of(&text), parts: vec![text], has_wildcards: false }
     }
 
-    pub(super) fn as_literal(&self) -> Option<&str> {
+    pub(crate) fn as_literal(&self) -> Option<&str> {
         (!self.has_wildcards).then(|| self.parts[0].as_str())
     }
 

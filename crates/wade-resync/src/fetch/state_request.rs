@@ -163,9 +163,7 @@ impl StateRequest {
     ) -> Result<Vec<OwnedEventId>> {
         let (source, resync) = (&self.request.server, &self.room.status().resync);
         let check = |(event, mut state): (OwnedEventId, FullState)| async move {
-            // What a server has only guessed is nobody's word, like a guess of our own.
-            let is_guess = accounts.get(&event).is_some_and(|it| it.is_guess);
-            let mut source = if is_guess { self.room.status().us } else { source.clone() };
+            let mut source = source.clone();
             let is_at_join = resync
                 .as_ref()
                 .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
@@ -190,6 +188,11 @@ impl StateRequest {
             Ok::<_, Failure>(SuppliedState { before: event, state, source })
         };
         let checked = stream::iter(states).map(check).buffer_unordered(CHECKED_AT_ONCE);
-        Ok(self.room.supply_states(checked.try_collect().await?).await?)
+        let is_guess = |it: &SuppliedState| accounts.get(&it.before).is_some_and(|it| it.is_guess);
+        let (guessed, firm) =
+            checked.try_collect::<Vec<_>>().await?.into_iter().partition(is_guess);
+        let mut refused = self.room.supply_states(firm).await?;
+        refused.extend(self.room.supply_guessed_states(guessed).await?);
+        Ok(refused)
     }
 }

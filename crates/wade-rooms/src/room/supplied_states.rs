@@ -25,6 +25,12 @@ pub struct SuppliedState {
     pub source: OwnedServerName,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    Firm,
+    Guess,
+}
+
 /// What came of comparing a witness's state with a peer-supplied one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
@@ -97,13 +103,30 @@ impl Room {
     /// what we cannot know (ruling 9). Each event must be stored, and be a boundary event or one
     /// whose parent nobody serves. Gives those for which another server must be asked.
     pub async fn supply_states(&self, told: Vec<SuppliedState>) -> Result<Vec<OwnedEventId>> {
+        self.supply(told, Word::Firm).await
+    }
+
+    /// The same for states that their source says it has only guessed. Whoever it is, they get no more
+    /// trust than a mere member's word.
+    pub async fn supply_guessed_states(
+        &self,
+        told: Vec<SuppliedState>,
+    ) -> Result<Vec<OwnedEventId>> {
+        self.supply(told, Word::Guess).await
+    }
+
+    async fn supply(&self, told: Vec<SuppliedState>, word: Word) -> Result<Vec<OwnedEventId>> {
+        if told.is_empty() {
+            return Ok(Vec::new());
+        }
         let (mut believed, mut refused) = (Vec::new(), Vec::new());
         for SuppliedState { before, state, source } in told {
             let (id, teller, state) = (before.clone(), source.clone(), state.state());
             let believe = move |view: &View| -> Result<_> {
                 let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
-                let told = view.is_word_of_a_witness(&event, &teller)?.then_some(state);
-                Ok(view.edits_to_believe(&event, state, &teller)?.map(|edits| (edits, told)))
+                let teller = (word == Word::Firm).then_some(&*teller);
+                let told = view.is_word_of_a_witness(&event, teller)?.then_some(state);
+                Ok(view.edits_to_believe(&event, state, teller)?.map(|edits| (edits, told)))
             };
             match self.read(believe).await? {
                 Some((edits, told)) => {

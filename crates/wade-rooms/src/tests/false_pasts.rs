@@ -7,7 +7,7 @@ use wade_graph::{Draft, EventIndex, RoomVersion, Trust};
 use super::{
     cases::Case,
     expiry,
-    latecomers::{ADA, MALLORY, ada_joins, chatter, follow},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message, reissued},
     oracle::WholeState,
     server::Server,
@@ -280,4 +280,26 @@ fn a_witness_takes_out_a_later_leave_that_is_beside_our_join_too() {
     server.ask_a_witness(&model);
 
     assert!(!is_rejected(&server, &branch[0]));
+}
+
+/// It looks just like a true join that the resident has hidden.
+#[test]
+fn a_witness_can_add_a_join_under_older_rules_to_the_state_at_our_join() {
+    let mut model = room();
+    let while_public = model.heads();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let backdated = model.add_after(member("@eve:rogue", "@eve:rogue", "join"), &while_public, &[]);
+
+    server.compare(&model, Trust::Vouched, |id| {
+        let mut state = model[id].before.clone();
+        state.extend(model.oracle.state_of([backdated.clone()]));
+        state
+    });
+
+    let state = server.whole(&model, server.engine.status().state.known());
+    assert!(state.values().any(|id| *id == backdated));
 }

@@ -6,7 +6,7 @@ use wade_store::Batch;
 
 use super::{
     cases::Case,
-    latecomers::{ADA, MALLORY, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
     oracle::WholeState,
     server::Server,
@@ -192,4 +192,25 @@ fn a_guess_that_no_witness_can_replace_ends_only_for_what_descends_from_all_our_
     for id in [&merge, &both] {
         assert_eq!(server.known_before(&model, id).as_ref(), Some(&model[id].before));
     }
+}
+
+#[test]
+fn even_the_residents_guess_at_an_old_state_does_not_escape_the_guard() {
+    let mut model = room();
+    let fork = model.heads();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
+    let old = model.add(member(FOUNDER, ADA, "invite"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let forged = model.add_after(member("@eve:far", "@eve:far", "join"), &fork, &[]);
+    let lie = server.make_state(&model, &model[&forged].after);
+    server.run();
+
+    let view = server.view();
+    let old = view.find(&old).unwrap().unwrap();
+    let resident = Some(ruma::server_name!("hub"));
+    assert_eq!(view.edits_to_believe(&old, lie, resident).unwrap(), Some([].into()));
+    assert_eq!(view.edits_to_believe(&old, lie, None).unwrap(), None);
+    assert!(!view.is_word_of_a_witness(&old, None).unwrap());
 }

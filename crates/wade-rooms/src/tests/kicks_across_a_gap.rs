@@ -99,3 +99,22 @@ fn so_does_a_kick_that_comes_later_while_the_gap_is_open() {
     let is_kept = keeps_what_bo_did(RoomVersion::V11, 0, 1);
     assert!(is_kept, "known issue: a later kick undoes what its target did during a gap");
 }
+
+/// The change is shallower than the kick, as an ancestor of that would be.
+#[test]
+fn a_change_that_may_precede_its_senders_kick_stays_if_the_kicks_parent_is_lost() {
+    let (mut server, mut model, _) = under_full_state();
+    mallory_gets(75, &mut server, &mut model);
+    let lost = [model.add(message(MALLORY, "Lost"))];
+    let change = server.send(&mut model, topic(ADA, "Knitting")).unwrap();
+    let reply = model.add_after(message(FOUNDER, "Fine"), std::slice::from_ref(&change), &[]);
+    server.push(&model, &reply);
+    let kick = model.add_after(member(MALLORY, ADA, "leave"), &lost, &[]);
+
+    assert!(model[&change].event.depth() < model[&kick].event.depth());
+
+    let state = obeys(&mut server, &model, &kick);
+
+    assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
+    assert!(state.contains(&change));
+}

@@ -296,11 +296,11 @@ impl Server {
         self.engine.commit().unwrap();
         let view = self.view();
         let event = view.find(id).unwrap().unwrap();
-        let Some(edits) = view.edits_to_believe(&event, told, source).unwrap() else {
+        let Some(edits) = view.edits_to_believe(&event, told, Some(source)).unwrap() else {
             return false;
         };
         let state = self.engine.edit_state(told, edits).unwrap();
-        let told = view.is_word_of_a_witness(&event, source).unwrap().then_some(told);
+        let told = view.is_word_of_a_witness(&event, Some(source)).unwrap().then_some(told);
         self.engine.supply_believed(id, state, told, source).unwrap();
         self.run();
         true

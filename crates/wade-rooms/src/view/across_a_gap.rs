@@ -24,19 +24,23 @@ const MAX_SEARCHED: usize = 256;
 
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
-    /// state that we may build on. `None` if that takes another server's word.
+    /// state that we may build on. `None` if that takes another server's word. A peer's guess is nobody's word.
     pub(crate) fn edits_to_believe(
         &self,
         event: &Event,
         told: State,
-        source: &ServerName,
+        source: Option<&ServerName>,
     ) -> Result<Option<Edits>> {
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
         let ours = self.state_to_guard(event)?;
-        let is_vouched = (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)?;
-        let is_final =
-            || Ok::<_, Error>(self.is_resident(source) || self.is_outranked_by_none(source)?);
-        if self.is_in_resync(event) || is_vouched && (ours.is_none() || is_final()?) {
+        let voucher = match source.filter(|_| is_at_join || ours.is_none()) {
+            Some(source) if self.vouches_for_the_past(source)? => Some(source),
+            _ => None,
+        };
+        let is_final = |it| {
+            Ok::<_, Error>(ours.is_none() || self.is_resident(it) || self.is_outranked_by_none(it)?)
+        };
+        if self.is_in_resync(event) || voucher.map_or(Ok(false), is_final)? {
             return Ok(Some(Edits::new()));
         }
         let Some(ours) = ours else { return Ok(None) };
@@ -54,7 +58,7 @@ impl View {
             }
         }
         let mut theirs = told.edited(scratch, too_new)?;
-        let is_witness = self.is_present_witness(source)?;
+        let is_witness = source.map_or(Ok(false), |it| self.is_present_witness(it))?;
         if !is_witness {
             theirs = self.without_losers(scratch, theirs, ours)?;
         }
@@ -74,7 +78,7 @@ impl View {
         let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
             (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
-        if is_vouched {
+        if let Some(source) = voucher {
             let merged = resolve(scratch, version, &[ours, told])?.write(scratch)?;
             let mut at_stake = safe.diff(scratch, merged, Prefix::ALL)?;
             at_stake.extend(theirs.diff(scratch, told, Prefix::ALL)?);
@@ -91,7 +95,7 @@ impl View {
             return Ok(None);
         }
         let mut believed = if is_harmless { theirs } else { safe };
-        if is_witness
+        if let Some(source) = source.filter(|_| is_witness)
             && let Some(levels) = self.winner_among_redacted_levels(event, told, source)?
         {
             believed = believed.edited(scratch, Edits::from([(levels.slot, Some(levels))]))?;
@@ -161,8 +165,13 @@ impl View {
 
     /// Whether what `source` says of the state before `event` may decide who reads. The state at our
     /// join does whoever gave it, since the witnesses have had their say on it.
-    pub(crate) fn is_word_of_a_witness(&self, event: &Event, source: &ServerName) -> Result<bool> {
-        Ok(self.is_in_resync(event) || self.is_present_witness(source)?)
+    pub(crate) fn is_word_of_a_witness(
+        &self,
+        event: &Event,
+        source: Option<&ServerName>,
+    ) -> Result<bool> {
+        Ok(self.is_in_resync(event)
+            || source.map_or(Ok(false), |it| self.is_present_witness(it))?)
     }
 
     /// Whether `server` is a witness, and has not left the room since our join.

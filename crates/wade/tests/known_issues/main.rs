@@ -71,16 +71,10 @@ fixed! { disks:
 }
 
 known_issues! { reviews:
-    a_crafted_change_of_state_counts_only_elsewhere
-        => "the room goes on, but without the change of profile",
-    a_dead_moderators_change_never_counts
-        => "the dead moderator's topic never counts",
     a_delegate_blanks_a_message_for_good
         => "plain servers keep the message without its content",
     a_device_that_was_lost_with_a_disk_stays_with_peers
         => "Bob goes on encrypting for a device that no longer exists",
-    a_forgery_in_a_dead_servers_name_outlasts_a_true_join
-        => "the forged past stands, and Mallory stays in the room",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
@@ -114,8 +108,13 @@ known_issues! { scripted_peers:
         => "the room with the keyless event stays partial",
     a_room_in_which_nobody_reads_is_not_joined_again
         => "the room was joined again only when somebody spoke",
-    a_state_with_very_many_keyless_events_is_not_used
-        => "the state with over 16,000 keyless events is not used",
+}
+
+fixed! { unproven:
+    a_room_goes_on_without_a_change_that_synapse_cannot_store,
+    a_room_goes_on_without_a_change_whose_key_only_a_member_has,
+    a_state_with_very_many_keyless_events_is_not_used,
+    one_members_denial_does_not_overturn_a_past_in_a_dead_servers_name,
 }
 
 fixed! { costs:

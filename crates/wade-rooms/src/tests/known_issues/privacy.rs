@@ -1,42 +1,16 @@
 //! What is shown or served to those who may not have it, and forgeries that count.
 
 use ruma::MilliSecondsSinceUnixEpoch;
-use serde_json::json;
-use wade_graph::Trust;
 
 use crate::tests::{
     disclosure::{a_true_ban_behind_forged_levels, ada_says},
     history_states::visibility,
-    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
+    latecomers::{MALLORY, ada_joins, room},
     later_servers::a_message_behind_a_missing_ban,
-    model::{FOUNDER, draft, member, message},
+    model::{FOUNDER, member, message},
     removals::a_kick_beside_our_join,
     returns::under_full_state,
 };
-
-/// It looks just like a true join that the resident has hidden.
-#[test]
-#[should_panic(expected = "known issue: a witness adds an event with old auth events")]
-fn a_witness_cannot_add_a_join_under_rules_that_have_since_changed() {
-    let mut model = room();
-    let while_public = model.heads();
-    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
-    model.add(member(FOUNDER, ADA, "invite"));
-    chatter(&mut model);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    let truth = server.engine.status().state;
-    let backdated = model.add_after(member("@eve:rogue", "@eve:rogue", "join"), &while_public, &[]);
-
-    server.compare(&model, Trust::Vouched, |id| {
-        let mut state = model[id].before.clone();
-        state.extend(model.oracle.state_of([backdated.clone()]));
-        state
-    });
-
-    let is_unchanged = server.engine.status().state == truth;
-    assert!(is_unchanged, "known issue: a witness adds an event with old auth events");
-}
 
 /// Nothing that we hold shows the setting, and if it is lost the message must still be passed on.
 #[test]

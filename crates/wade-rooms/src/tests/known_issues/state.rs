@@ -1,13 +1,12 @@
 //! States and verdicts that differ from those of the other servers.
 
 use serde_json::json;
-use wade_graph::{Listed, RoomVersion};
+use wade_graph::Listed;
 use wade_store::{Sqlite, Store};
 
 use crate::{
     Credence,
     tests::{
-        kicks_across_a_gap::{mallory_gets, obeys},
         latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
         model::{FOUNDER, draft, member, message, topic},
         returns::{leaves, returns, under_full_state},
@@ -122,26 +121,6 @@ fn a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lac
     server.resync(&model);
 
     assert!(!is_in(&server), "known issue: a join that has lost to a closing comes back");
-}
-
-/// The change is shallower than the kick, as an ancestor of that would be.
-#[test]
-#[should_panic(expected = "known issue: a change outlasts a kick whose parent is lost")]
-fn a_change_that_crossed_its_senders_kick_is_undone_though_the_kicks_parent_is_lost() {
-    let (mut server, mut model, _) = under_full_state();
-    mallory_gets(75, &mut server, &mut model);
-    let lost = [model.add(message(MALLORY, "Lost"))];
-    let change = server.send(&mut model, topic(ADA, "Knitting")).unwrap();
-    let reply = model.add_after(message(FOUNDER, "Fine"), std::slice::from_ref(&change), &[]);
-    server.push(&model, &reply);
-    let kick = model.add_after(member(MALLORY, ADA, "leave"), &lost, &[]);
-
-    assert!(model[&change].event.depth() < model[&kick].event.depth());
-
-    let state = obeys(&mut server, &model, &kick);
-
-    assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
-    assert!(!state.contains(&change), "known issue: a change outlasts a kick whose parent is lost");
 }
 
 /// The others set the change aside, since it does not follow from the membership that they have.

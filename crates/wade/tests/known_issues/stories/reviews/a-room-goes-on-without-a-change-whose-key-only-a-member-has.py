@@ -1,4 +1,4 @@
-"""What a moderator did counts everywhere (`converge`), though its server has died since.
+"""A dead moderator's change does not count while nobody whom we trust has its key.
 
 The other moderator's server is gone too, and has left no signature on the key. A member passes on the events and the key, just as a forger would.
 """
@@ -48,7 +48,7 @@ async def story(world):
     async def counts():
         return ("m.room.topic", "") in await alice.state(room)
 
-    expect(await until(counts, 40, 1), "the dead moderator's topic never counts")
+    expect(not await until(counts, 40, 1), "the topic counts on a member's word for its key")
 
 
 run(story)

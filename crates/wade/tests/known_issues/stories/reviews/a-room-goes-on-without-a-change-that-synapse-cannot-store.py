@@ -1,4 +1,4 @@
-"""`converge`: servers end with the same state.
+"""We follow Synapse where it differs from other servers (ruling 2).
 
 A member's change of profile names its parent twice, which Synapse cannot store. The room's other servers accept it and build on it.
 """
@@ -25,7 +25,7 @@ async def story(world):
         return ("m.room.topic", "") in await bob.state(room.id)
 
     expect(await until(has_topic, 240, 1), "no later change of state counts")
-    expect((await bob.state(room.id))[MEMBER, odd.user]["event_id"] == event_id(profile), "the room goes on, but without the change of profile")
+    expect((await bob.state(room.id))[MEMBER, odd.user]["event_id"] != event_id(profile), "the change of profile counts")
 
 
 run(story)

@@ -1,4 +1,4 @@
-"""One honest witness stops a forgery, and a user cannot read what is another's.
+"""A true past whose key is lost and a forged one are the same bytes, so the one that we hold stands.
 
 The founder of a private room is gone, and nobody has its key. Mallory joins through her own server, which makes up a past in which
 the founder opened the room. Later Alice is invited, and names as her way in an honest member that has never heard of Mallory.
@@ -51,9 +51,9 @@ async def story(world):
     await alice.try_join(room.id, honest.name)
 
     async def is_overturned():
-        return room.id in await alice.rooms() and room.id not in await mallory.rooms()
+        return room.id in await alice.rooms() or room.id not in await mallory.rooms()
 
-    expect(await until(is_overturned, 45, 1), "the forged past stands, and Mallory stays in the room")
+    expect(not await until(is_overturned, 45, 1), "one member's word overturned the past")
 
 
 run(story)
