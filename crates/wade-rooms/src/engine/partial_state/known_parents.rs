@@ -38,13 +38,15 @@ impl Engine {
         for (_, child) in Vec::from_iter(self.supplied.children.range(range).copied()) {
             has_changed |= self.fill_from_parents(child)?;
         }
-        self.drop_losers_of_races_with(parent)?;
         Ok(has_changed)
     }
 
     /// A member may have told a state that has `event` before that reached us. So may one that passed for a
     /// witness by the very power levels that lose to it.
-    fn drop_losers_of_races_with(&mut self, event: &Event) -> Result<()> {
+    ///
+    /// Call it only when `event` is added to the graph. In a re-authorization, a parent could put back
+    /// what this takes out, without end.
+    pub(crate) fn drop_losers_of_races_with(&mut self, event: &Event) -> Result<()> {
         let Some(entry) = event.entry() else { return Ok(()) };
         let (join, row) = (self.row_of_join(), self.buffer.meta(event.index)?.log_index);
         for at in Vec::from_iter(self.supplied.at().iter().rev().take(MAX_REVIEWED).copied()) {

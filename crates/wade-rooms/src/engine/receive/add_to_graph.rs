@@ -148,6 +148,7 @@ impl Engine {
         }
         if mode == AuthMode::Full {
             self.check_states_used_by(event)?;
+            self.drop_losers_of_races_with(event)?;
             self.note_parent_of_outsider(event);
             self.check_bridges_from(event)?;
             self.restore_outlived_if_crossed(event)?;
