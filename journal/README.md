@@ -67,6 +67,8 @@ is the machine's load average.
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Which states may decide who reads](told-states.md)
+- [An old room is taken as Synapse takes it](old-rooms.md)
+- [A witness decides what turns on stripped levels](stripped-levels.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 

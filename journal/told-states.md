@@ -32,12 +32,17 @@ The ruling as first written, "unknown is inherited until a witness tells a desce
   and that no witness knows of. The events between the guess and those heads stay unknown.
 - **A witness that took a member's word would pass it on as its own.** A Wade server now says which of its states are guesses. Synapse cannot, so a member that deceives a Synapse witness deceives us.
 
+**What a member gains by a settled guess.** Nothing that our own graph holds: the guard keeps every entry of our state. But it can leave out a ban, kick or stricter setting that lies wholly in a true gap, if no witness that answers knows of it.
+Messages after the settlement are then read as if that change had not been made, until the gap is filled or a witness tells. That is how they would be read had the gap's branch never reached us. A witness that is
+silent while another answers is awaited for one round only, since nearly every large room has a dead one. So here a timer does change the answer, against the ruling's first wording.
+
 Whole lists are rationed, since any member can cause a guess: in a large room two every 30 s, and none twice. During a resync a Wade member still goes before a plain witness, or a join into a busy room would cost a hundred lists.
 
 ## Where no witness can tell
 
 - **The loser of a race beside its winner (W68 to W70).** The old defence asked whether a correction would revive something that our present state forbids. It refused true corrections, and so was off before version 12.
   Now the two events' own branches are resolved, when the state is told and again when either arrives. A first version looked only at members' states, and W68 still failed: the losing promotion had made the liar a witness.
+  A second ran in every re-authorization too. A known parent put the loser back, and the two took turns for ever; the random test of gaps and lies hung on it. It now runs once for each event.
 - **A state that omits its own parent's (W56, W57).** It is filled from every parent whose state is known, also one from beside our join, and also under partial state.
 - **Levels from before our join (W209)** are taken to follow those entries of the state at our join that are both shallower and earlier. That is a guess from claims, and it can only keep an entry.
 - **A stale state (W67)** is not cured without a witness. A true fork from before a ban, and a feigned one, differ only in the withheld parent.

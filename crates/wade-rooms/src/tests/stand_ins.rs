@@ -252,3 +252,31 @@ fn let_keys_come_late(case: &Case) {
     server.resync(&model);
     server.assert_agrees(&model);
 }
+
+#[test]
+fn every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (mut last, state) = (model.heads(), model.current());
+    let forged = [model.add(model.levels(MALLORY, json!({MALLORY: 100})))];
+    let (hash, slot) = (model[&forged[0]].event.hash(), model[&forged[0]].event.slot().unwrap());
+    server
+        .engine
+        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Witnessed)]);
+    for tool in ["awl", "file", "lathe", "saw"] {
+        last = vec![model.add_after(
+            draft(MALLORY, "org.example.tool", Some(tool), json!({})),
+            &last,
+            &forged,
+        )];
+        server.push(&model, &last[0]);
+    }
+    let now = |server: &Server| server.whole(&model, server.engine.status().state.known());
+    assert_eq!(now(&server).len(), state.len() + 4);
+    server.restart();
+
+    server.store_outliers(&model, forged.clone());
+
+    assert_eq!(now(&server), state);
+}

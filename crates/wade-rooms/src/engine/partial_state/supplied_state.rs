@@ -20,6 +20,7 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
+        flags::Flags,
         receive::authorize::AuthMode,
         saved::{Part, Saved},
     },
@@ -46,6 +47,8 @@ pub(crate) struct SuppliedStates {
     /// Whether the events' grounds say which were a witness's word. Older databases do not.
     has_grounds: Saved<bool>,
     pub(crate) guesses: Saved<Guesses>,
+    /// The changes of state that have a stand-in, and for which the list of those had no room.
+    pub(in crate::engine) further_stand_ins: Flags,
     /// See [`super::forgone`].
     pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
     /// The changes of the power levels that only a witness's state can make count.
@@ -68,6 +71,7 @@ impl SuppliedStates {
             guesses: Saved::load(cache, "guessed states")?,
             forgone: Saved::load(cache, "forgone events")?,
             doubtful_levels: Saved::load(cache, "doubtful levels")?,
+            further_stand_ins: Flags::named("further stand-ins"),
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -174,6 +178,7 @@ impl Part for SuppliedStates {
         self.guesses.save(cache, batch);
         self.forgone.save(cache, batch);
         self.doubtful_levels.save(cache, batch);
+        self.further_stand_ins.save(cache, batch);
         self.children.save(cache, batch);
     }
 }

@@ -26,8 +26,8 @@ use crate::{Result, engine::Engine};
 /// The searches that found them go on, and report them again after a restart or an overflow.
 const MAX_KEYLESS: usize = 4096;
 
-/// The lists of stand-ins are saved whole. Beyond this many, waiting or replaced, one stays for good.
-const MAX_REPLACED: usize = 16_384;
+/// The list of them is saved whole. Messages may fill only [`MAX_KEYLESS`] of its places.
+const MAX_STOOD_IN_FOR: usize = 16_384;
 
 /// What speaks for an event that no key verifies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +77,15 @@ impl Engine {
         if self.join.is_partial() || !lacking.iter().all(|id| self.keyless.contains_key(id)) {
             return Ok(found);
         }
+        // A change whose stand-in could never be replaced waits instead.
+        if pdu.state_key().is_some()
+            && self.stand_ins.len() >= MAX_STOOD_IN_FOR
+            && lacking
+                .iter()
+                .any(|id| EventHash::of(id).is_none_or(|it| !self.stand_ins.contains_key(&it)))
+        {
+            return Ok(found);
+        }
         let mut auth = Vec::new();
         for id in pdu.authorizers(self.version) {
             match (self.buffer.find(&id)?, self.keyless.get(&id)) {
@@ -97,14 +106,24 @@ impl Engine {
                 && self.buffer.find(id)?.is_none()
                 && let Some(cited) = EventHash::of(id)
             {
-                self.note_stand_in(cited, event);
+                self.note_stand_in(cited, event)?;
             }
         }
         // Asking first spares us saving a list that has not changed.
         if !self.stand_ins.contains_key(&event.hash()) {
             return Ok(());
         }
-        let (citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
+        let (mut citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
+        if let Some(&last) = citers.last() {
+            for citer in
+                self.supplied.further_stand_ins.within(&self.buffer.cache, last..event.index)?
+            {
+                let cites_it =
+                    self.buffer.event(citer)?.auth_events().iter().any(|id| id == event.id());
+                citers.extend(cites_it.then_some(citer));
+            }
+            citers.dedup();
+        }
         if !citers.is_empty() {
             let mut late_auth = LateAuth::clone(&*self.buffer.late_auth()?);
             late_auth.add(&self.buffer, event, &citers)?;
@@ -119,17 +138,17 @@ impl Engine {
         self.cascade(event.index)
     }
 
-    fn note_stand_in(&mut self, cited: EventHash, citer: &Event) {
-        let waiting = self.stand_ins.values().map(|(citers, _)| citers.len());
+    fn note_stand_in(&mut self, cited: EventHash, citer: &Event) -> Result<()> {
+        let listed = self.stand_ins.get(&cited).map(|(citers, _)| citers.len());
+        let all: usize = self.stand_ins.values().map(|(citers, _)| citers.len()).sum();
         let is_change = citer.state_key().is_some();
-        let is_to_be_noted = match is_change {
-            true => waiting.sum::<usize>() + self.buffer.late_auth.count() < MAX_REPLACED,
-            false => self.stand_ins.len() < MAX_KEYLESS && !self.stand_ins.contains_key(&cited),
-        };
-        if is_to_be_noted {
+        if is_change && listed > Some(0) && all >= self.cache().tuning.listed_stand_ins {
+            self.supplied.further_stand_ins.add(&self.buffer.cache, citer.index)?;
+        } else if is_change || listed.is_none() && self.stand_ins.len() < MAX_KEYLESS {
             let (citers, _) = self.stand_ins.entry(cited).or_insert((Vec::new(), self.log.end()));
             citers.extend(is_change.then_some(citer.index));
         }
+        Ok(())
     }
 
     /// Whether `event` is a message that may have a stand-in for an event which has come since.

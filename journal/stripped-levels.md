@@ -1,0 +1,24 @@
+# A witness decides what turns on stripped levels
+
+## The problem
+
+A redaction strips `notifications` from power levels, and before version 11 `invite`. A later change that keeps such a level then seems to raise it. We guessed the stripped fields from the content hash, and
+rejected the change if no guess fitted. That split the room and failed joins (W73, W74). In a fork, a redacted copy could win where the whole event loses (W75).
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Ignore the stripped fields whenever either event is redacted | A moderator could raise `invite` above their own rank here, by sending only the redacted form of the levels before. Three tests of attacks rest on that. |
+| Ignore them only in resolution | A change that the whole levels forbid would win here and lose elsewhere, which is W75 again. |
+| Ask a witness for the event | Synapse serves rejected events too. |
+
+## What we do
+
+The change stays rejected, and is listed as doubtful. The state after it is a [guess](told-states.md), which gets the witnesses asked with no machinery of its own. If the state of a witness other than the sender's server has
+the change, or later levels that rest on it, it is marked for good, and the rules then pass over the stripped fields. What comes as an outlier while we join is marked at once.
+A merge of different levels, of which one is a redacted copy, is a guess too, and a witness may choose among its parents' levels.
+
+The whole form is sought for levels that come redacted in any state, and for the 32 before those at our join (W208).
+
+Until some event follows the change or merges the fork, there is no state to ask about. If no witness can tell, our own verdict stands.
