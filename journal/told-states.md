@@ -45,4 +45,5 @@ Whole lists are rationed, since any member can cause a guess: in a large room tw
   A second ran in every re-authorization too. A known parent put the loser back, and the two took turns for ever; the random test of gaps and lies hung on it. It now runs once for each event.
 - **A state that omits its own parent's (W56, W57).** It is filled from every parent whose state is known, also one from beside our join, and also under partial state.
 - **Levels from before our join (W209)** are taken to follow those entries of the state at our join that are both shallower and earlier. That is a guess from claims, and it can only keep an entry.
+- **Keyless levels in an unreachable moderator's name (W82)** no longer get a stand-in if a plain witness denies them, since it rejects what cites them. A Wade witness's denial says nothing: it stores no keyless event, true or not.
 - **A stale state (W67)** is not cured without a witness. A true fork from before a ban, and a feigned one, differ only in the withheld parent.

@@ -25,9 +25,20 @@ impl PeerClient {
         if others.contains(&&self.server) {
             return Ok(Credence::Witnessed);
         }
-        let sightings = future::join_all(others.into_iter().take(WITNESSES_ASKED).map(&ask)).await;
+        let sightings =
+            future::join_all(others.iter().copied().take(WITNESSES_ASKED).map(&ask)).await;
         if sightings.iter().any(Sighting::has_copy) {
             return Ok(Credence::Witnessed);
+        }
+        // A plain server has no stand-ins, so one that lacks the event rejects whatever cites it.
+        let is_plain =
+            |it: &OwnedServerName| !self.clients.source(&self.room, it.clone()).has_digests();
+        if others
+            .iter()
+            .zip(&sightings)
+            .any(|(it, its)| is_plain(it) && matches!(its, Sighting::Denied))
+        {
+            return Ok(Credence::None);
         }
         // Anybody can make a member event, so only a witness speaks for one.
         let is_plausible = author != us

@@ -14,6 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
+use tokio::time;
 use wade_graph::{EventHash, FullState, Listed, Unverified, Verified};
 use wade_keys::{Route, Witnesses};
 use wade_rooms::{Credence, Lacking, StateIds};
@@ -26,6 +27,7 @@ use crate::failure::Result;
 const MAX_LOOKED_AT: usize = 16_000;
 /// Each event that a mere member lists and does not serve costs requests to other servers.
 const MAX_UNSERVED_BY_A_MEMBER: usize = 16;
+const LOOKED_AT_REPEATEDLY: usize = 1_000;
 const MEMBERS_ASKED: usize = 3;
 /// How long a witness may be out of reach, before we do without an event that it may have.
 const SILENCE: Duration = Duration::from_mins(2);
@@ -140,6 +142,7 @@ impl PeerClient {
         let (mut visited, mut causes) = (BTreeSet::new(), Causes::default());
         let (mut is_overdue, is_witness) = (true, self.is_witness().await?);
         let most_unserved = if is_witness { MAX_LOOKED_AT } else { MAX_UNSERVED_BY_A_MEMBER };
+        let (mut are_keyless_overdue, began) = (true, Instant::now());
         let others = &self.others_to_ask().await?;
         while !unvisited.is_empty() {
             visited.extend(unvisited.iter().cloned());
@@ -164,8 +167,7 @@ impl PeerClient {
                     Sighting::Unproven(copy) | Sighting::BadSignature(copy, _)
                         if self.may_do_without(&copy) =>
                     {
-                        // So many are a dead server's, and the first of them stand for the rest.
-                        is_overdue &= causes.keyless.len() >= MAX_LOOKED_AT
+                        are_keyless_overdue &= causes.keyless.len() >= LOOKED_AT_REPEATEDLY
                             || self.clients.keyless_since.is_overdue(copy.hash());
                         causes.keyless.extend(copy.listed());
                     }
@@ -188,6 +190,12 @@ impl PeerClient {
             }
             (_, unvisited) = self.missing_links(&causes.sound).await?;
             unvisited.retain(|id| !visited.contains(id));
+        }
+        // To ask for so many again would cost more than to correct the state if their key does come.
+        if causes.keyless.len() > LOOKED_AT_REPEATEDLY && !are_keyless_overdue {
+            time::sleep(PATIENCE.saturating_sub(began.elapsed())).await;
+        } else {
+            is_overdue &= are_keyless_overdue;
         }
         Ok(is_overdue.then_some(causes))
     }

@@ -179,7 +179,7 @@ impl Room {
     ) -> Result<()> {
         let (has_any, teller) = (self.status.borrow().has_doubtful_levels, server.clone());
         if has_any && self.read(move |view| view.is_present_witness(&teller)).await? {
-            self.writer.call(move |engine| engine.hear_on_levels(&state, &server)).await?;
+            self.writer.call(move |engine| engine.hear_on_levels(state.named(), &server)).await?;
         }
         Ok(())
     }

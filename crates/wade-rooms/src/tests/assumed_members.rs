@@ -7,7 +7,6 @@ use ruma::{OwnedEventId, api::Direction};
 
 use super::{
     cases::Case,
-    disclosure::show_early,
     history_states::visibility,
     latecomers::{ADA, chatter, room},
     model::{FOUNDER, Model, member, message, reissued, topic},
@@ -84,14 +83,15 @@ fn an_earlier_join_opens_a_branch_only_once_its_state_is_known() {
 }
 
 #[test]
-fn nor_does_it_open_a_message_that_is_shown_early() {
+fn an_earlier_join_opens_no_message_whose_state_nobody_can_tell() {
     let (mut server, mut model, old) = a_return(Fork::AtAdasBan);
     let missing = say_after(&mut model, &old, 1);
     let deep = model.sign_after(message(FOUNDER, "Deep"), &[old, missing], &[]);
     let deep = model.adopt(reissued(model.oracle.version, &deep, "depth", 99.into()));
 
     server.push(&model, &deep);
-    show_early(&mut server, &deep, &deep);
+    server.engine.set_aside(&deep).unwrap();
+    server.run();
 
     assert_eq!(readers(&server, &deep), [false; 2]);
 }

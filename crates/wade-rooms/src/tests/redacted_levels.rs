@@ -10,7 +10,7 @@ use super::{
     model::{FOUNDER, Model, member, message, redacted_copy},
     server::Server,
 };
-use crate::{StateIds, engine::Demand};
+use crate::engine::Demand;
 
 /// The founder sends levels with the first of `fields`, and then a moderator with the second.
 fn change_counts(version: RoomVersion, fields: [Value; 2], is_redacted: [bool; 2]) -> bool {
@@ -211,7 +211,7 @@ fn a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_h
         server.push(&model, &next);
         assert_eq!(server.view().guessed().unwrap(), std::slice::from_ref(&next));
         let listed = model[&next].before.values().filter_map(|id| EventHash::of(id));
-        let listed = StateIds::Whole(listed.collect());
+        let listed = listed.collect();
 
         for (witness, is_heard) in [("rogue", false), ("hub", true)] {
             server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();

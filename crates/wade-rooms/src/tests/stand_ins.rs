@@ -8,7 +8,8 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     cases::{Case, for_seeds},
-    model::{FOUNDER, Model, RECENT_VERSIONS, member, message, redacted_copy, topic},
+    latecomers::{MALLORY, ada_joins, room},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, redacted_copy, topic},
     random,
     server::Server,
 };
@@ -279,4 +280,25 @@ fn every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_in
     server.store_outliers(&model, forged.clone());
 
     assert_eq!(now(&server), state);
+}
+
+/// The founder's server cannot be reached, so nothing tells these levels from its own.
+#[test]
+fn a_change_that_our_levels_allow_may_cite_an_unreachable_moderators_if_no_witness_can_tell() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    let made_up = [model.add(model.levels(FOUNDER, json!({MALLORY: 51})))];
+    let (hash, slot) = (model[&made_up[0]].event.hash(), model[&made_up[0]].event.slot().unwrap());
+    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &made_up);
+
+    server
+        .engine
+        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Plausible)]);
+    server.push(&model, &change);
+
+    assert!(
+        server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == change)
+    );
 }

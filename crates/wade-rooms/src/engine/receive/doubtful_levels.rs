@@ -7,9 +7,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{ServerName, events::StateEventType::RoomPowerLevels};
-use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Slot, State};
+use wade_graph::{AuthEvents, Body, Event, EventHash, EventIndex, Graph, Slot, State};
 
-use crate::{Result, StateIds, engine::Engine};
+use crate::{Result, engine::Engine};
 
 /// The list is saved whole, and only those who may change the levels can add to it.
 const MAX_DOUBTFUL: usize = 256;
@@ -43,8 +43,11 @@ impl Engine {
     }
 
     /// See [`crate::Room::hear_on_levels`].
-    pub(crate) fn hear_on_levels(&mut self, state: &StateIds, witness: &ServerName) -> Result<()> {
-        let (StateIds::Whole(listed) | StateIds::Relative { added: listed, .. }) = state;
+    pub(crate) fn hear_on_levels(
+        &mut self,
+        listed: &BTreeSet<EventHash>,
+        witness: &ServerName,
+    ) -> Result<()> {
         let mut cited = BTreeSet::new();
         for &index in Arc::clone(&self.supplied.doubtful_levels).iter().rev() {
             let levels = self.buffer.event(index)?;

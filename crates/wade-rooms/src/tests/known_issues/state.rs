@@ -1,16 +1,12 @@
 //! States and verdicts that differ from those of the other servers.
 
 use serde_json::json;
-use wade_graph::Listed;
 
-use crate::{
-    Credence,
-    tests::{
-        latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
-        model::{FOUNDER, draft, member, message, topic},
-        returns::{leaves, returns, under_full_state},
-        server::Server,
-    },
+use crate::tests::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, draft, member, message, topic},
+    returns::{leaves, returns, under_full_state},
+    server::Server,
 };
 
 /// No witness names the change as a head, and we lack the history that would show it to be one.
@@ -30,31 +26,6 @@ fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
     assert!(
         server.whole(&model, server.engine.status().state.known()) == model.current(),
         "known issue: a change on a shallow branch does not count by itself"
-    );
-}
-
-/// The founder's server cannot be reached, so nothing tells these levels from its own.
-#[test]
-#[should_panic(
-    expected = "known issue: levels that are made up for a dead moderator get a stand-in"
-)]
-fn a_change_that_cites_levels_made_up_for_an_unreachable_moderator_does_not_count() {
-    let mut model = room();
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    let (fork, state) = (model.heads(), model.current());
-    let made_up = [model.add(model.levels(FOUNDER, json!({MALLORY: 51})))];
-    let (hash, slot) = (model[&made_up[0]].event.hash(), model[&made_up[0]].event.slot().unwrap());
-    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &made_up);
-
-    server
-        .engine
-        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Plausible)]);
-    server.push(&model, &change);
-
-    assert!(
-        server.whole(&model, server.engine.status().state.known()) == state,
-        "known issue: levels that are made up for a dead moderator get a stand-in"
     );
 }
 

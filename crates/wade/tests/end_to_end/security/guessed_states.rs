@@ -1,4 +1,4 @@
-//! A member invents a parent, and tells the state there. No witness can (ruling 17).
+//! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
 use axum::{Json, Router, routing::get};
 use ruma::OwnedEventId;
@@ -9,9 +9,9 @@ use wade_protocol::{
     states::{Landmark, Request},
 };
 
-use super::attacker::invented_id;
+use super::{attacker::invented_id, planted_keys::invented_for};
 use crate::{
-    harness::{Puppet, Server, World, eventually},
+    harness::{Puppet, Server, Speaks, World, eventually},
     joining::{Pen, converge, pdu, public_room, push},
 };
 
@@ -61,4 +61,45 @@ async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes
         (!here && !is_guessed(&teller, &newcomer, &room, &said).await?).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness_denies() {
+    let world = World::new();
+    let (mut hub, (witness, _gate), (rogue, rogues_gate), newcomer) = tokio::join!(
+        world.wade(),
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade()
+    );
+    let ((ada, room), cleo, mallory, bob) = tokio::join!(
+        public_room(&hub),
+        witness.user("cleo"),
+        rogue.user("mallory"),
+        newcomer.user("bob")
+    );
+    mallory.join(&room, hub.name()).await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    bob.join(&room, witness.name()).await;
+    converge(&bob, &ada, &room).await;
+    let parent = bob.say(&room, "Hello").await;
+    let (invented, identity) = (invented_for(&hub), rogue.identity());
+    let levels = ada.content(&room, "m.room.power_levels").await.ok();
+    let as_ada = Pen::forging(&invented, &ada.id, &ada, &room).await;
+    let made_up = as_ada.event("m.room.power_levels", Some(""), levels, &parent);
+    let pen = Pen::forging(&identity, &mallory.id, &ada, &room).await.citing_join_rules(&ada).await;
+    let name = json!({ "membership": "join", "displayname": "Mal" });
+    let change =
+        pen.under_levels(&made_up).event("m.room.member", Some(&mallory.id), name, &parent);
+    hub.kill();
+    let answer = json!({ "origin": rogue.name(), "origin_server_ts": 1, "pdus": [pdu(&made_up)] });
+    rogues_gate.invent("/v1/event/", answer);
+    let before = bob.state(&room).await;
+
+    push(&Puppet::in_place_of(&world, &rogue), &newcomer, &[pdu(&change)]).await.ok();
+    newcomer.logs("no key verifies this change of state").await;
+    bob.say(&room, "Still here").await;
+
+    assert_eq!(bob.state(&room).await, before);
 }
