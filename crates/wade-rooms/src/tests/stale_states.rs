@@ -140,7 +140,9 @@ fn once_its_gap_is_filled_no_member_brings_that_ban_back() {
 fn a_stale_state_that_nobody_contradicts_counts_as_a_true_fork_would() {
     let scene = Scene::with_a_stale_state(RoomVersion::V11, Fork::Feigned);
 
-    assert!(scene.server.view().is_joined(SPAMMER.try_into().unwrap()).unwrap());
+    let true_fork = Scene::with_a_stale_state(RoomVersion::V11, Fork::True).model;
+    assert_eq!(scene.model.numbers(&scene.state()), true_fork.numbers(&true_fork.current()));
+    assert!(scene.state() != scene.model.current(), "the withheld parent follows the ban");
 }
 
 #[test]
