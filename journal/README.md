@@ -53,6 +53,7 @@ is the machine's load average.
 
 - [A join runs its three waits side by side](the-joins-round-trips.md)
 - [The state comes in signed chunks](the-resync.md)
+- [A newcomer that is short of CPU must not fall further behind](a-newcomer-short-of-cpu.md)
 
 ## Trust
 
@@ -67,6 +68,7 @@ is the machine's load average.
 - [What a bound must refuse](what-a-bound-must-refuse.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
+- [Checking has an end](checking-has-an-end.md)
 - [Which states may decide who reads](told-states.md)
 - [An old room is taken as Synapse takes it](old-rooms.md)
 - [A witness decides what turns on stripped levels](stripped-levels.md)
@@ -81,6 +83,8 @@ is the machine's load average.
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A gap of any length closes](long-gaps.md)
+- [A pushed backlog waits on disk, and is taken in order](the-spool.md)
+- [One budget of memory, and few threads](one-budget-of-memory.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 - [Only the other program's own answer is an answer](whose-answer-it-is.md)

@@ -9,6 +9,7 @@ mod excerpts;
 mod heads;
 mod history;
 mod join_state;
+mod latest_rows;
 mod lost_settings;
 mod made_up;
 mod moderators;

@@ -14,6 +14,7 @@ use super::{
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
+    ready::Ready,
 };
 use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
 
@@ -25,7 +26,7 @@ pub(crate) struct Pending {
     pub(super) quotas: Quotas,
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
-    ready: VecDeque<OwnedEventId>,
+    ready: Ready,
     /// Those that wait for the heads to be fewer, by [`Bound`].
     deferred: [BTreeSet<OwnedEventId>; 2],
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
@@ -277,6 +278,12 @@ impl Pending {
         }
         let growth = weight(&waiting.event).saturating_sub(old);
         self.quotas.add(&mut waiting.charge, growth);
+        if arrival == Arrival::Pushed && !std::mem::replace(&mut waiting.is_ready, true) {
+            match self.waiters.contains_key(&id) {
+                true => self.ready.push_woken(id.clone()),
+                false => self.ready.push_new(id.clone()),
+            }
+        }
         self.stop_seeking(&id);
         self.look_again(&id);
     }
@@ -391,6 +398,14 @@ impl Pending {
     pub(crate) fn stored(&mut self, id: &EventId) {
         self.stop_seeking(id);
         self.look_again(id);
+        // Its children have said all that they need of it, and it has yet to be added to the graph.
+        if self.only_waits_for_parents(id) {
+            let waiters = self.waiters.get(id).into_iter().flatten().filter_map(|it| self.get(it));
+            let is_auth = waiters.flat_map(|it| it.event.auth_events()).any(|cited| cited == id);
+            if !is_auth && self.get(id).is_some_and(|it| it.event.state_key().is_none()) {
+                return;
+            }
+        }
         self.release_waiters(id);
     }
 
@@ -403,7 +418,7 @@ impl Pending {
     pub(super) fn evictable(&self) -> Vec<(OwnedServerName, OwnedEventId)> {
         let may_go = |it: &&Waiting| !it.is_acknowledged();
         let mut all = Vec::from_iter(self.events.values().filter(may_go));
-        all.sort_unstable_by_key(|it| (it.event.depth(), it.event.hash()));
+        all.sort_by_cached_key(|it| (it.event.depth(), it.event.hash()));
         all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()
     }
 
@@ -455,7 +470,7 @@ impl Pending {
     pub(crate) fn look_again(&mut self, id: &EventId) {
         if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
             waiting.is_ready = true;
-            self.ready.push_back(id.to_owned());
+            self.ready.push_woken(id.to_owned());
         }
     }
 
@@ -615,7 +630,7 @@ impl Pending {
     }
 
     pub(crate) fn next_ready(&mut self) -> Option<OwnedEventId> {
-        let id = self.ready.pop_front()?;
+        let id = self.ready.pop()?;
         if let Some(waiting) = self.events.get_mut(&id) {
             waiting.is_ready = false;
         }
