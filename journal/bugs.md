@@ -94,7 +94,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | an audit on real machines | After an old or an empty disk, peers kept devices that were lost with it, since we announced only changes that we knew of. | `end_to_end/encryption/lost_disks.rs` | |
 | simulator, with history for the invited | The join feed brought history without content that its resident was not allowed, and nothing sought it. | `history_that_the_join_feed_brought_without_its_content_gets_it` | |
 | an audit on real machines | For a name in the hosts file the resolver still asked for its IPv6 address and its SRV records, so a silent name server held up a first join for 12 s. | `a_host_in_the_hosts_file_needs_no_name_server` | |
-| reading, as an attacker | A pending event has no state, so we gave it to any member whose join claimed an earlier depth and time. Our own clock must now agree. | `a_later_member_does_not_get_it_by_claiming_an_early_join` | |
+| reading, as an attacker | A pending event has no state, so we gave it to any member whose join claimed an earlier depth and time. Our own clock must now agree. | `a_later_member_does_not_get_a_message_without_a_state_by_claiming_an_early_join` | |
 | simulator | After a gap was filled, our next event still cited our last one from before it. That merge with the past undid a change of topic. | `our_next_event_does_not_cite_our_last_one_once_a_gap_after_that_is_filled` | |
 | simulator | A join that was made again was pushed to us before the resident's answer, and so continued the participation that nobody counted. The room stayed partial. | `a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answered` | |
 | simulator | Events that came with a join that failed, or as history before a rejoin, were never passed on. | `what_came_with_a_join_that_failed_is_a_tip_once_another_has_succeeded` | |

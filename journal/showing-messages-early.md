@@ -54,7 +54,7 @@ The first rule was "a message waits a second, for whatever reason". It had to be
 ## A ban that has not reached us
 
 A missing ancestor may be a reader's ban, or a stricter setting. Until it comes, the room looks exactly like one in which it is a harmless message
-(`nor_to_a_user_whose_ban_is_missing`, and the same story with a message in the ban's place). So a server that cannot reach whoever has it must either show
+(`outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user`, and the same story with a message in the ban's place). So a server that cannot reach whoever has it must either show
 too much in the first room or stop the timeline in the second, and ruling 4 chooses. No rule keeps both promises. These would only move the line, and were not built:
 
 | | why not |

@@ -6,7 +6,7 @@
 
 **The fix.** Each server's entry also notes how many events the room had, and our event's number is compared with that.
 
-**The test.** `nor_is_it_given_to_a_server_that_joins_after_our_clock_was_set_back`.
+**The test.** `our_message_is_not_given_to_a_later_server_whose_join_is_dated_before_it`.
 
 **The cost.** One more small record for each server that enters a room. An entry that an older version noted is still told by the clock. So is
 another server's message whose state we lack, where the join must also seem older than the message.

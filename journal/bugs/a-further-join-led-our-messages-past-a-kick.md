@@ -13,6 +13,6 @@ unless another of those pending ancestors sets the join rules or the history vis
 **The cost.** Such a join waits for that event, and fails with 503 if it takes over 30 s (`a_further_join_does_not_wait_for_such_a_kick`). That happens through the first user's resident or a server that they named, which are [not offered our own heads](a-second-users-join-waited-for-its-ancestors.md).
 If the event gets no further, a peer is asked for the state after it: once the search for its key has failed, or else after about two minutes.
 
-**What is left.** A kick that we have not fetched yet [closes nothing](../giving-on-a-guess.md#what-no-rule-mends). A pending ACL does not end a public room's exemption (`nor_if_an_acl_waits_behind_the_kick`).
+**What is left.** A kick that we have not fetched yet [closes nothing](../giving-on-a-guess.md#what-no-rule-mends). A pending ACL does not end a public room's exemption (`a_further_join_does_not_lead_our_messages_past_an_acl_that_waits`).
 
 **What was not built.** To count the join, and withhold our messages from that server until the state is full. A partial state does not say whether it has other members, so one user's leave would cut them all off for minutes.

@@ -15,4 +15,4 @@ For a message without a state, no setting was taken to mean that history had alw
 ## What is left
 
 A stricter setting can also lose to an older one that shares history. If we hold neither the loser nor a state near the message, all that we hold is as it would be had history always been shared
-(`nor_does_one_that_is_left_with_an_older_setting`). To withhold every old message without a state would mend that, but a message whose parents are lost might then never reach a later server.
+(`a_room_that_is_left_with_an_older_setting_gives_no_old_message_without_its_state`). To withhold every old message without a state would mend that, but a message whose parents are lost might then never reach a later server.

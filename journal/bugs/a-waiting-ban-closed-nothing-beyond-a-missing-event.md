@@ -8,13 +8,13 @@ through the ancestors grew too long, and not if it ended at one that is missing.
 
 **The fix.** During those two minutes the list is always read.
 
-**The test.** `so_it_does_while_an_event_between_the_two_is_sought`.
+**The test.** `messages_around_a_pending_ban_or_stricter_setting_are_withheld_while_their_parents_are_sought`.
 
 **The cost.** In a public room, a message without a state can be withheld for a removal or a stricter setting that only crossed it, until its state is known and for two minutes at most.
 
 ## What is left
 
-If the event between the two stays missing, the message is given after all (`so_it_does_if_that_event_stays_missing`). The ban may have crossed it and lose, and the message must then spread.
+If the event between the two stays missing, the message is given after all (`a_pending_ban_closes_a_message_though_an_event_between_the_two_is_lost`). The ban may have crossed it and lose, and the message must then spread.
 
 The seed itself still fails. There the giver's disk was failing, and by its log the message was stored but no longer among the events that wait, so the two minutes did not apply to it.
 To read the list for every message without a state would probably close that too. It is not tried, since a ban that waits for good would then withhold messages for good.

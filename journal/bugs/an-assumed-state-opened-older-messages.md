@@ -9,6 +9,6 @@ And a waiting ban or stricter setting now counts against an early message if it 
 Nor does the assumed setting of such a message open a descendant that is shown early.
 Of the few ancestors that are recorded for an early message, those that have most of our users come first, so that messages which crossed a join do not crowd it out (`messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it`).
 
-**The tests.** `an_assumed_state_opens_nothing_that_may_be_older_than_its_setting`, `nor_does_it_open_a_later_message_that_is_shown_early` and `though_a_false_depth_makes_the_message_seem_older_than_the_ban`.
+**The tests.** `an_assumed_state_opens_nothing_that_may_be_older_than_its_setting`, `in_a_room_that_was_opened_later_a_message_is_shown_early_only_if_it_follows_a_known_state` and `a_message_without_a_state_is_kept_from_a_user_whose_waiting_ban_seems_newer_by_a_false_depth`.
 
 **The cost.** In such a room a newcomer reads what crossed their join only under full state. What follows the join is not affected.

@@ -8,10 +8,10 @@ that was not stored because it lacked an auth event. And it kept the four ancest
 **The fix.** The search goes on through a pending event, whose ID proves its parents, unless that is about one of our users or sets the history visibility. Ancestors whose state has our
 users as they are now come first.
 
-**The tests.** `it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event`, `later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it` and the story
+**The tests.** `a_message_behind_a_parent_that_lacks_an_auth_event_waits_for_a_witness`, `later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it` and the story
 `a_silent_servers_key_keeps_a_newcomer_from_reading`.
 
 At first the search only went round such an event, so a user read a message that followed their ban, though that was pending here. Now the parents of a message show nothing if the search meets one
-(`but_not_if_such_a_parent_also_cites_the_readers_ban`). Its auth events still count.
+(`a_message_without_a_state_is_kept_from_a_user_whose_ban_lacks_an_auth_event`). Its auth events still count.
 
 **The cost.** Our users' entries are compared for up to 64 ancestors of an early message, where history is not shared. A message whose every way to the join leads through an event that we lack still waits.

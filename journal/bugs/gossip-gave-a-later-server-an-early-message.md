@@ -6,6 +6,6 @@
 
 **The fix.** It has no stand-in any more, and asks what every other way out asks of a message without a state.
 
-**The test.** `nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early`.
+**The test.** `a_message_that_is_pending_behind_a_stricter_setting_is_not_gossiped_to_a_later_server`.
 
 **The cost.** Up to 32 ancestors of such a message are read for each neighbour.

@@ -1,8 +1,8 @@
-//! The README's known issues that have a story: a script under `stories/`, which plays it against
+//! The known issues that have a story: a script under `stories/`, which plays it against
 //! real servers and scripted peers, and ends in `holds`, `BROKEN` or `could not run`.
 //!
 //! Each test expects its story to break in one particular way, so it fails once the bug is gone.
-//! Then write the ordinary test for the fix, and delete the story and the README's line. A story that
+//! Then write the ordinary test for the fix, and delete the story and its line in the docs. A story that
 //! shows more than an ordinary test could is listed under `fixed!` instead, and must hold.
 
 use std::{fs, path::Path, process::Command};

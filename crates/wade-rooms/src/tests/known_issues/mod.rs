@@ -1,5 +1,5 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail in one particular way.
-//! Once it passes, move it among the ordinary tests and delete the README's line.
+//! Once it passes, move it among the ordinary tests and delete its line in the docs.
 
 mod costs;
 mod false_levels;
