@@ -188,3 +188,22 @@ pub(crate) fn walk<E: StoredEvents>(
     }
     Ok(unvisited)
 }
+
+/// Whether the state at `event` is worked out from that at `ancestor`, with no peer's word between
+/// them. A missing event has given no state, so only the bound leaves this unknown.
+pub(crate) fn has_state_from(
+    mut events: impl StoredEvents,
+    event: EventIndex,
+    ancestor: EventIndex,
+) -> Result<Descent> {
+    let (first, mut is_found) = (events.read(event)?.0.hash(), false);
+    let unvisited = walk(events, [first], |_, event, meta| {
+        is_found |= event.index == ancestor;
+        Ok(if is_found || meta.supplied_state.is_some() { Next::NoFurther } else { Next::Parents })
+    })?;
+    Ok(match (is_found, unvisited.is_cut_short) {
+        (true, _) => Descent::Yes,
+        (false, true) => Descent::Unknown,
+        (false, false) => Descent::No,
+    })
+}

@@ -9,12 +9,10 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     Result, View,
+    ancestry::{Descent, has_state_from},
     join_boundary::{own_state_after, seems_newer},
     scratch::Scratch,
 };
-
-/// Beyond this many, any event may be one from which the state at our join is worked out.
-const MAX_TRACED: usize = 256;
 
 impl View {
     /// Whether a witness that lacks `entry` may take it out of the state that was supplied before `event`.
@@ -56,18 +54,7 @@ impl View {
         if row.is_some_and(|row| row.participation() < start.participation()) {
             return Ok(true);
         }
-        let join = self.store().log_row(self.number(), start)?;
-        let (mut traced, mut next) = (Vec::from_iter(join.map(|row| row.event)), 0);
-        while let Some(&index) = traced.get(next) {
-            if index == event.index || next == MAX_TRACED {
-                return Ok(true);
-            } else if self.meta(index)?.supplied_state.is_none() {
-                for parent in self.event(index)?.prev_events() {
-                    traced.extend(self.cache.find(parent)?.filter(|it| !traced.contains(it)));
-                }
-            }
-            next += 1;
-        }
-        Ok(false)
+        let Some(join) = self.store().log_row(self.number(), start)? else { return Ok(false) };
+        Ok(has_state_from(self, join.event, event.index)? != Descent::No)
     }
 }

@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use wade_graph::{Event, EventIndex, Graph, State};
 use wade_store::rooms::LogIndex;
 
-use crate::{Result, engine::Engine};
-
-/// A join has twenty parents at most, and the state before nearly all of them is supplied.
-const MAX_TRACED: usize = 256;
+use crate::{
+    Result,
+    ancestry::{Descent, has_state_from},
+    engine::Engine,
+};
 
 impl Engine {
     /// Whether `event` is the join that began `participation`, or the state there is worked out from it.
@@ -24,18 +25,7 @@ impl Engine {
         let Some(join) = self.buffer.log_row(LogIndex::start_of(participation))? else {
             return Ok(false);
         };
-        let (mut traced, mut next) = (vec![join.event], 0);
-        while let Some(&index) = traced.get(next).filter(|_| next < MAX_TRACED) {
-            if index == event {
-                return Ok(true);
-            } else if self.buffer.meta(index)?.supplied_state.is_none() {
-                for parent in self.buffer.event(index)?.prev_events() {
-                    traced.extend(self.buffer.find(parent)?.filter(|it| !traced.contains(it)));
-                }
-            }
-            next += 1;
-        }
-        Ok(false)
+        Ok(has_state_from(&mut self.buffer, join.event, event)? == Descent::Yes)
     }
 
     /// Whether the witnesses' word lets `event` stand, whatever the state before it is said to be.
