@@ -106,7 +106,8 @@ fn a_later_kick_undoes_a_change_in_the_gap_that_is_seen_to_have_crossed_our_head
     let Scene { server, model } = &mut scene;
     let mut last = model.heads();
     let head = model.add(message(FOUNDER, "Beside"));
-    server.push(model, &head);
+    last = vec![model.add_after(message(BO, "Before"), &last, &[])];
+    [&head, &last[0]].into_iter().for_each(|id| server.push(model, id));
     let kick = member(FOUNDER, BO, "leave");
     let branch = [topic(BO, "Lathes"), message(BO, "Withheld"), message(BO, "After"), kick];
     let [change, _, bridge, kick] = branch.map(|draft| {
