@@ -59,6 +59,22 @@ Three things need care. The wire and the boundary's record keep the stated depth
 `depth_after` answers "any time later". And depth and time are no longer two claims, so a clock that is behind ours makes news seem old. An event that follows our join is therefore news whatever it claims.
 If its parent is missing too, it is still taken for a boundary event, and its parents come by backfill.
 
+## What the simulator says
+
+| seeds | before | after |
+|---|---|---|
+| from 1000, with `greatest-depth` | 4 of 20 broke `order` | 0 of 50 |
+| 752046 (W79); 8320448 with `join-rules,visibility,quarrel` (W215) | both fail | both pass |
+
+The later build has other changes too, and a seed can go another way on it. So each of those two also has a test that fails without its fix.
+
+## What is left
+
+A shallow branch that nobody cites or names still does not count (W77). Only all the history back to it could show that it is a head, and any member could have us fetch that.
+
+The walks that carry something along, or go on over several turns, keep their own code: superseding heads, anchors, crossed redactions, filled gaps and what a peer lacks.
+So does the one that finds a raced head's successors, which stops only where both depth and row say so.
+
 ## What failed
 
 A sender's order was first judged by the plain walk. An ancestor of our join always has missing parents, so the answer was "unknown", and two tests showed it after its sender's later message.
