@@ -13,7 +13,7 @@ pub const CONNECTIONS: Budget = Budget { name: "member_connections", each: 256, 
 /// Bytes of requests that are being handled. The share holds one transaction of the largest size,
 /// and a full transaction of ordinary events is light.
 pub const REQUEST_BYTES: Quota =
-    Quota { name: "member_request_bytes", each: 14 * MIB, light: 128 * KIB, total: 48 * MIB };
+    Quota { name: "member_request_bytes", each: 25 * MIB, light: 128 * KIB, total: 48 * MIB };
 
 /// Bytes of answers that their callers have not read yet: two dozen pages of the largest size.
 pub const UNREAD_BYTES: Budget = Budget::shared("member_unread_bytes", 48 * MIB);
@@ -35,6 +35,11 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 /// waits for the heads to be fewer weighs seven more, while its server is within this quota.
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
+
+/// Bytes of pushed events that wait on disk until their rooms have come near them, by the server that
+/// pushed them. Half of the total is an hour of the busiest room. Beyond this they count as [`PENDING`].
+pub const SPOOLED_BYTES: Quota =
+    Quota { name: "member_spooled_bytes", each: 256 * MIB, light: MIB, total: 2048 * MIB };
 
 /// One server's users who have receipts in a room though its partial state omits them.
 /// A total would let others hold up an honest server's queue.

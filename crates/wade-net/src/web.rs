@@ -16,6 +16,7 @@ use wade_graph::escaping::unescape;
 use crate::{
     BodyStart, Error, Limits, Refusal, Settings, SetupError, body, check_receipt,
     connect::{Connection, Connector, Route},
+    dns::Search,
 };
 
 /// Nearly all requests go to the few gateways of the popular apps.
@@ -34,7 +35,17 @@ struct Shared {
 
 impl WebClient {
     pub fn new(settings: &Settings) -> Result<Self, SetupError> {
-        Ok(Self(Arc::new(Shared { connector: Connector::new(settings)?, idle: Mutex::default() })))
+        Ok(Self(Arc::new(Shared {
+            connector: Connector::new(settings, Search::AsConfigured)?,
+            idle: Mutex::default(),
+        })))
+    }
+
+    /// One that dials only ports 80 and 443, other than at the addresses that `settings` list.
+    pub fn for_web_sites(settings: &Settings) -> Result<Self, SetupError> {
+        let mut connector = Connector::new(settings, Search::Last)?;
+        connector.policy.has_only_web_ports = true;
+        Ok(Self(Arc::new(Shared { connector, idle: Mutex::default() })))
     }
 
     /// Returns the [receipt](check_receipt). The request may arrive twice.

@@ -9,6 +9,7 @@ mod heads;
 mod history;
 mod outliers;
 mod overload;
+mod pace;
 mod question;
 mod sighting;
 mod snapshot;
@@ -38,7 +39,7 @@ pub use self::{
     question::{Answer, Copies, Question},
     sighting::Sighting,
     state::{Heard, Precedent},
-    state_ids::Accounts,
+    state_ids::{Account, Accounts},
 };
 use crate::{large_answer::LargeAnswers, report::ResyncReports, snapshot::Snapshots};
 

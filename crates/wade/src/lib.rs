@@ -9,6 +9,7 @@ mod backup;
 mod catching_up;
 mod data_dir;
 mod doctor;
+mod duration;
 mod embedded;
 mod health;
 mod home;
@@ -19,6 +20,7 @@ mod init;
 mod last_commit;
 mod listener;
 mod log;
+mod memory;
 mod metrics;
 mod migrate;
 mod moderation;
@@ -115,7 +117,7 @@ fn run(Arguments { config, command }: Arguments) -> Result<()> {
 
 fn run_with(settings: Settings, command: Configured) -> Result<()> {
     log::start(settings.log.clone(), settings.log_format);
-    let runtime = process::runtime()?;
+    let runtime = process::runtime(settings.postgres.is_some())?;
     let outcome = match command {
         Configured::Serve => runtime.block_on(serve::serve(settings)),
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),

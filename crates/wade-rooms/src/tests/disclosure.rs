@@ -8,6 +8,7 @@ use wade_graph::{Body, RoomVersion, Verified};
 use wade_store::{Limits, Sqlite, Store, rooms::ClientTransaction};
 
 use super::{
+    history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     returns::{leaves, returns},
@@ -59,13 +60,8 @@ pub(super) fn ada_says(model: &mut Model, server: &mut Server) -> OwnedEventId {
     model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact))
 }
 
-fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
+pub(super) fn is_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
     server.view().find_copy_for(to.try_into().unwrap(), id).unwrap().is_some()
-}
-
-fn is_ever_given(server: &Server, to: &str, id: &OwnedEventId) -> bool {
-    let to = to.try_into().unwrap();
-    server.views_now_and_later().iter().any(|view| view.find_copy_for(to, id).unwrap().is_some())
 }
 
 #[test]
@@ -79,14 +75,13 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
             server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
         }
         server.push(&model, &join);
-        server.engine.record_entry_times(now(&mut model));
         server.run();
         server.restart();
 
         assert!(server.serves("rogue", &secret));
-        assert!(!is_ever_given(&server, "later", &secret));
+        assert!(!is_given(&server, "later", &secret));
         server.resync(&model);
-        assert!(is_given(&server, "later", &secret) && !server.ever_serves("later", &secret));
+        assert!(is_given(&server, "later", &secret) && !server.serves("later", &secret));
     }
 }
 
@@ -105,14 +100,14 @@ fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
         let view = server.view();
         let news = view.news(view.find(&secret).unwrap().unwrap()).unwrap();
         assert!(view.news_for(server_name!("rogue"), &news).unwrap().is_none());
-        assert!(!server.ever_serves("rogue", &secret) && server.serves("rogue", &ban));
+        assert!(!server.serves("rogue", &secret) && server.serves("rogue", &ban));
         assert!(server.serves("hub", &secret));
         let beside =
             model.add_after(message(FOUNDER, "Beside"), &[model.order[start - 1].clone()], &[]);
         server.push(&model, &beside);
-        assert!(!server.ever_serves("rogue", &beside));
+        assert!(!server.serves("rogue", &beside));
         server.resync(&model);
-        assert!(!server.ever_serves("rogue", &secret));
+        assert!(!server.serves("rogue", &secret));
     }
 }
 
@@ -126,17 +121,7 @@ pub(super) fn show_early(server: &mut Server, first: &OwnedEventId, last: &Owned
 
 /// Whether `to` would get the content of `id` by a push, and by gossip.
 pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    is_sent_by(&server.view(), to, id)
-}
-
-/// The same, now or after the wait for its state.
-pub(super) fn is_ever_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    let [now, later] = server.views_now_and_later().map(|view| is_sent_by(&view, to, id));
-    [now[0] || later[0], now[1] || later[1]]
-}
-
-fn is_sent_by(view: &crate::View, to: &str, id: &OwnedEventId) -> [bool; 2] {
-    let to = to.try_into().unwrap();
+    let (view, to) = (server.view(), to.try_into().unwrap());
     let pushed = view.news(view.find(id).unwrap().unwrap()).unwrap();
     let end = view.status().log_end;
     let gossiped = view.to_pass_on(LogIndex::start_of(1)..end, |it| it.id() == id).unwrap();
@@ -160,10 +145,11 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
         model.add(member(FOUNDER, MALLORY, exit));
         let after = model.add(message(FOUNDER, "He has gone"));
         follow(&mut server, &model, start);
+        ada_says(&mut model, &mut server);
         model.add(message(FOUNDER, "Slow"));
         let early = model.add(message(FOUNDER, "Shown early"));
         server.push(&model, &early);
-        show_early(&mut server, &early, &early);
+        (rule == "public").then(|| show_early(&mut server, &early, &early));
         assert!(!is_given(&server, "rogue", &after) && !is_given(&server, "rogue", &early));
         assert_eq!([&after, &early].map(|it| is_sent(&server, "rogue", it)), [[false; 2]; 2]);
         assert!(server.serves("rogue", &before));
@@ -197,8 +183,8 @@ fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
         server.supply_state(&model, &secret);
         assert!(server.engine.status().state.is_partial());
 
-        assert!(!is_ever_given(&server, "rogue", &secret));
-        assert_eq!(is_ever_sent(&server, "rogue", &secret), [false; 2]);
+        assert!(!is_given(&server, "rogue", &secret));
+        assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
         assert!(server.serves("hub", &secret));
         let view = server.view();
         let event = view.find(&secret).unwrap().unwrap();
@@ -248,7 +234,7 @@ fn a_server_that_only_seemed_out_is_given_the_message_once_our_state_is_full() {
     model.add(member(FOUNDER, MALLORY, "ban"));
     follow(&mut server, &model, start);
     let said = ada_says(&mut model, &mut server);
-    assert!(!is_ever_given(&server, "rogue", &said));
+    assert!(!is_given(&server, "rogue", &said));
 
     server.resync(&model);
 
@@ -270,12 +256,12 @@ fn a_message_beside_a_servers_ban_is_pushed_to_it_once_our_state_is_full() {
     let beside = ada_says(&mut model, &mut server);
     server.fetch_all(&model);
     let after = server.send(&mut model, message(ADA, "He has gone")).unwrap();
-    assert_eq!(is_ever_sent(&server, "rogue", &beside), [false; 2]);
+    assert_eq!(is_sent(&server, "rogue", &beside), [false; 2]);
     let partial = server.engine.status().state;
 
     server.resync(&model);
 
-    assert!(server.serves("rogue", &beside) && !server.ever_serves("rogue", &after));
+    assert!(server.serves("rogue", &beside) && !server.serves("rogue", &after));
     let (view, rogue) = (server.view(), owned_server_name!("rogue"));
     assert_eq!(view.wrongly_taken_for_out(partial).unwrap(), std::slice::from_ref(&rogue));
     let news = |id| view.news(view.find(id).unwrap().unwrap()).unwrap();
@@ -303,9 +289,7 @@ fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
         let list = [owned_server_name!("rogue"), owned_server_name!("accomplice")];
         server.engine.add_listed_servers(server_name!("rogue"), &list).unwrap();
 
-        assert!(
-            !is_ever_given(&server, "rogue", &said) && !is_ever_given(&server, "accomplice", &said)
-        );
+        assert!(!is_given(&server, "rogue", &said) && !is_given(&server, "accomplice", &said));
     }
 }
 
@@ -347,7 +331,7 @@ fn under_partial_state_a_member_is_given_all_of_an_event_or_nothing() {
     server.push(&model, &said);
     server.push(&model, &set);
 
-    assert!(!is_ever_given(&server, "rogue", &said));
+    assert!(!is_given(&server, "rogue", &said));
     assert!(server.serves("rogue", &set));
     server.resync(&model);
     assert!(server.serves("rogue", &said));
@@ -418,7 +402,7 @@ fn a_final_dot_does_not_get_a_server_past_the_acl() {
 }
 
 #[test]
-fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_since() {
+fn an_event_without_a_state_is_given_redacted_to_a_server_whose_members_have_all_changed_since() {
     let mut model = room();
     let visibility = json!({"history_visibility": "joined"});
     model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), visibility));
@@ -445,7 +429,7 @@ fn an_event_without_a_state_is_given_to_a_server_whose_members_have_all_changed_
     assert!(!server.serves("far", &before));
     server.despair_of_states();
 
-    assert!(server.serves("far", &meanwhile));
+    assert!(is_given(&server, "far", &meanwhile) && !server.serves("far", &meanwhile));
     assert!(!server.serves("far", &before));
 }
 
@@ -459,7 +443,6 @@ fn a_postdated_leave_opens_nothing_that_was_said_while_its_server_was_out() {
     let hears = |server: &mut Server, model: &mut Model, id: &OwnedEventId| {
         server.engine.receive(vec![model[id].event.clone()], server_name!("far"), Pushed).unwrap();
         server.engine.advance_while(|| true).unwrap();
-        server.engine.record_entry_times(now(model));
         server.run();
     };
     let (first, second) = ("@bob:far", "@cleo:far");
@@ -511,8 +494,8 @@ pub(super) fn a_true_ban_behind_forged_levels(speaker: &str) -> (Model, Server, 
 fn a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_is_full() {
     let (model, mut server, secret) = a_true_ban_behind_forged_levels("@carol:hub");
 
-    assert!(!is_ever_given(&server, "far", &secret));
-    assert_eq!(is_ever_sent(&server, "far", &secret), [false; 2]);
+    assert!(!is_given(&server, "far", &secret));
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     server.resync(&model);
 
     assert!(!server.serves("far", &secret) && server.serves("hub", &secret));
@@ -530,5 +513,138 @@ fn nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged() 
     server.resync(&model);
 
     assert!(server.view().is_open_to(server_name!("later")).unwrap());
-    assert!(server.serves("later", &secret) || !is_ever_given(&server, "later", &secret));
+    assert!(server.serves("later", &secret) || !is_given(&server, "later", &secret));
+}
+
+/// The forged levels leave the founder the right to speak.
+#[test]
+fn a_ban_that_partial_state_rejects_closes_the_messages_that_it_accepts() {
+    let (_, server, secret) = a_true_ban_behind_forged_levels(FOUNDER);
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// Only a witness or the whole history could show the ban, and neither need ever be had.
+#[test]
+fn a_user_whose_ban_the_resident_hid_is_let_in_if_no_witness_answers() {
+    const EVE: &str = "@eve:far";
+    let mut model = room();
+    let ban = model.add(member(FOUNDER, EVE, "ban"));
+    let said = model.add(message(FOUNDER, "She is not welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    let mut lie = model[&said].before.clone();
+    lie.retain(|_, id| *id != ban);
+    server.supply_state_as(&model, &said, &lie);
+    server.engine.stop_awaiting_witnesses();
+    assert!(server.engine.status().is_comparable());
+
+    let join = server.engine.build(&member(EVE, EVE, "join"), MilliSecondsSinceUnixEpoch::now());
+
+    assert!(join.is_ok());
+}
+
+/// To send only to members whom a witness has confirmed would silence every newcomer.
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_given_our_own_users_messages() {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.engine.status().awaits_witnesses);
+
+    let said = ada_says(&mut model, &mut server);
+
+    assert!(server.serves("rogue", &said));
+}
+
+#[test]
+fn a_server_whose_leave_the_resident_hid_is_given_no_other_servers_message_until_a_witness_is_heard()
+ {
+    let mut model = room();
+    model.add(visibility("joined"));
+    let stale = model.current();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    let secret = model.add(message(FOUNDER, "A secret"));
+
+    server.push(&model, &secret);
+
+    assert!(server.engine.status().awaits_witnesses);
+    assert!(!is_given(&server, "rogue", &secret) && !is_given(&server, "rogue", &parent));
+    assert_eq!(is_sent(&server, "rogue", &secret), [false; 2]);
+}
+
+#[test]
+fn a_provisional_state_passes_on_a_message_of_a_closed_room_only_once_our_user_has_answered_it() {
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_partially(model);
+    let (start, hello) = (model.order.len(), model.add(message(FOUNDER, "Hello")));
+    follow(&mut server, &model, start);
+    assert!(!is_given(&server, "rogue", &hello));
+
+    ada_says(&mut model, &mut server);
+    let later = model.add(message(FOUNDER, "Later"));
+    server.push(&model, &later);
+
+    assert!(server.serves("rogue", &hello) && !is_given(&server, "rogue", &later));
+}
+
+#[test]
+fn under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state() {
+    let (mut model, mut server) = joined_partially(room());
+    let start = model.order.len();
+    let [before, _, after] =
+        [topic(FOUNDER, "Welcome"), member(FOUNDER, MALLORY, "ban"), topic(FOUNDER, "A secret")]
+            .map(|it| model.add(it));
+
+    follow(&mut server, &model, start);
+
+    assert!(server.serves("rogue", &before) && !is_given(&server, "rogue", &after));
+    assert_eq!(is_sent(&server, "rogue", &after), [false; 2]);
+}
+
+/// It may well have members whom partial state omits.
+#[test]
+fn our_users_message_goes_to_a_server_whose_known_member_has_left_only_in_an_open_room() {
+    for ((mut model, mut server), is_open) in
+        [(joined_partially(room()), true), (partial_room(), false)]
+    {
+        let start = model.order.len();
+        model.add(member(MALLORY, MALLORY, "leave"));
+        follow(&mut server, &model, start);
+
+        let said = ada_says(&mut model, &mut server);
+
+        assert_eq!(is_sent(&server, "rogue", &said), [is_open; 2]);
+    }
+}
+
+/// Partial state omits the ban, so the join looks just like a new user's. Synapse takes it too.
+#[test]
+fn in_a_public_room_a_banned_users_join_counts_until_our_state_is_full() {
+    let (eve, far, mut model) = ("@eve:far", server_name!("far"), room());
+    let first = model.add(member(eve, eve, "join"));
+    model.add(member(FOUNDER, eve, "ban"));
+    chatter(&mut model);
+    let (mut model, mut server) = joined_partially(model);
+    let start = model.order.len();
+    let again = model.add_after(member(eve, eve, "join"), &model.heads(), &[first]);
+
+    follow(&mut server, &model, start);
+    assert!(server.shown(Display::Live).contains(&again) && server.view().is_open_to(far).unwrap());
+    server.resync(&model);
+
+    assert!(
+        !server.shown(Display::Quiet).contains(&again) && !server.view().is_open_to(far).unwrap()
+    );
 }

@@ -1,12 +1,14 @@
 //! A server is not given a message from before its join, though we lack the state before that message.
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, owned_server_name, server_name};
+use std::time::Duration;
+
+use ruma::{OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
 use wade_graph::Draft;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    disclosure::{ada_says, is_ever_sent, is_sent, joined_partially, partial_room, show_early},
+    disclosure::{ada_says, is_sent, joined_partially, partial_room},
     history_states::visibility,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message},
@@ -16,6 +18,12 @@ use super::{
 use crate::{Arrival::Pushed, Members};
 
 const BOB: &str = "@bob:far";
+
+/// The levels are set anew. Whatever follows cites them, and so has an ancestor whose state we know.
+pub(super) fn renew_levels(server: &mut Server, model: &mut Model) {
+    let levels = model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    server.push(model, &levels);
+}
 
 #[test]
 fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_server() {
@@ -36,7 +44,7 @@ fn a_message_that_is_pending_behind_a_stricter_setting_is_not_given_to_a_later_s
 }
 
 #[test]
-fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
+fn a_message_that_is_pending_behind_a_stricter_setting_is_not_gossiped_to_a_later_server() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -48,9 +56,11 @@ fn nor_is_it_gossiped_to_a_later_server_when_it_is_shown_early() {
     let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
 
     [&join, &open, &setting, &secret].iter().for_each(|id| server.push(&model, id));
-    show_early(&mut server, &open, &secret);
+    server.wait_for(Duration::from_hours(1));
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     server.despair_of_states();
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
+    server.fetch_all(&model);
 
     assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
     assert_eq!(is_sent(&server, "far", &open), [true; 2]);
@@ -89,7 +99,7 @@ fn under_partial_state_a_message_from_below_our_join_is_not_given_to_a_later_ser
 
     server.push(&model, &secret);
 
-    assert!(!server.ever_serves("far", &secret));
+    assert!(!server.serves("far", &secret));
 }
 
 #[test]
@@ -101,22 +111,20 @@ fn after_a_rejoin_our_old_message_is_not_given_to_a_server_that_came_meanwhile()
     chatter(&mut model);
 
     ada_joins_beside_bob(&mut server, &mut model, &[ADA]);
-    // The writer does so in the turn of the join.
-    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
     server.run();
 
-    assert!(!server.ever_serves("far", &secret));
+    assert!(!server.serves("far", &secret));
 }
 
 #[test]
-fn nor_is_it_given_to_a_server_that_joins_after_our_clock_was_set_back() {
+fn our_message_is_not_given_to_a_later_server_whose_join_is_dated_before_it() {
     let (mut model, mut server) = partial_room();
-    let (secret, earlier) = (ada_says(&mut model, &mut server), model.clock - 1);
+    let secret = ada_says(&mut model, &mut server);
+    model.clock -= 20;
     let join = model.add(member(BOB, BOB, "join"));
 
     server.engine.receive(vec![model[&join].event.clone()], server_name!("far"), Pushed).unwrap();
     server.engine.advance_while(|| true).unwrap();
-    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch(earlier.into()));
     server.run();
 
     assert!(server.view().status().destinations.contains(server_name!("far")));
@@ -137,10 +145,30 @@ fn no_history_is_shared_with_a_later_server_until_the_witnesses_are_heard() {
     server.restart();
 
     assert!(server.view().find_copy_for("far".try_into().unwrap(), &before).unwrap().is_none());
-    assert_eq!(is_ever_sent(&server, "far", &before), [false; 2]);
+    assert_eq!(is_sent(&server, "far", &before), [false; 2]);
     assert_eq!(is_sent(&server, "far", &after), [true; 2]);
     server.engine.stop_awaiting_witnesses();
     assert!(server.serves("far", &before));
+}
+
+/// Mallory's server has been in the room all along, but we have no state that says so for this message.
+#[test]
+fn backfilled_history_is_given_to_an_old_member_once_the_wait_for_witnesses_ends() {
+    let mut model = room();
+    model.add(message(FOUNDER, "Long ago"));
+    let page = ["Before", "Welcome"].map(|text| model.add(message(FOUNDER, text))).to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync_on_one_peers_word(&model);
+    server.store_outliers(&model, page.clone());
+    let history = crate::History { events: page.clone(), ..Default::default() };
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+    assert!(!server.serves("rogue", &page[0]));
+
+    server.engine.stop_awaiting_witnesses();
+
+    assert!(!server.engine.status().unchecked.is_empty());
+    assert!(server.serves("rogue", &page[0]));
 }
 
 #[test]
@@ -152,20 +180,22 @@ fn a_message_that_is_pending_behind_a_ban_is_not_given_to_the_server_that_this_p
         has_another.then(|| model.add(member("@cleo:far", "@cleo:far", "join")));
         let mut server = ada_joins(&mut model);
         server.resync(&model);
+        renew_levels(&mut server, &mut model);
         model.add(message(FOUNDER, "Slow"));
         let [before, ban, after] =
             [message(FOUNDER, "Behave"), member(FOUNDER, BOB, "ban"), message(FOUNDER, "At last")]
                 .map(|it| model.add(it));
 
         [&before, &ban, &after].iter().for_each(|id| server.push(&model, id));
-        show_early(&mut server, &before, &after);
-        assert_eq!(server.serves("far", &after), has_another);
-        assert_eq!(is_sent(&server, "far", &after), [has_another; 2]);
+        assert!(!server.serves("far", &after) && !server.serves("rogue", &after));
         server.despair_of_states();
 
         assert_eq!(server.serves("far", &after), has_another);
+        assert_eq!(is_sent(&server, "far", &after), [has_another, false]);
+        assert!(server.serves("rogue", &after));
+        server.fetch_all(&model);
+        assert!(server.serves("far", &before));
         assert_eq!(is_sent(&server, "far", &after), [has_another; 2]);
-        assert!(server.serves("far", &before) && server.serves("rogue", &after));
     }
 }
 
@@ -176,6 +206,7 @@ fn a_ban_or_a_stricter_setting_closes_a_pending_message_however_far_back_it_wait
         is_ban.then(|| model.add(member(BOB, BOB, "join")));
         let mut server = ada_joins(&mut model);
         server.resync(&model);
+        renew_levels(&mut server, &mut model);
         let fork = model.heads();
         model.add(message(FOUNDER, "Slow"));
         let closing = if is_ban { member(FOUNDER, BOB, "ban") } else { visibility("joined") };
@@ -203,6 +234,7 @@ fn messages_around(closing: Draft) -> (Server, [OwnedEventId; 2]) {
     model.add(member(BOB, BOB, "join"));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
+    renew_levels(&mut server, &mut model);
     let [_, before] = ["Slow", "Behave"].map(|it| model.add(message(FOUNDER, it)));
     let closing = model.add(closing);
     let [_, after] = ["Slow too", "A secret"].map(|it| model.add(message(FOUNDER, it)));
@@ -211,11 +243,11 @@ fn messages_around(closing: Draft) -> (Server, [OwnedEventId; 2]) {
 }
 
 #[test]
-fn so_it_does_while_an_event_between_the_two_is_sought() {
+fn messages_around_a_pending_ban_or_stricter_setting_are_withheld_while_their_parents_are_sought() {
     for closing in [member(FOUNDER, BOB, "ban"), visibility("joined")] {
         let (mut server, [before, after]) = messages_around(closing);
 
-        assert!(server.serves("far", &before) && !server.serves("far", &after));
+        assert!(!server.serves("far", &before) && !server.serves("far", &after));
         server.despair_of_states();
         assert!(server.serves("rogue", &after));
     }
@@ -223,14 +255,12 @@ fn so_it_does_while_an_event_between_the_two_is_sought() {
 
 /// The ban may just as well have crossed the message, and lose.
 #[test]
-#[should_panic(expected = "known issue: a ban closes nothing beyond an event that stays missing")]
-fn so_it_does_if_that_event_stays_missing() {
+fn a_pending_ban_closes_a_message_though_an_event_between_the_two_is_lost() {
     let (mut server, [_, after]) = messages_around(member(FOUNDER, BOB, "ban"));
 
     server.despair_of_states();
 
-    let is_served = server.serves("far", &after);
-    assert!(!is_served, "known issue: a ban closes nothing beyond an event that stays missing");
+    assert!(!server.serves("far", &after));
 }
 
 #[test]
@@ -242,9 +272,9 @@ fn a_message_behind_a_stricter_setting_that_is_still_sought_is_not_given_to_a_la
 
     [&join, &secret].iter().for_each(|id| server.push(&model, id));
 
-    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
+    assert!(!server.serves("far", &secret) && !server.serves("rogue", &secret));
     server.fetch_all(&model);
-    assert!(!server.serves("far", &secret));
+    assert!(!server.serves("far", &secret) && server.serves("rogue", &secret));
 }
 
 /// Bob is banned from a room with this join rule and history visibility. We get only the message that follows.
@@ -257,6 +287,7 @@ pub(super) fn a_message_behind_a_missing_ban(
     model.add(member(BOB, BOB, "join"));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
+    renew_levels(&mut server, &mut model);
     let rule = model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
     server.push(&model, &rule);
     model.add(member(FOUNDER, BOB, "ban"));
@@ -266,10 +297,12 @@ pub(super) fn a_message_behind_a_missing_ban(
 }
 
 #[test]
-fn nor_is_one_behind_a_ban_that_is_still_sought_given_to_the_server_that_this_puts_out() {
-    for (rule, setting) in [("public", "joined"), ("invite", "shared"), ("invite", "invited")] {
+fn a_message_behind_a_ban_that_we_lack_is_not_given_to_the_server_that_this_puts_out() {
+    for (rule, setting) in
+        [("public", "shared"), ("public", "joined"), ("invite", "shared"), ("invite", "invited")]
+    {
         let (mut server, model, secret) = a_message_behind_a_missing_ban(rule, setting);
-        show_early(&mut server, &secret, &secret);
+        server.wait_for(Duration::from_hours(1));
 
         assert!(!server.serves("far", &secret) && server.tips_for("far").is_empty());
         assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
@@ -296,7 +329,7 @@ fn nor_is_a_backlog_that_is_shelved_behind_such_a_ban() {
 }
 
 #[test]
-fn a_message_whose_parent_is_lost_spreads_from_a_closed_room_after_a_wait() {
+fn a_message_whose_parent_is_lost_spreads_from_a_closed_room_once_nobody_can_tell_its_state() {
     let (mut server, _, survivor) = a_message_behind_a_missing_ban("invite", "joined");
     let tips = Vec::from_iter(server.engine.status().tips.iter());
     let (given, put_off) = server.view().tips_for("rogue".try_into().unwrap(), &tips).unwrap();
@@ -314,6 +347,7 @@ fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
         model.add(member(BOB, BOB, "join"));
         let mut server = ada_joins(&mut model);
         server.resync(&model);
+        renew_levels(&mut server, &mut model);
         model.add(message(FOUNDER, "Slow"));
         let acl = json!({"allow": ["*"], "deny": ["far"]});
         let acl = draft(FOUNDER, "m.room.server_acl", Some(""), acl);
@@ -321,32 +355,34 @@ fn a_waiting_acl_closes_the_messages_behind_it_to_the_server_that_it_denies() {
         waiting.extend((0..distance).map(|_| model.add(message(FOUNDER, "A secret"))));
 
         waiting.iter().for_each(|id| server.push(&model, id));
+        server.despair_of_states();
 
         let secret = waiting.last().unwrap();
-        assert!(!server.ever_serves("far", secret), "{distance}");
-        assert!(server.serves("far", &waiting[0]) && server.serves("rogue", secret));
+        assert!(!server.serves("far", secret), "{distance}");
+        assert!(server.serves("rogue", secret));
+        server.fetch_all(&model);
+        assert!(server.serves("far", &waiting[0]) && !server.serves("far", secret));
     }
 }
 
 #[test]
 fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
     let (mut model, mut server) = partial_room();
-    let enters = |model: &mut Model, server: &mut Server, time: u32| {
+    let enters = |model: &mut Model, server: &mut Server| {
         let join = model.add(member(BOB, BOB, "join"));
         server.push(model, &join);
-        server.engine.record_entry_times(MilliSecondsSinceUnixEpoch(time.into()));
         server.run();
     };
-    enters(&mut model, &mut server, u32::MAX);
+    enters(&mut model, &mut server);
     let leave = model.add(member(BOB, BOB, "leave"));
     server.push(&model, &leave);
     let secret = ada_says(&mut model, &mut server);
 
-    enters(&mut model, &mut server, 0);
+    enters(&mut model, &mut server);
     server.restart();
 
-    assert!(server.serves("rogue", &secret) && !server.ever_serves("far", &secret));
-    assert_eq!(is_ever_sent(&server, "far", &secret), [false; 2]);
+    assert!(server.serves("rogue", &secret) && !server.serves("far", &secret));
+    assert_eq!(is_sent(&server, "far", &secret), [false; 2]);
 }
 
 /// Only the list says that Bob's server is in the room.
@@ -354,7 +390,6 @@ fn a_server_that_comes_back_is_given_only_what_we_say_from_then_on() {
 fn a_server_that_a_witness_lists_is_given_what_we_say_next_whatever_our_clock_says() {
     let (mut model, mut server) = partial_room();
     server.engine.add_listed_servers(server_name!("hub"), &[owned_server_name!("far")]).unwrap();
-    server.engine.record_entry_times(MilliSecondsSinceUnixEpoch::now());
     server.run();
     server.restart();
 
@@ -389,7 +424,7 @@ fn a_further_join_does_not_lead_our_messages_past_a_kick_that_waits() {
 
         let follows = descends(&model, &said, &join);
         assert!(follows || !does_it_come);
-        assert_eq!(server.ever_serves("rogue", &said), !follows);
+        assert_eq!(server.serves("rogue", &said), !follows);
     }
 }
 
@@ -407,7 +442,7 @@ fn is_served_past_a_kick_and(closing: Draft) -> bool {
     server.run();
     let said = ada_says(&mut model, &mut server);
 
-    descends(&model, &said, &join) && server.ever_serves("rogue", &said)
+    descends(&model, &said, &join) && server.serves("rogue", &said)
 }
 
 #[test]
@@ -418,11 +453,9 @@ fn nor_in_an_open_room_whose_closing_waits_behind_the_kick() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a further join leads our messages past an ACL that waits")]
-fn nor_if_an_acl_waits_behind_the_kick() {
+fn a_further_join_does_not_lead_our_messages_past_an_acl_that_waits() {
     let acl = json!({"allow": ["*"], "deny": ["rogue"]});
-    let is_served = is_served_past_a_kick_and(draft(FOUNDER, "m.room.server_acl", Some(""), acl));
-    assert!(!is_served, "known issue: a further join leads our messages past an ACL that waits");
+    assert!(!is_served_past_a_kick_and(draft(FOUNDER, "m.room.server_acl", Some(""), acl)));
 }
 
 #[test]
@@ -437,7 +470,6 @@ fn a_further_join_does_not_wait_for_such_a_kick() {
 
 /// The message is deeper than the opening, and we lack all that lies between it and the stricter setting.
 #[test]
-#[should_panic(expected = "known issue: an opening on a short branch opens a message beside it")]
 fn a_message_without_a_state_is_not_opened_by_a_later_setting_on_a_short_branch() {
     let mut model = room();
     model.add(visibility("joined"));
@@ -452,8 +484,8 @@ fn a_message_without_a_state_is_not_opened_by_a_later_setting_on_a_short_branch(
     [&opening[0], &join, &secret].iter().for_each(|id| server.push(&model, id));
 
     assert!(!server.serves("far", &secret));
-    let is_served = server.ever_serves("far", &secret);
-    assert!(!is_served, "known issue: an opening on a short branch opens a message beside it");
+    server.despair_of_states();
+    assert!(!server.serves("far", &secret));
 }
 
 /// We have lost our disk and joined again on the short branch. Whether Bob's server is given the
@@ -483,15 +515,12 @@ fn after_an_empty_disk_such_a_message_still_waits_for_its_state() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: our own message that comes back is opened at once")]
-fn so_does_one_of_our_own() {
-    let is_served = is_opened_at_once_after_an_empty_disk(ADA);
-    assert!(!is_served, "known issue: our own message that comes back is opened at once");
+fn after_an_empty_disk_our_own_message_that_comes_back_waits_for_its_state() {
+    assert!(!is_opened_at_once_after_an_empty_disk(ADA));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a backdated opening on a short branch opens history")]
-fn nor_is_one_from_before_our_join_by_such_a_setting_whose_clock_was_behind() {
+fn a_message_from_before_our_join_is_not_opened_by_a_backdated_setting_on_a_short_branch() {
     let mut model = room();
     model.add(visibility("joined"));
     let (fork, earlier) = (model.heads(), model.clock);
@@ -506,6 +535,34 @@ fn nor_is_one_from_before_our_join_by_such_a_setting_whose_clock_was_behind() {
 
     server.store_outliers(&model, [secret.clone()]);
 
-    let is_served = server.serves("far", &secret);
-    assert!(!is_served, "known issue: a backdated opening on a short branch opens history");
+    assert!(!server.serves("far", &secret));
+}
+
+#[test]
+fn a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server() {
+    let (mut server, mut model, fork) = under_full_state();
+    model.add(visibility("joined"));
+    let secret = model.add(message(FOUNDER, "A secret"));
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+
+    [&join, &secret].iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// The lost event may as well have been the ban, or have crossed the join. Nothing tells these apart.
+#[test]
+fn if_nobody_can_tell_its_state_a_message_goes_to_the_servers_that_were_in_at_a_known_ancestor() {
+    let (mut server, _, after_a_lost_ban) = a_message_behind_a_missing_ban("invite", "joined");
+    server.despair_of_states();
+    assert!(server.serves("far", &after_a_lost_ban));
+
+    let (mut server, mut model, _) = under_full_state();
+    renew_levels(&mut server, &mut model);
+    let join = model.add(member(BOB, BOB, "join"));
+    let [_lost, welcome] = ["Lost", "Welcome, Bob"].map(|it| model.add(message(MALLORY, it)));
+    [&join, &welcome].iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
+    assert!(server.serves("hub", &welcome) && !server.serves("far", &welcome));
 }

@@ -65,7 +65,7 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_supplies_a
 }
 
 #[test]
-fn its_child_is_a_tip_and_it_is_served_to_those_who_then_ask_for_it() {
+fn the_child_of_a_boundary_event_whose_state_nobody_tells_is_a_tip_and_both_can_be_fetched() {
     let mut model = room();
     let boundary_event = model.add(message(MALLORY, "lost with a disk"));
     let branch = model.order.split_off(model.order.len() - 1);
@@ -79,8 +79,9 @@ fn its_child_is_a_tip_and_it_is_served_to_those_who_then_ask_for_it() {
     server.push(&model, &child);
 
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
-    assert_eq!(server.tips_for("hub"), [child]);
-    assert!(server.serves("hub", &boundary_event));
+    server.despair_of_states();
+    assert!(server.tips_for("hub").contains(&child));
+    assert!(super::disclosure::is_given(&server, "hub", &boundary_event));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! possible that is decided before it is stored.
 
 use ruma::ServerName;
-use wade_graph::{Graph, Pdu, Verified};
+use wade_graph::{Pdu, Verified};
 
 use super::{intake::Arrival, merge_queue::Payer, pending::Waiting, tips::strangers};
 use crate::{Error, NeededAs, Result, engine::Engine};
@@ -30,9 +30,6 @@ impl Engine {
             if known.is_none() && self.pending.get(&id).is_some() {
                 self.pending.drop_refused(&id);
                 self.tips.remove_waiting(hash);
-                if let Some(index) = self.buffer.find(&id)? {
-                    self.pending.closers.remove(&*self.buffer.event(index)?);
-                }
                 return Err(Error::Busy);
             }
         }

@@ -14,9 +14,9 @@ use super::{
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
-    unjudged::Unjudged,
+    ready::Ready,
 };
-use crate::{MissingEvent, NeededAs, cache::ReadCache, closers::Closers, engine::saved::Part};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
 
 /// How many of a server's refused events are kept at once. Any of them may lead nowhere.
 const REFUSED_KEPT: usize = 4;
@@ -26,7 +26,7 @@ pub(crate) struct Pending {
     pub(super) quotas: Quotas,
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
-    ready: VecDeque<OwnedEventId>,
+    ready: Ready,
     /// Those that wait for the heads to be fewer, by [`Bound`].
     deferred: [BTreeSet<OwnedEventId>; 2],
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
@@ -47,8 +47,6 @@ pub(crate) struct Pending {
     /// The events that have come for the graph or been added to it, for [open gaps](super::open_gaps).
     moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
 
-    pub(crate) closers: Closers,
-    pub(crate) unjudged: Unjudged,
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
 }
@@ -114,8 +112,6 @@ impl Pending {
             arrivals: 0,
             progress: HashMap::new(),
             moved_on: Vec::new(),
-            closers: Closers::default(),
-            unjudged: Unjudged::default(),
             missing,
             boundary_events,
         };
@@ -241,10 +237,6 @@ impl Pending {
         let id = event.id().to_owned();
         let event = std::sync::Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
-        let is_new = self.get(&id).is_none_or(|waiting| waiting.needed_as < needed_as);
-        if is_new && needed_as == NeededAs::Parent && event.state_key().is_none() {
-            self.unjudged.insert(event.hash());
-        }
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
             self.moved_on.extend((needed_as == NeededAs::Parent).then(|| (event.clone(), arrival)));
             let (event, origin) = (event.clone(), origin.to_owned());
@@ -286,6 +278,12 @@ impl Pending {
         }
         let growth = weight(&waiting.event).saturating_sub(old);
         self.quotas.add(&mut waiting.charge, growth);
+        if arrival == Arrival::Pushed && !std::mem::replace(&mut waiting.is_ready, true) {
+            match self.waiters.contains_key(&id) {
+                true => self.ready.push_woken(id.clone()),
+                false => self.ready.push_new(id.clone()),
+            }
+        }
         self.stop_seeking(&id);
         self.look_again(&id);
     }
@@ -400,6 +398,14 @@ impl Pending {
     pub(crate) fn stored(&mut self, id: &EventId) {
         self.stop_seeking(id);
         self.look_again(id);
+        // Its children have said all that they need of it, and it has yet to be added to the graph.
+        if self.only_waits_for_parents(id) {
+            let waiters = self.waiters.get(id).into_iter().flatten().filter_map(|it| self.get(it));
+            let is_auth = waiters.flat_map(|it| it.event.auth_events()).any(|cited| cited == id);
+            if !is_auth && self.get(id).is_some_and(|it| it.event.state_key().is_none()) {
+                return;
+            }
+        }
         self.release_waiters(id);
     }
 
@@ -412,7 +418,7 @@ impl Pending {
     pub(super) fn evictable(&self) -> Vec<(OwnedServerName, OwnedEventId)> {
         let may_go = |it: &&Waiting| !it.is_acknowledged();
         let mut all = Vec::from_iter(self.events.values().filter(may_go));
-        all.sort_unstable_by_key(|it| (it.event.depth(), it.event.hash()));
+        all.sort_by_cached_key(|it| (it.event.depth(), it.event.hash()));
         all.iter().map(|it| (it.charge.payer().clone(), it.event.id().to_owned())).collect()
     }
 
@@ -442,7 +448,6 @@ impl Pending {
         }
         self.moved_on.extend(self.events.get(id).map(|it| (it.event.clone(), it.arrival)));
         self.boundary_events.remove(id);
-        EventHash::of(id).into_iter().for_each(|event| self.unjudged.remove(event));
         self.remove(id);
         self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
     }
@@ -465,7 +470,7 @@ impl Pending {
     pub(crate) fn look_again(&mut self, id: &EventId) {
         if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
             waiting.is_ready = true;
-            self.ready.push_back(id.to_owned());
+            self.ready.push_woken(id.to_owned());
         }
     }
 
@@ -625,7 +630,7 @@ impl Pending {
     }
 
     pub(crate) fn next_ready(&mut self) -> Option<OwnedEventId> {
-        let id = self.ready.pop_front()?;
+        let id = self.ready.pop()?;
         if let Some(waiting) = self.events.get_mut(&id) {
             waiting.is_ready = false;
         }
