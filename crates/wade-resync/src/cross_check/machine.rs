@@ -114,7 +114,12 @@ impl Machine {
         now: Instant,
         unchecked: &BTreeMap<EventIndex, OwnedServerName>,
     ) {
-        self.cases.retain(|event, _| unchecked.contains_key(event));
+        // A state that has a new source is checked afresh.
+        self.cases.retain(|event, case| {
+            unchecked
+                .get(event)
+                .is_some_and(|new| case.source.as_ref().is_none_or(|old| old == new))
+        });
         for (&event, source) in unchecked {
             self.cases.entry(event).or_insert_with(|| Case {
                 source: Some(source.clone()),

@@ -25,16 +25,27 @@ impl PeerClient {
         if others.contains(&&self.server) {
             return Ok(Credence::Witnessed);
         }
-        let sightings = future::join_all(others.into_iter().take(WITNESSES_ASKED).map(&ask)).await;
-        if sightings.iter().any(|it| !matches!(it, Sighting::Denied | Sighting::Silent)) {
+        let sightings =
+            future::join_all(others.iter().copied().take(WITNESSES_ASKED).map(&ask)).await;
+        if sightings.iter().any(Sighting::has_copy) {
             return Ok(Credence::Witnessed);
+        }
+        // A plain server has no stand-ins, so one that lacks the event rejects whatever cites it.
+        let is_plain =
+            |it: &OwnedServerName| !self.clients.source(&self.room, it.clone()).has_digests();
+        if others
+            .iter()
+            .zip(&sightings)
+            .any(|(it, its)| is_plain(it) && matches!(its, Sighting::Denied))
+        {
+            return Ok(Credence::None);
         }
         // Anybody can make a member event, so only a witness speaks for one.
         let is_plausible = author != us
             && author != self.server
             && copy.claimed().membership().is_none()
             && self.is_allowed_now(copy).await?
-            && matches!(ask(&author).await, Sighting::Silent);
+            && matches!(ask(&author).await, Sighting::Silent | Sighting::Useless);
         Ok(if is_plausible { Credence::Plausible } else { Credence::None })
     }
 

@@ -39,6 +39,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     sender_order_flush_every: 16,
     long_resync: 32,
     sweep_rows: 7,
+    listed_stand_ins: 2,
     moved_rows: 7,
     reconsidered_rows: 7,
     fetched_in_memory: 7,
@@ -301,11 +302,11 @@ impl Server {
         self.engine.commit().unwrap();
         let view = self.view();
         let event = view.find(id).unwrap().unwrap();
-        let Some(edits) = view.edits_to_believe(&event, told, source).unwrap() else {
+        let Some(edits) = view.edits_to_believe(&event, told, Some(source)).unwrap() else {
             return false;
         };
         let state = self.engine.edit_state(told, edits).unwrap();
-        let told = view.is_word_of_a_witness(&event, source).unwrap().then_some(told);
+        let told = view.is_word_of_a_witness(&event, Some(source)).unwrap().then_some(told);
         self.engine.supply_believed(id, state, told, source).unwrap();
         self.run();
         true

@@ -455,6 +455,8 @@ async fn state(flaw: Flaw, route: Route) {
         answer["pdus"].as_array_mut().unwrap().retain(|pdu| !pdu.to_string().contains(MARK));
     });
     lies.hold("/state_ids/");
+    // Its history has a rightly signed copy.
+    lies.hold("/backfill/");
     stage.hold_fetches();
     hub.gate.stop_holding("/send/");
     victim.user.join(room, resident.name()).await;
