@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::{
     cases::Case,
-    disclosure::{is_given, partial_room, show_early},
+    disclosure::{is_given, joined_partially, partial_room, show_early},
     history_states::{read_page, visibility},
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message, reissued},
@@ -790,5 +790,28 @@ fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unle
         let since = server.engine.status().position;
         server.resync(&model);
         assert_eq!(server.view().noticed_from(since).unwrap(), None);
+    }
+}
+
+#[test]
+fn in_a_private_room_with_shared_history_only_a_lone_newcomer_reads_past_a_missing_event() {
+    for (is_alone, is_partial) in [(true, true), (false, true), (true, false)] {
+        let mut model = room();
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+        for user in [ADA, DEE] {
+            model.add(member(FOUNDER, user, "invite"));
+        }
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        (!is_alone).then(|| model.add(member(DEE, DEE, "join")));
+        follow(&mut server, &model, start);
+        (!is_partial).then(|| server.resync(&model));
+        let [_, said] = ["Slow", "Welcome"].map(|it| model.add(message(FOUNDER, it)));
+
+        server.push(&model, &said);
+        server.engine.report_denied(&said).unwrap();
+        server.wait_for(Duration::from_mins(1));
+
+        assert_eq!(may_read(&server, ADA, &said), is_alone && is_partial);
     }
 }

@@ -116,14 +116,14 @@ impl Engine {
             self.note_old(message)?;
         }
         self.record_skip(message);
-        self.mark_if_withheld(message)?;
         self.append_row(message.index, Display::Live);
         self.order_new_row(message, None)?;
         self.record_shown(message, log_index)?;
         // Even if it was fetched, a restart must not forget to authorize it.
         self.pending.keep_on_disk(message.id());
         tracing::debug!(id = %message.id(), "showed a message before its state was known");
-        self.buffer.amend(message.index, |meta| meta.shown_early = Some(log_index))
+        self.buffer.amend(message.index, |meta| meta.shown_early = Some(log_index))?;
+        self.mark_if_withheld(message)
     }
 
     /// For an event that was accepted under partial state, and whose full state nobody supplies.
@@ -165,7 +165,7 @@ impl Engine {
         } else if meta.grounds.known_ancestor.is_some() {
             return Ok(true);
         }
-        Ok(match self.is_open()? {
+        Ok(match self.may_pass_a_gap_under(self.state())? {
             true => {
                 !self.may_predate_the_setting(message)? || self.follows_a_known_state(message)?
             }

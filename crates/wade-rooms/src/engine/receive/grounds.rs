@@ -4,7 +4,9 @@
 //! inherits from its parents whether its state is known (journal/told-states.md).
 
 use wade_graph::{Event, State};
-use wade_store::rooms::{AuthResult, EventMeta, FullGround, LogIndex, PartialGround, Verdict};
+use wade_store::rooms::{
+    AuthResult, EventMeta, FullGround, LogIndex, PartialGround, Provenance, Provisional, Verdict,
+};
 
 use super::authorize::AuthMode;
 use crate::{Result, engine::Engine};
@@ -52,10 +54,15 @@ impl Engine {
         if grounds != earlier {
             self.buffer.amend(event.index, |meta| meta.grounds = grounds)?;
         }
-        if mode == AuthMode::Full {
-            let now = EventMeta { grounds, under_full_state: Some(result), ..meta };
-            self.review_readers(event, &meta, &now)?;
+        let mut now = EventMeta { grounds, ..meta };
+        match mode {
+            AuthMode::Full => now.under_full_state = Some(result),
+            AuthMode::Provisional { join } => {
+                now.provisional =
+                    Some(Provisional { auth_result: result, join, provenance: Provenance::Join });
+            }
         }
+        self.review_readers(event, &meta, &now)?;
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use wade_store::rooms::{Display, EventMeta, Grounds, LogRow};
 use crate::{
     Result,
     engine::{Engine, may_be_secret_below},
+    open_room::has_a_lone_newcomer,
 };
 
 /// The field that marks a message which some sync may have passed over. It stays, for those who fill that gap.
@@ -49,9 +50,19 @@ impl Engine {
 
     /// Whether one of our joined users may be kept from `message` while its state is unknown.
     pub(crate) fn withholds_without_state(&mut self, message: &Event) -> Result<bool> {
+        let may_pass_a_gap = match self.early_row(message.index)? {
+            Some(row) => self.may_pass_a_gap_under(row.state)?,
+            None => self.is_open()?,
+        };
         Ok(self.holds_a_restriction_on_us()
             || !self.buffer.meta(message.index)?.grounds.lacks_no_ancestor
-                && (!self.is_open()? || self.may_predate_the_setting(message)?))
+                && (!may_pass_a_gap || self.may_predate_the_setting(message)?))
+    }
+
+    /// Whether a message may be shown early though an ancestor is missing, while `state` is the current one.
+    pub(super) fn may_pass_a_gap_under(&self, state: RoomState) -> Result<bool> {
+        let (us, held) = (&self.identity.server_name, self.restrictions.held());
+        Ok(self.is_open()? || has_a_lone_newcomer(&self.buffer, state, us, held)?)
     }
 
     /// Whether an event that has no final verdict may put one of our users out, or undo their join.
@@ -70,14 +81,17 @@ impl Engine {
         Ok(cache.store.room_field::<()>(cache.number, &withheld_field(message))?.is_some())
     }
 
-    /// `event` has been authorized under full state, which turns its record from `earlier` into `now`.
+    /// `event` has been authorized, which turns its record from `earlier` into `now`.
     pub(super) fn review_readers(
         &mut self,
         event: &Event,
         earlier: &EventMeta,
         now: &EventMeta,
     ) -> Result<()> {
-        let Some(now) = now.state_for_reading().known() else { return Ok(()) };
+        let has_a_row = earlier.log_index.or(earlier.shown_early).is_some();
+        let Some(now) = now.state_for_reading().known().filter(|_| has_a_row) else {
+            return Ok(());
+        };
         // A state that has been told since its last verdict has had no notice yet.
         let earlier = EventMeta { grounds: Grounds { told: None, ..earlier.grounds }, ..*earlier };
         self.owe_notice_if_opened(event, earlier.state_for_reading().known(), now)

@@ -11,6 +11,7 @@ use super::{
 use crate::{
     LogEntry, Result, View,
     engine::{may_predate, withheld_field},
+    open_room::has_a_lone_newcomer,
 };
 
 impl View {
@@ -91,7 +92,10 @@ impl View {
             || is_ahead && self.was_withheld(entry.event.index)?
         {
             return Ok(false);
-        } else if self.is_open()? && !self.may_predate_the_setting(&entry.event, &basis.meta)? {
+        } else if (self.is_open()?
+            || self.was_shown_to_a_lone_newcomer(user, entry, &basis.meta)?)
+            && !self.may_predate_the_setting(&entry.event, &basis.meta)?
+        {
             return Ok(true);
         }
         let (Before::Slow(Some(ancestor)) | Before::NeverTold(Some(ancestor))) = basis.before
@@ -100,6 +104,17 @@ impl View {
         };
         let then = ancestor.known().get(self, slot)?;
         then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
+    }
+
+    fn was_shown_to_a_lone_newcomer(
+        &self,
+        user: &UserId,
+        entry: &LogEntry,
+        meta: &EventMeta,
+    ) -> Result<bool> {
+        Ok(meta.is_only_shown_at(entry.log_index)
+            && entry.state.known_membership(self, user)? == Some(Membership::Join)
+            && has_a_lone_newcomer(self, entry.state, &self.status.us, &self.status.restrictions)?)
     }
 
     /// See [`may_predate`]. The engine has looked at the parents of a message that it showed early.
