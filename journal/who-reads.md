@@ -14,7 +14,7 @@ to somebody who may not read it. Six places decided what a server was given, and
 | Know or wait, everywhere | Showing nothing early fails 39 tests, and stalls a busy public room at every late parent. |
 | After two minutes, give a redacted copy | Not built. Synapse keeps the first copy, so a slow gap would blank a message for good, and a timer would still decide. |
 | Go by the [stored kind](told-states.md) of the state, with one exception for open rooms | Built. |
-| The same, and a second exception where we have one user, since the giver's check was then about that user | Not built. The giver may be under partial state or be the banned user's friend, so it leaves W6 as it was. |
+| The same, and a second exception where we have one user, since the giver's check was then about that user | Under full state it leaves W6 as it was, since the giver may itself be under partial state. Built only for a newcomer, as told below. |
 
 ## The choice
 
@@ -25,19 +25,23 @@ to somebody who may not read it. Six places decided what a server was given, and
 | derived or told | by that state | by that state, and redacted otherwise |
 | provisional, or full before any witness is heard | by that state | by that state, for our users' events and their ancestors, and in an open room for all. Not if a removal or an ACL against it is pending or provisionally rejected. |
 | unknown | waits, unless the room is [open](../crates/wade-rooms/src/open_room.rs) and they are joined by all that we hold | nothing |
+| pending, and no ancestor is missing | as in the last row, if nothing that we hold removes one of our users or closes the room | nothing |
 | unknown, and nobody can tell it | if joined, by the same join, at a known ancestor and when we took it in | the same, and redacted otherwise |
 
-In a room that is not open a pending message gets no row, so it comes into the timeline in its place once its state is known. One that has its row before its state, as beside our join, has a gap notice afterwards.
+A pending message that nobody may read yet gets no row, so it comes into the timeline in its place once its state is known. One that has its row before its state, as beside our join, has a gap notice afterwards.
 
 That deleted `unjudged.rs`, `closers.rs`, `early_readers.rs`, `hearsay.rs`, `assumed_members.rs`, `entry_times.rs`, and the guesses in `view/tips.rs` and `view/removal.rs`. With nothing else changed, twelve tests of known leaks began to pass,
 and 43 others failed because they demanded a guess or an early showing. Most now wait for the state, or have every peer deny it.
 
-Showing a message early used to walk 64 ancestors and every waiting removal. It is now a few look-ups, whatever the backlog.
+Showing a message early used to walk 64 ancestors and every waiting removal. In an open room it is now a few look-ups, and in any other at most 64, whatever the backlog.
 
 ## Wrong guesses
 
 - **"Open" is not enough for a message from before our join.** A room that was `joined` and is now `shared` looks open to a newcomer, which does not hold the old setting. Three tests showed it a secret. So if the setting is from before our join
   and later than the room's creation, a message within 2,000 generations of it must follow an event whose state we know. That is the one use of depth that is left, and it can only withhold.
+- **"Closed rooms simply wait" broke the `join` promise twice.** A silent server's key kept a newcomer from reading at all, though we held every ancestor and could see that none was a ban. So a slow state is passed in any room.
+  And in a restricted room of 240 servers at 300 messages a second, joined through a plain resident, the first message was read after 4.05 s, against 2.26 s before (one run each, on a busy machine). So while the state is partial,
+  we have one user in the room and all history is shared, that user reads as in an open room.
 - **A resident is a witness, so its state is told.** It can list a server that has left, which could then fetch everybody's messages (W18). Until a second witness is heard, a full state therefore counts as provisional towards servers.
 - **"All its known members are out" is no removal.** In a large room under partial state a server's only known member often leaves, while others are omitted. In the lab, with one change of membership a second, 17 of 1,750 servers had stopped
   getting the newcomer's messages after 110 s. In an open room our users' messages now go on to a server whose members left of their own accord.
@@ -46,6 +50,6 @@ Showing a message early used to walk 64 ancestors and every waiting removal. It 
 
 ## What it lets through
 
-- In an open room a user reads on past a ban or a first stricter setting that has not reached us.
+- In an open room a user reads on past a ban or a first stricter setting that has not reached us. So does a lone newcomer under partial state, where all history is shared, if a peer still sends us the message.
 - Where nobody can tell the state, so does whoever was joined at the known ancestor. A harmless lost parent looks the same.
 - A witness that lies about the state across a gap opens the messages on that branch to a later user. `hearsay.rs` had caught some of that by dates. The witness could as well repeat those messages to them.
