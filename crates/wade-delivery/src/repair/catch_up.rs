@@ -21,10 +21,11 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_keys::Witnesses;
+use wade_protocol::heads;
 use wade_resync::failure::Failure;
-use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms, Status};
+use wade_rooms::{CatchingUp, Error, Result, Room, Rooms, Status};
 use wade_store::Store;
-use wade_tasks::spawn;
+use wade_tasks::{Backoff, spawn};
 
 use super::{Shared, driver::peers_of, machine::Peers, round::Round};
 
@@ -40,6 +41,7 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Any member could name heads that it never serves, so each attempt must end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const PATIENCE_WITH_A_WITNESS: Duration = Duration::from_mins(10);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(2));
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// While a room knows that it is behind, each attempt gives peers longer, between these bounds.
@@ -195,9 +197,13 @@ impl CatchUp {
             let time = if silent.contains(&peer) { timeout } else { time_to_answer };
             let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
             let asked = Instant::now();
-            let answer = time::timeout(time, round.heads_after_restart()).await;
+            let answer = tokio::select! {
+                biased;
+                answer = ask_for_heads(&round) => answer,
+                () = until_given_up(&round, time, silent.contains(&round.peer)) => None,
+            };
             // A connection can run out of time a little before the question does.
-            (round, answer.ok().and_then(Result::ok), asked.elapsed() > time / 2)
+            (round, answer, asked.elapsed() > time / 2)
         };
         let (places, witnesses) = (&Semaphore::new(FETCHES_AT_ONCE), &Witnesses::of(room).await?);
         let fetch = |round: Round, heads: Vec<OwnedEventId>| async move {
@@ -266,11 +272,37 @@ impl CatchUp {
     }
 }
 
+/// Asks again for as long as the peer itself says that it cannot answer just now.
+async fn ask_for_heads(round: &Round) -> Option<heads::Response> {
+    let may_pass = |failure: &Failure| {
+        failure.status().is_some_and(|it| matches!(it.as_u16(), 401 | 429 | 500..))
+    };
+    let mut attempts = 0;
+    loop {
+        match round.heads_after_restart().await {
+            Err(failure) if may_pass(&failure) => time::sleep(RETRIES.nth(attempts)).await,
+            answer => return answer.ok(),
+        }
+        attempts += 1;
+    }
+}
+
+/// Waits for `time`. But a peer that proves to be in reach has [`TIME_TO_ANSWER`], unless it has had
+/// that before: it is only slow, and may hold what we have lost.
+async fn until_given_up(round: &Round, time: Duration, was_silent: bool) {
+    let asked = Instant::now();
+    time::sleep(time / 2).await;
+    let peer = round.source(&round.peer);
+    let is_slow = time < TIME_TO_ANSWER
+        && !was_silent
+        && time::timeout(time / 2, peer.is_up(time)).await == Ok(true);
+    time::sleep_until(asked + if is_slow { TIME_TO_ANSWER } else { time }).await;
+}
+
 /// Whether the latest of our lost events that has come back is in the graph, if any has.
 async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
     let Some((_, event)) = catching_up.latest_found else { return true };
-    let status = room.read(move |view| view.head_status(&event.event_id())).await;
-    status.is_ok_and(|status| !matches!(status, HeadStatus::Lacking))
+    room.read(move |view| view.is_in_graph(event)).await.unwrap_or(false)
 }
 
 /// Says whether we have all of `heads` in the end.

@@ -228,7 +228,11 @@ impl Round {
         // One that came with a state, or as an auth event, would be left out of any answer.
         self.room.receive_held(difference.lacking.clone(), self.peer.clone()).await?;
         let mut events = self.fetch_some(difference.lacking).await?;
-        events.retain(|event| wants_old || !boundary.is_after(event));
+        // Our next event must follow one that we have lost, however old that seems.
+        let is_behind = self.room.status().catching_up.is_some();
+        let is_lost =
+            |event: &Verified| is_behind && event.sender().server_name() == self.shared.us;
+        events.retain(|event| wants_old || !boundary.is_after(event) || is_lost(event));
         if !events.is_empty() {
             self.shared.inbox.spool.receive(&self.room, events, &self.peer, None).await?;
         }

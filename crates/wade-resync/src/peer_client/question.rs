@@ -180,7 +180,7 @@ impl PeerClient {
     }
 
     /// Whether the server itself answers at all.
-    pub(crate) async fn is_up(&self, timeout: Duration) -> bool {
+    pub async fn is_up(&self, timeout: Duration) -> bool {
         let turn = self.clients.roll_calls.lock().await;
         tokio::time::sleep(BETWEEN_CALLS).await;
         drop(turn);
