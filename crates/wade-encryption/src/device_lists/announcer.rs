@@ -6,6 +6,8 @@
 //!
 //! Those versions can be lost with a disk. So at the first sign of such a loss every list is announced
 //! again, and from then on so are the lists of the members that each room turns out to have.
+//! An old disk need give no sign, so after every start the servers that follow a list are asked to
+//! fetch it afresh.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -28,11 +30,14 @@ use wade_store::{Batch, Store, encryption::Reader};
 use super::{
     recipients::{Reach, recipients},
     tracking::{joined_rooms, may_be_tracked},
-    updates::{device_update, signing_update},
+    updates::{device_update, no_such_device, signing_update},
 };
 
 /// The pause after the store has failed.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Keeps the reminders after a start from crowding out room keys.
+const PAUSE_PER_REMINDER: Duration = Duration::from_millis(10);
 
 /// Why a user's list is looked at.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,10 +87,48 @@ impl Announcer {
     }
 
     pub(super) async fn run(self, changed: Arc<Notify>) {
-        while let Err(error) = self.follow(&changed).await {
-            tracing::warn!(%error, "changes to device lists cannot be announced for now");
-            sleep(RETRY_AFTER).await;
+        let follow = async {
+            while let Err(error) = self.follow(&changed).await {
+                tracing::warn!(%error, "changes to device lists cannot be announced for now");
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        let rooms = self.rooms.all();
+        let refresh = async {
+            if let Err(error) = self.have_lists_fetched_afresh(rooms).await {
+                tracing::warn!(%error, "peers were not asked to fetch our device lists afresh");
+            }
+        };
+        tokio::join!(follow, refresh);
+    }
+
+    /// Tells the servers of `rooms` that their copies of our members' lists may be wrong.
+    async fn have_lists_fetched_afresh(&self, rooms: Vec<Room>) -> Result<()> {
+        let mut users = BTreeSet::new();
+        for room in rooms {
+            match room.read(members_whose_lists_may_be_wrong).await {
+                Ok(members) => users.extend(members),
+                Err(error) => {
+                    tracing::warn!(room = %room.id(), %error, "its members cannot be read")
+                }
+            }
         }
+        for user in users {
+            let (rooms, owner) = (self.rooms.clone(), user.clone());
+            let prepare = move |store: &Store| -> Result<Vec<_>> {
+                let rooms = joined_rooms(store, &rooms, &owner)?;
+                let servers = recipients(&rooms, &HashMap::new(), 0, Reach::Everyone);
+                let device = (&*owner, "NO_SUCH_DEVICE".into());
+                servers.iter().map(|server| no_such_device(store, server, device)).collect()
+            };
+            let edus = self.store.read(prepare).await?;
+            if !edus.is_empty() {
+                let pause = PAUSE_PER_REMINDER * edus.len() as u32;
+                self.edus.commit(Batch::default(), &user, edus).await?;
+                sleep(pause).await;
+            }
+        }
+        Ok(())
     }
 
     /// Goes on until the store fails.
@@ -285,6 +328,15 @@ fn untold_members(store: &Store, view: &View) -> Result<(Vec<OwnedUserId>, Batch
         }
     }
     Ok((untold, batch))
+}
+
+/// Our members of a room, if other servers follow their devices and our disk may be an old one. It is not
+/// if a standby has taken over.
+fn members_whose_lists_may_be_wrong(view: &View) -> Result<Vec<OwnedUserId>> {
+    let is_in_doubt = view.status().destinations.servers().next().is_some()
+        && !view.store().is_checked(view.id())?
+        && may_be_tracked(view);
+    if is_in_doubt { our_members(view) } else { Ok(Vec::new()) }
 }
 
 fn our_members(view: &View) -> Result<Vec<OwnedUserId>> {
