@@ -18,6 +18,8 @@ pub(crate) const ON_POSTGRES_FILE: &str = "on-postgresql";
 /// What `wade migrate` leaves of the database.
 pub(crate) const MIGRATED_FILE: &str = "migrated.sqlite";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
+/// Says that the signing key was made here, and has had no database yet.
+pub(crate) const UNUSED_KEY_FILE: &str = "key-is-unused";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// What Synapse added to passwords before hashing them. Only a server that was imported may have it.
 pub(crate) const PEPPER_FILE: &str = "password.pepper";
@@ -65,6 +67,14 @@ impl DataDir {
             bail!("{} is empty", path.display());
         }
         Ok(secret.trim().to_owned())
+    }
+
+    /// Call it before a first signing key may be made. See [`UNUSED_KEY_FILE`].
+    pub(crate) fn note_if_keyless(&self) -> Result<()> {
+        match self.path.join(SIGNING_KEY_FILE).try_exists()? {
+            true => Ok(()),
+            false => self.create(UNUSED_KEY_FILE, |_| Ok(())),
+        }
     }
 
     /// See [`ON_POSTGRES_FILE`]. A full disk must not keep a process from taking over.

@@ -9,9 +9,9 @@ use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use crate::{
-    data_dir::{RESTORED_FILE, SIGNING_KEY_FILE},
+    data_dir::{RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
-    secrets::new_signing_key,
+    secrets::{is_key_of_our_making, new_signing_key},
     storage::Storage,
 };
 
@@ -33,6 +33,10 @@ impl Home {
     ) -> Result<Self> {
         let path = storage.folder.path().join(SIGNING_KEY_FILE).display().to_string();
         let has_run = storage.has_run()?;
+        if !has_run {
+            storage.folder.note_if_keyless()?;
+        }
+        let unused_key = storage.folder.path().join(UNUSED_KEY_FILE);
         let key = storage.secret(SIGNING_KEY_FILE, || {
             if has_run {
                 tracing::warn!("{path} is missing, so a new key takes over");
@@ -57,8 +61,17 @@ impl Home {
             None => {
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
+                if is_key_of_our_making(&key) && !unused_key.try_exists()? {
+                    tracing::warn!(
+                        "{path} is older than the database, so rooms may have been lost"
+                    );
+                    store.note_restore(&mut batch);
+                }
                 store.commit(batch).await?;
             }
+        }
+        if unused_key.try_exists()? {
+            fs::remove_file(unused_key)?;
         }
         // Only now, so that a start with the wrong key or name leaves nothing in the database.
         storage.share_secret(SIGNING_KEY_FILE, &key)?;

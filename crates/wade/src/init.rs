@@ -51,6 +51,7 @@ impl Init {
         self.check(&file, &folder)?;
 
         let secrets = DataDir::open(&folder)?;
+        secrets.note_if_keyless()?;
         secrets.secret(SIGNING_KEY_FILE, new_signing_key)?;
         secrets.secret(REGISTRATION_TOKEN_FILE, new_token)?;
         let admin_token = secrets.secret(ADMIN_TOKEN_FILE, new_token)?;

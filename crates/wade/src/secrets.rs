@@ -3,6 +3,8 @@
 use rand::distr::{Alphanumeric, SampleString};
 use ruma::serde::{Base64, base64::Standard};
 
+const KEY_VERSION_LENGTH: usize = 8;
+
 /// A registration token.
 pub(crate) fn new_token() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 24)
@@ -11,9 +13,15 @@ pub(crate) fn new_token() -> String {
 /// In Synapse's format, so that a server can move to Wade and keep its key. The version is random
 /// because peers remember keys by it, even those of an earlier server with the same name.
 pub(crate) fn new_signing_key() -> String {
-    let version = Alphanumeric.sample_string(&mut rand::rng(), 8);
+    let version = Alphanumeric.sample_string(&mut rand::rng(), KEY_VERSION_LENGTH);
     let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
     format!("ed25519 {version} {seed}")
+}
+
+/// Whether it looks like a [`new_signing_key`], and not like one from another program.
+pub(crate) fn is_key_of_our_making(key: &str) -> bool {
+    let version = key.split_whitespace().nth(1).unwrap_or_default();
+    version.len() == KEY_VERSION_LENGTH && version.bytes().all(|it| it.is_ascii_alphanumeric())
 }
 
 /// As a JSON string, since a pepper may begin or end with white space.
