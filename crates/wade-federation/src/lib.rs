@@ -188,6 +188,7 @@ impl Federation {
             store.clone(),
             rooms.clone(),
             peer_clients,
+            checks.clone(),
             joins,
             rejoin_after,
         );

@@ -28,10 +28,11 @@ use wade_graph::{Identity, Pdu};
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_resync::{
+    cross_check::CrossChecks,
     failure::{Failure, RemoteError},
     peer_client::PeerClients,
 };
-use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
+use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
 use wade_store::Store;
 
 pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
@@ -46,6 +47,7 @@ pub struct Remote {
     store: Store,
     rooms: Rooms,
     peer_clients: PeerClients,
+    cross_checks: CrossChecks,
     joins: Joins,
     /// Two residents may differ on a room's version, and only one of them must bring us in. A
     /// rejection takes its turn among them.
@@ -69,6 +71,7 @@ impl Remote {
         store: Store,
         rooms: Rooms,
         peer_clients: PeerClients,
+        cross_checks: CrossChecks,
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
@@ -79,6 +82,7 @@ impl Remote {
             store,
             rooms,
             peer_clients,
+            cross_checks,
             joins,
             entries: RoomLocks::default(),
             refusals: join::Refusals::new(),
@@ -104,6 +108,12 @@ impl Remote {
     ) -> Result<Option<MembershipRecord>, Failure> {
         let (room, user) = (room.to_owned(), user.to_owned());
         Ok(self.store.read(move |store| store.membership(&user, &room)).await?)
+    }
+
+    /// Has the witnesses asked about the state at our join as soon as that is full.
+    pub async fn hear_witnesses(&self, room: &Room) {
+        room.full_state().await;
+        self.cross_checks.hear_witnesses(room).await;
     }
 
     /// The room that another server's alias names, and servers to join it through.

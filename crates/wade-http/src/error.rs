@@ -154,7 +154,9 @@ impl From<wade_rooms::Error> for MatrixError {
             Error::Malformed(_) | Error::Invalid(_) => Self::bad_json(error),
             Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
             Error::CatchingUp => later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error),
-            Error::Lacks(_) | Error::Busy => later(ErrorCode::Unknown, error),
+            Error::Lacks(_) | Error::Busy | Error::ClockWentBack => {
+                later(ErrorCode::Unknown, error)
+            }
             Error::Policy(PolicyRefusal { status, errcode, message }) => {
                 Self::new(status.try_into().unwrap_or(StatusCode::BAD_GATEWAY), errcode, message)
             }

@@ -3,9 +3,14 @@
 //! Resolution orders two events that cite the same power levels by their dates. So even if our clock has
 //! gone back, each is dated later than our last one in its slot. Another server's dates move none of ours.
 
-use ruma::{MilliSecondsSinceUnixEpoch as Date, OwnedUserId, RoomId, ServerName, UserId, uint};
+use std::sync::Arc;
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch as Date, OwnedUserId, RoomId, ServerName, UserId,
+    events::StateEventType, uint,
+};
 use serde::Deserialize;
-use wade_graph::{AuthEvents, Graph, Slot, State};
+use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 use wade_store::Store;
 
 use crate::{Error, Result, Status, Unproven};
@@ -24,16 +29,48 @@ pub(crate) fn of_state_event<G: Graph>(
     us: &ServerName,
     now: Date,
 ) -> Result<Date, G::Error> {
-    let mut replaced = state.event(graph, slot)?;
+    let last = our_last_in(graph, state, unproven, slot, us)?;
+    Ok(after(last.map(|it| it.origin_server_ts()), now))
+}
+
+/// Whether an event in `slot` could not be dated after our last one there, and would lose to it in a fork.
+/// One that cites later power levels wins whatever its date.
+pub(crate) fn would_lose_by_its_date(
+    graph: &impl Graph<Error = Error>,
+    status: &Status,
+    slot: Slot,
+    now: Date,
+) -> Result<bool> {
+    let Status { state, unproven, us, unchecked, .. } = status;
+    let last = our_last_in(graph, state.known(), unproven, slot, us)?;
+    let levels = state.known().get(graph, Slot::of(StateEventType::RoomPowerLevels))?;
+    // Until the state has been checked, our events may cite older levels than the present ones.
+    let levels = levels.filter(|_| !state.is_partial() && unchecked.is_empty());
+    Ok(last.is_some_and(|last| {
+        after([last.origin_server_ts()], now) <= last.origin_server_ts()
+            && levels.is_none_or(|levels| last.auth.contains(&levels.event))
+    }))
+}
+
+/// The one with the latest date among our events that fill `slot`, or have lately been replaced there.
+fn our_last_in<G: Graph>(
+    graph: &G,
+    state: State,
+    unproven: &Unproven,
+    slot: Slot,
+    us: &ServerName,
+) -> Result<Option<Arc<Event>>, G::Error> {
+    let (mut replaced, mut ours) = (state.event(graph, slot)?, Vec::new());
     for _ in 0..REACH {
-        let Some(event) = replaced else { break };
-        if event.sender().server_name() == us && !unproven.contains(event.index) {
-            return Ok(after([event.origin_server_ts()], now));
-        }
+        // A join after a lost disk is dated without knowing the event before it, so that counts too.
+        let Some(event) = replaced.filter(|_| ours.len() < 2) else { break };
         // A kick or an invite cites the membership that it replaces.
         replaced = AuthEvents::load(graph, &event.auth)?.in_slot(slot).cloned();
+        if event.sender().server_name() == us && !unproven.contains(event.index) {
+            ours.push(event);
+        }
     }
-    Ok(now)
+    Ok(ours.into_iter().max_by_key(|event| event.origin_server_ts()))
 }
 
 /// For a member event that `user` sends from outside a room, of which we may have `held` a graph and a state.

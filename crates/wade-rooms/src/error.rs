@@ -23,6 +23,9 @@ pub enum Error {
     /// Not a refusal: ask again once the room has got back the events that it has lost.
     #[error("this server has lost events, and is still catching up with the room")]
     CatchingUp,
+    /// Not a refusal: ask again once the clock has been corrected, or has caught up.
+    #[error("this server's clock is over a day behind the event that this would replace")]
+    ClockWentBack,
     /// Too many of this server's events are pending already. None of these was taken.
     #[error("too many events are waiting for others")]
     Busy,

@@ -26,6 +26,11 @@ pub(crate) struct Seal {
     pub(crate) confirmed_in: Option<u32>,
 }
 
+/// The name of the saved field that has the [`via`](crate::Status::via) of a sealed participation.
+pub(crate) fn via_field(participation: u32) -> String {
+    format!("via of {participation}")
+}
+
 /// The oldest first. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Seals(pub(crate) Arc<Vec<Seal>>);

@@ -105,7 +105,7 @@ pub(crate) async fn send_state(
         TimelineEventType::RoomPowerLevels => {
             state_wait.require_joined(&room, &draft.sender).await?;
             let draft = room.read(|view| check_levels(view, &draft).map(|()| draft)).await?;
-            state_wait.set_state(&room, draft).await?
+            state_wait.set_levels(&room, &remote, draft).await?
         }
         _ => state_wait.set_state(&room, draft).await?,
     }))

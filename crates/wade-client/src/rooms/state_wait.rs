@@ -1,6 +1,6 @@
 //! What needs full state waits for it, and is then refused (rulings 5 and 7).
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use http::StatusCode;
 use ruma::{
@@ -18,6 +18,9 @@ use super::{find, not_in_room};
 
 /// Several times what a join takes. The wait for full state comes on top of it.
 const RECOVERY: Duration = Duration::from_secs(4);
+
+/// After an empty disk each new room asks its peers first. No setting turns that moment into a refusal.
+const ASKING_PEERS: Duration = Duration::from_secs(2);
 
 /// How long a request may wait for full state.
 #[derive(Clone, Copy)]
@@ -124,7 +127,11 @@ impl StateWait {
     ) -> Result<OwnedEventId> {
         match room.send(draft.clone(), transaction.clone()).await {
             Err(Error::PartialState) => {
-                self.full_state(room).await?;
+                let needs_witnesses = draft.kind == TimelineEventType::RoomPowerLevels;
+                let may_sign = room.until(|status| {
+                    !(status.state.is_partial() || needs_witnesses && status.awaits_witnesses)
+                });
+                timeout(self.0, may_sign).await.map_err(|_| Error::PartialState)?;
                 Ok(room.send(draft, transaction).await?)
             }
             Err(Error::CatchingUp) => {
@@ -140,7 +147,7 @@ impl StateWait {
     pub(super) async fn until_caught_up(self, room: &Room) -> Result<()> {
         if room.status().catching_up.is_some() {
             let caught_up = room.until(|status| status.catching_up.is_none());
-            timeout(self.0, caught_up).await.map_err(|_| Error::CatchingUp)?;
+            timeout(self.0.max(ASKING_PEERS), caught_up).await.map_err(|_| Error::CatchingUp)?;
         }
         Ok(())
     }
@@ -154,6 +161,21 @@ impl StateWait {
                 self.confirm_original(room, &draft).await?;
                 self.send(room, draft, None).await
             }
+        }
+    }
+
+    /// Power levels are signed only on a state that the witnesses have confirmed, so those are hurried
+    /// (ruling 18: sign no levels on an unconfirmed state).
+    pub(super) async fn set_levels(
+        self,
+        room: &Room,
+        remote: &Remote,
+        draft: Draft,
+    ) -> Result<OwnedEventId> {
+        let mut set = pin!(self.set_state(room, draft));
+        tokio::select! {
+            outcome = &mut set => outcome,
+            () = remote.hear_witnesses(room) => set.await,
         }
     }
 

@@ -3,14 +3,14 @@
 //! It is given each room once that has caught up, with its whole state and a gap. Whatever it may
 //! have been shown in the lost time is in that gap, or in a later one, and never in a timeline.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction::Backward, events::StateEventType,
 };
-use wade_graph::{Graph, Lookup, Prefix, Slot};
+use wade_graph::{Event, Graph, Lookup, Membership, Prefix, Slot};
 use wade_poll::{Source, UserRoom};
-use wade_rooms::{Display, LogEntry, MadeUp, Result, View};
+use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Result, View};
 use wade_store::{Loss, Moment, StreamPosition, change_index::Cursor};
 
 use super::{Ask, room::Window};
@@ -20,9 +20,7 @@ use crate::reading::{Since, allows_type};
 const MAX_MEMBERS: u32 = 2000;
 /// How many of a window's rows are searched for rejected events.
 const MAX_SEARCHED: usize = 10_000;
-/// An event whose date is this close to our clock is taken to have just been sent.
-const FRESH_MS: u64 = 3000;
-/// So is one that is dated this long after a loss, once so much time has passed.
+/// An event that is dated this long after a loss is taken for news, once so much time has passed.
 const DOUBT_MS: u64 = 24 * 60 * 60 * 1000;
 /// What users see of a room, and what every client takes to be unset if its content is empty.
 const APPEARANCE: [&str; 5] = [
@@ -51,6 +49,17 @@ impl Window<'_> {
                 }
             }
         }
+        if self.viewer.is_joined()
+            && allows_type(filter.types.as_deref(), &filter.not_types, "m.room.member")
+        {
+            let mut members = BTreeSet::new();
+            for join in self.hidden_on_return(|it| Ok(it.membership() == Some(Membership::Join)))? {
+                let slot = Slot::member(join.sender());
+                if members.insert(slot) && matches!(view.lookup(state, slot)?, Lookup::Absent) {
+                    empty.push(MadeUp::emptied(&join, now));
+                }
+            }
+        }
         Ok(empty)
     }
 
@@ -62,9 +71,16 @@ impl Window<'_> {
 
     /// Events that have come back and been rejected. In the lost time they may have been shown.
     pub(super) fn rejected_on_return(&self) -> Result<Vec<OwnedEventId>> {
-        let (view, mut rejected) = (&self.viewer.view, Vec::new());
+        let view = &self.viewer.view;
+        let rejected = self.hidden_on_return(|it| Ok(view.meta(it.index)?.is_rejected()))?;
+        Ok(rejected.iter().map(|event| event.id().to_owned()).collect())
+    }
+
+    /// The `wanted` events that have come back and are hidden, though the client may have been shown them.
+    fn hidden_on_return(&self, wanted: impl Fn(&Event) -> Result<bool>) -> Result<Vec<Arc<Event>>> {
+        let (view, mut hidden) = (&self.viewer.view, Vec::new());
         let Some(since) = self.at_since.filter(|_| self.ask.after_loss.is_some()) else {
-            return Ok(rejected);
+            return Ok(hidden);
         };
         let (rows, may_be_repeated) =
             (since.log_end..self.end.log_end, self.ask.may_be_repeated(view)?);
@@ -76,11 +92,11 @@ impl Window<'_> {
                 event: view.event(row.event)?,
                 state: row.state,
             };
-            if may_be_repeated(&entry) && view.meta(row.event)?.is_rejected() {
-                rejected.push(entry.event.id().to_owned());
+            if wanted(&entry.event)? && may_be_repeated(&entry) {
+                hidden.push(entry.event);
             }
         }
-        Ok(rejected)
+        Ok(hidden)
     }
 }
 
@@ -122,19 +138,17 @@ impl Ask {
     pub(super) fn may_be_repeated(&self, view: &View) -> Result<impl Fn(&LogEntry) -> bool> {
         let loss = self.after_loss.and_then(|since| since.loss);
         let caught_up = loss.map(|_| view.caught_up()).transpose()?.unwrap_or_default();
+        let shared = loss.map(|loss| view.mark(loss.shared)).transpose()?.flatten();
+        let shared = shared.map_or(LogIndex::MIN, |mark| mark.log_end);
         let latest_lost = self.after_loss.map_or(0, |since| since.latest_lost_date);
         let (now, is_lost) = (u64::from(MilliSecondsSinceUnixEpoch::now().get()), self.is_lost());
         Ok(move |entry: &LogEntry| {
             let sent = u64::from(entry.event.origin_server_ts().get());
-            // What has come back from a peer has no transaction.
-            let was_sent_here = || {
-                view.transactions_of([entry.event.index]).is_ok_and(|mut it| it.next().is_some())
-            };
             let is_old = |Loss { time, .. }| {
-                // Or one event from the far future would keep all news out of the client's timelines.
-                let is_news = sent.abs_diff(now) <= FRESH_MS
-                    || sent.min(now).saturating_sub(time) >= DOUBT_MS;
-                sent < time || sent <= latest_lost && !is_news && !was_sent_here()
+                // Or one event from the far future would keep all news out of a silent user's timelines.
+                let is_news = sent.min(now).saturating_sub(time) >= DOUBT_MS;
+                (sent < time || sent <= latest_lost && !is_news)
+                    && !view.follows_one_sent_here(&entry.event, shared).unwrap_or(false)
             };
             caught_up.is_after_row(entry.log_index)
                 || loss.is_some_and(is_old)

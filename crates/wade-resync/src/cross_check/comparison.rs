@@ -256,6 +256,10 @@ impl Hearing {
 
     /// `None` if the server does not know the state there.
     async fn ask(&self, event: &Event) -> Result<Option<Arc<StateIds>>, Failure> {
+        // It may still be a witness of the other states.
+        if !self.source.may_tell_state(event.id()).await? {
+            return Ok(None);
+        }
         if let Some(Account { ids: Some(state), is_guess: false }) = self.told.get(event.id()) {
             return Ok(Some(state.clone()));
         }

@@ -87,7 +87,7 @@ impl PeerClient {
     }
 
     /// No server outside the room is asked for a state (ruling 9).
-    pub(super) async fn may_tell_state(&self, event: &EventId) -> Result<bool> {
+    pub(crate) async fn may_tell_state(&self, event: &EventId) -> Result<bool> {
         let (server, id) = (self.server.clone(), event.to_owned());
         let may_tell = move |view: &View| {
             view.may_tell_state(&server, &*view.find(&id)?.ok_or(Error::Lacks(id))?)

@@ -8,7 +8,7 @@ use wade_store::{Store, rooms::ClientTransaction};
 
 use super::Room;
 use crate::{
-    CatchingUp, Result, blocking, dating,
+    CatchingUp, Error, Result, blocking, dating,
     engine::Engine,
     send_gate::{self, SendBlock},
 };
@@ -44,6 +44,7 @@ impl Room {
     ) -> Result<OwnedEventId> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
+        self.check_clock(&draft).await?;
         if self.has_policy() {
             return self.send_under_policy(draft, transaction).await;
         }
@@ -64,6 +65,24 @@ impl Room {
             Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
         };
         Ok(self.writer.call_favoured(send).await?.0)
+    }
+
+    /// Refuses a change of state that the room would undo at its next fork, because our clock has gone
+    /// back too far. A bridge that chooses a date knows what it does.
+    async fn check_clock(&self, draft: &Draft) -> Result<()> {
+        let may_fork = || self.watch().borrow().destinations.servers().next().is_some();
+        let Some(slot) = draft.slot().filter(|_| may_fork() && self.date.is_none()) else {
+            return Ok(());
+        };
+        let now = MilliSecondsSinceUnixEpoch::now();
+        if self
+            .read(move |view| dating::would_lose_by_its_date(view, view.status(), slot, now))
+            .await?
+        {
+            tracing::error!(room = %self.id(), "{}; check the system's time", Error::ClockWentBack);
+            return Err(Error::ClockWentBack);
+        }
+        Ok(())
     }
 
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
@@ -134,10 +153,6 @@ impl Room {
 
     /// Lets the room sign again, unless more of our lost events have come back since `as_of`.
     pub async fn end_catching_up(&self, as_of: CatchingUp) -> Result<()> {
-        let end = move |engine: &mut Engine| {
-            engine.end_catching_up(as_of);
-            Ok(())
-        };
-        self.writer.call(end).await
+        self.writer.call(move |engine| engine.end_catching_up(as_of)).await
     }
 }

@@ -1,13 +1,13 @@
 //! Our events of state outlast those that they replace, though our clock has gone back.
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, UserId};
-use wade_graph::Membership;
+use wade_graph::{Membership, Slot};
 use wade_store::{Batch, rooms::Outside};
 
 use super::{
     latecomers::{ADA, ada_joins, room},
     model::{FOUNDER, Model, member, message},
-    returns::leaves,
+    returns::{leaves, says},
     server::Server,
 };
 use crate::dating;
@@ -45,15 +45,6 @@ fn stays_out_if_our_clock_goes_back_by(hours: u32) -> bool {
 #[test]
 fn a_leave_outlasts_a_fork_though_our_clock_went_back() {
     assert!([0, 4, 23].into_iter().all(stays_out_if_our_clock_goes_back_by));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a leave that is dated before its join loses to it")]
-fn a_leave_outlasts_a_fork_though_our_clock_went_back_by_days() {
-    assert!(
-        stays_out_if_our_clock_goes_back_by(48),
-        "known issue: a leave that is dated before its join loses to it"
-    );
 }
 
 #[test]
@@ -114,4 +105,53 @@ fn what_is_sent_from_outside_follows_the_users_leave_and_their_knock() {
     view.store().commit_blocking(batch).unwrap();
 
     assert!(next() > knock.origin_server_ts());
+}
+
+fn leave_is_refused(server: &Server, model: &Model) -> bool {
+    let (slot, now) = (Slot::member(ADA.try_into().unwrap()), model.clock.into());
+    dating::would_lose_by_its_date(
+        &server.view(),
+        &server.engine.status(),
+        slot,
+        MilliSecondsSinceUnixEpoch(now),
+    )
+    .unwrap()
+}
+
+#[test]
+fn a_leave_is_refused_just_when_our_clock_has_gone_back_so_far_that_it_would_lose() {
+    for hours in [0, 23, 48] {
+        let (server, model) = set_back(hours);
+
+        assert_eq!(leave_is_refused(&server, &model), hours == 48);
+        assert_eq!(stays_out_if_our_clock_goes_back_by(hours), hours != 48);
+    }
+}
+
+#[test]
+fn after_a_change_of_the_levels_a_leave_counts_however_far_our_clock_has_gone_back() {
+    let (mut server, mut model) = set_back(48);
+    let levels = [model.add(model.levels(FOUNDER, serde_json::json!({})))];
+    server.push(&model, &levels[0]);
+    assert!(leave_is_refused(&server, &model));
+    server.engine.status().unchecked.keys().for_each(|&it| server.engine.mark_checked(it));
+    assert!(!leave_is_refused(&server, &model));
+
+    let leave = leaves(&mut server, &mut model, ADA);
+
+    assert!(outlasts_a_fork(&mut model, &leave, &levels));
+}
+
+#[test]
+fn a_join_after_an_empty_disk_outlasts_a_leave_from_before_our_clock_went_back() {
+    let mut model = room();
+    model.clock += 4 * HOUR;
+    model.add(member(ADA, ADA, "join"));
+    let leave = [model.add(member(ADA, ADA, "leave"))];
+    model.clock -= 4 * HOUR;
+
+    let mut server = ada_joins(&mut model);
+    says(&mut server, &mut model, ADA);
+
+    assert!(!outlasts_a_fork(&mut model, &leave[0], &leave));
 }

@@ -88,3 +88,18 @@ fn our_user_follows_their_own_message_that_a_power_event_is_seen_to_have_crossed
         assert!(descends(&model, &second, &first), "{is_before_the_gap}, {restarts}");
     }
 }
+
+#[test]
+fn our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_seen_to_cross_it() {
+    let (mut server, mut model, fork) = with_a_postdated_name();
+    let first = says(&mut server, &mut model, ADA);
+    let [beside, closing] = close_beside(&mut model, &fork);
+    bob_forks_behind_a_gap(&mut server, &mut model, std::slice::from_ref(&closing));
+
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(!descends(&model, &second, &first));
+    [&beside, &closing].into_iter().for_each(|id| server.push(&model, id));
+    let third = says(&mut server, &mut model, ADA);
+    assert!(descends(&model, &third, &first) && descends(&model, &third, &second));
+}

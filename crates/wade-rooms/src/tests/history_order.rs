@@ -445,7 +445,11 @@ pub(super) fn backfill(
 }
 
 /// Does what `/messages` does for a user who scrolls to the start. Gives the oldest event first.
-fn scroll_back(server: &mut Server, model: &Model, rng: &mut StdRng) -> Vec<OwnedEventId> {
+pub(super) fn scroll_back(
+    server: &mut Server,
+    model: &Model,
+    rng: &mut StdRng,
+) -> Vec<OwnedEventId> {
     scroll_back_where(Unplaced::IsAwaited, server, model, rng)
 }
 

@@ -214,22 +214,22 @@ fn a_message_that_was_waiting_when_we_joined_again_is_shown_as_history() {
 
 /// She may have been demoted on a branch whose state is only assumed.
 #[test]
-fn a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_partial_state() {
+fn our_own_moderator_sets_no_power_levels_until_the_witnesses_are_heard() {
     let mut model = room();
-    let at_join = model.add(model.levels(FOUNDER, json!({ADA: 50})));
+    model.add(model.levels(FOUNDER, json!({ADA: 50})));
     let mut server = ada_joins(&mut model);
     let levels = model.levels(ADA, json!({ADA: 50, MALLORY: 10}));
-    let own = server.send(&mut model, levels).unwrap();
 
-    let hello = server.send(&mut model, message(ADA, "Hello")).unwrap();
-
-    let cited = model[&hello].event.auth_events();
-    assert!(cited.contains(&at_join) && !cited.contains(&own));
+    assert!(matches!(server.send(&mut model, levels.clone()), Err(crate::Error::PartialState)));
+    server.resync_on_one_peers_word(&model);
+    assert!(matches!(server.send(&mut model, levels.clone()), Err(crate::Error::PartialState)));
+    server.resync(&model);
+    server.send(&mut model, levels).unwrap();
 }
 
 /// The resident has yet to check the state in which those levels were set.
 #[test]
-fn nor_on_newer_levels_than_the_resident_put_into_our_join() {
+fn a_message_does_not_rest_on_newer_levels_than_the_resident_put_into_our_join() {
     let mut model = room();
     let trusted = model.order.last().unwrap().clone();
     let doubted = model.add(model.levels(FOUNDER, json!({MALLORY: 60})));

@@ -2,7 +2,7 @@
 
 use ruma::{OwnedEventId, server_name};
 use serde_json::json;
-use wade_graph::{Membership, Trust};
+use wade_graph::{Graph, Membership, Trust};
 use wade_store::{
     Batch,
     rooms::{MembershipRecord, Outside},
@@ -42,6 +42,24 @@ pub(super) fn returns(
     let join = model.add_after(member(ADA, ADA, "join"), heard, &[]);
     server.join(model, &join);
     [join]
+}
+
+/// `user` joins through a resident that had heard no more than `heard`, once we have given it whatever
+/// its template shows it to lack. `None` if it then refuses.
+pub(super) fn returns_after_a_handover(
+    (server, model): (&mut Server, &mut Model),
+    user: &str,
+    heard: &[OwnedEventId],
+) -> Option<OwnedEventId> {
+    let offered = model.sign_after(member(user, user, "join"), heard, &[]);
+    let template = serde_json::from_str(offered.json().get()).unwrap();
+    let missing = server.engine.missing_from_template(offered.sender(), &template).unwrap();
+    let given = missing.into_iter().map(|it| server.view().event(it).unwrap().id().to_owned());
+    let all = Vec::from_iter(given.chain(heard.iter().cloned()));
+    let is_head = |it: &&OwnedEventId| all.iter().all(|id| id == *it || !descends(model, id, it));
+    let heads = Vec::from_iter(all.iter().filter(is_head).cloned());
+    let join = model.add_after(member(user, user, "join"), &heads, &[]);
+    model[&join].accepted.then(|| server.join(model, &join)).map(|()| join)
 }
 
 pub(super) fn descends(model: &Model, later: &OwnedEventId, earlier: &OwnedEventId) -> bool {
@@ -137,8 +155,8 @@ fn messages_from_a_participation_that_never_turned_full_are_followed_and_nothing
     server.assert_agrees(&model);
 }
 
-/// Ada comes and goes after `meanwhile`, and returns through a resident that has heard of none of that.
-fn returns_behind_her_leave(meanwhile: impl FnOnce(&mut Model)) -> (Server, Model) {
+/// Ada comes and goes after `meanwhile`. With the heads of a resident that has heard of none of that.
+fn leaves_unheard(meanwhile: impl FnOnce(&mut Model)) -> (Server, Model, [OwnedEventId; 1]) {
     let mut model = room();
     let (heard, clock) = (model.heads(), model.clock);
     meanwhile(&mut model);
@@ -148,6 +166,12 @@ fn returns_behind_her_leave(meanwhile: impl FnOnce(&mut Model)) -> (Server, Mode
     leaves(&mut server, &mut model, ADA);
     model.clock = model.clock.min(clock + 100);
     let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    (server, model, heard)
+}
+
+/// She returns through that resident, which could not be brought up to date.
+fn returns_behind_her_leave(meanwhile: impl FnOnce(&mut Model)) -> (Server, Model) {
+    let (mut server, mut model, heard) = leaves_unheard(meanwhile);
     returns(&mut server, &mut model, &heard);
     (server, model)
 }
@@ -159,7 +183,8 @@ fn new_levels(model: &mut Model) {
 #[test]
 fn a_return_outlasts_a_leave_that_cites_newer_levels_or_bears_a_later_date() {
     for meanwhile in [new_levels, |model: &mut Model| model.clock += 1000] {
-        let (mut server, mut model) = returns_behind_her_leave(meanwhile);
+        let (mut server, mut model, heard) = leaves_unheard(meanwhile);
+        returns_after_a_handover((&mut server, &mut model), ADA, &heard).unwrap();
 
         let first = says(&mut server, &mut model, ADA);
         server.resync(&model);
@@ -180,38 +205,60 @@ fn ada_is_joined(server: &Server) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a user who shows as joined cannot leave")]
-fn a_user_whose_return_loses_to_that_leave_is_out_or_can_leave() {
+fn a_user_whose_return_will_lose_to_their_leave_can_leave() {
     let (mut server, mut model) = returns_behind_her_leave(closing);
     server.resync(&model);
 
     _ = server.send(&mut model, member(ADA, ADA, "leave"));
 
-    assert!(!ada_is_joined(&server), "known issue: a user who shows as joined cannot leave");
+    assert!(!ada_is_joined(&server));
 }
 
 #[test]
-#[should_panic(expected = "known issue: full state undoes a leave")]
-fn if_she_leaves_under_partial_state_she_stays_out() {
+fn a_user_who_leaves_under_partial_state_after_a_return_beside_their_leave_stays_out() {
     let (mut server, mut model) = returns_behind_her_leave(closing);
     leaves(&mut server, &mut model, ADA);
     assert!(!ada_is_joined(&server));
 
     server.resync(&model);
 
-    assert!(!ada_is_joined(&server), "known issue: full state undoes a leave");
+    assert!(!ada_is_joined(&server));
 }
 
 #[test]
-fn if_the_room_was_closed_before_that_leave_a_message_waits_and_is_then_refused() {
+fn a_resident_that_is_given_a_closing_and_a_leave_refuses_the_return() {
+    let (mut server, mut model, heard) = leaves_unheard(closing);
+
+    assert_eq!(returns_after_a_handover((&mut server, &mut model), ADA, &heard), None);
+}
+
+#[test]
+fn a_return_beside_a_closing_and_a_leave_loses_no_message_and_ends_when_the_fork_is_merged() {
     let (mut server, mut model) = returns_behind_her_leave(closing);
 
-    let first = server.send(&mut model, message(ADA, "Hello?"));
+    let first = says(&mut server, &mut model, ADA);
     server.resync(&model);
-    let second = server.send(&mut model, message(ADA, "Hello?"));
+    let second = says(&mut server, &mut model, ADA);
+    let merge = model.add(message(FOUNDER, "Both"));
+    server.push(&model, &merge);
+    server.resync(&model);
 
-    assert!(matches!(first, Err(Error::PartialState)), "{first:?}");
-    assert!(matches!(second, Err(Error::Unauthorized(_))), "{second:?}");
+    assert!(model[&first].accepted && model[&second].accepted);
+    assert!(!ada_is_joined(&server));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_template_that_follows_all_that_we_hold_lacks_nothing() {
+    let (mut server, mut model, _) = under_full_state();
+    leaves(&mut server, &mut model, ADA);
+    for meanwhile in [chatter, new_levels, closing] {
+        meanwhile(&mut model);
+        let offered = model.sign_after(member(ADA, ADA, "join"), &model.heads(), &[]);
+        let template = serde_json::from_str(offered.json().get()).unwrap();
+
+        assert_eq!(server.engine.missing_from_template(offered.sender(), &template).unwrap(), []);
+    }
 }
 
 #[test]
@@ -294,8 +341,7 @@ fn an_invite_that_the_graph_brings_late_does_not_replace_the_kick_that_withdrew_
 }
 
 #[test]
-#[should_panic(expected = "known issue: an earlier member event replaces a withdrawal")]
-fn nor_does_an_invite_before_that_one() {
+fn an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one() {
     let (mut server, mut model, _) = under_full_state();
     leaves(&mut server, &mut model, ADA);
     let [earlier, _, _, kick] =
@@ -305,7 +351,7 @@ fn nor_does_an_invite_before_that_one() {
     server.push(&model, &earlier);
 
     let stands = bobs_record(&server).event_id == Some(kick);
-    assert!(stands, "known issue: an earlier member event replaces a withdrawal");
+    assert!(stands);
 }
 
 /// From outside we could only take the inviter's word that they may kick.
@@ -611,14 +657,14 @@ fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
 
 /// Our own state has the leave again, and the resident's still has not.
 #[test]
-fn a_message_follows_one_from_before_a_leave_that_has_undone_the_first_return() {
+fn a_resident_is_given_the_leave_that_has_undone_the_first_return() {
     let mut model = room();
     model.add(member(FOUNDER, ADA, "invite"));
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
     let mut server = ada_joins(&mut model);
     server.resync(&model);
     let heard = model.heads();
-    let first = says(&mut server, &mut model, ADA);
+    says(&mut server, &mut model, ADA);
     let leave = leaves(&mut server, &mut model, ADA);
     let [join] = returns(&mut server, &mut model, &heard);
     server.resync(&model);
@@ -626,19 +672,12 @@ fn a_message_follows_one_from_before_a_leave_that_has_undone_the_first_return() 
     server.push(&model, &merge);
     assert_eq!(server.engine.status().local_members, 0);
 
-    returns(&mut server, &mut model, &[join]);
-
-    assert!(
-        server
-            .send(&mut model, message(ADA, "Hello"))
-            .ok()
-            .is_none_or(|second| descends(&model, &second, &first))
-    );
+    assert_eq!(returns_after_a_handover((&mut server, &mut model), ADA, &[join]), None);
 }
 
 /// Ada has rejected an invite, of which the resident of her first return has not heard.
-#[test]
-fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deeper() {
+/// Our clock was then `ahead` by so many milliseconds.
+fn follows_her_last_message_after_a_deeper_rejection(ahead: u32) -> bool {
     let (mut server, mut model, _) = under_full_state();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
     let (heard, start) = (model.heads(), model.order.len());
@@ -646,7 +685,9 @@ fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deepe
     is_kicked(&mut server, &mut model, &heard);
     chatter(&mut model);
     model.add(member(FOUNDER, ADA, "invite"));
+    model.clock += ahead;
     let rejection = model.add(member(ADA, ADA, "leave"));
+    model.clock -= ahead;
     let unheard = model.order[start..].to_vec();
     let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
     returns(&mut server, &mut model, &lagging);
@@ -659,11 +700,23 @@ fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deepe
     }
     assert_eq!(server.engine.status().local_members, 0);
 
+    // Or the rejection would outlast this return too.
+    model.clock += ahead;
     let invite = model.add_after(member(FOUNDER, ADA, "invite"), &[rejection], &[]);
     returns(&mut server, &mut model, &[invite]);
     let second = says(&mut server, &mut model, ADA);
 
-    assert!(descends(&model, &second, &first));
+    descends(&model, &second, &first)
+}
+
+#[test]
+fn a_message_follows_the_last_one_though_an_earlier_event_of_its_sender_is_deeper() {
+    assert!(follows_her_last_message_after_a_deeper_rejection(0));
+}
+
+#[test]
+fn a_rejected_invite_does_not_pass_for_a_users_last_event_though_our_clock_went_back() {
+    assert!(follows_her_last_message_after_a_deeper_rejection(1000));
 }
 
 #[test]
@@ -702,14 +755,10 @@ fn speaks_at_once_behind_her_leave(rule: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a user who returns to a closed room waits for full state")]
 fn a_user_who_returns_behind_their_leave_speaks_at_once() {
     assert!(speaks_at_once_behind_her_leave("public"));
 
-    assert!(
-        speaks_at_once_behind_her_leave("invite"),
-        "known issue: a user who returns to a closed room waits for full state"
-    );
+    assert!(speaks_at_once_behind_her_leave("invite"));
 }
 
 /// Bob joins through a resident that has heard nothing since before Ada's join, and so lacks his ban if he
@@ -833,7 +882,6 @@ fn nor_does_one_that_reaches_us_after_the_merge() {
 
 /// Mallory's kick of Bob loses to her demotion while we are away. Ada returns, and Mallory is promoted.
 #[test]
-#[should_panic(expected = "known issue: a kick that lost while we were away stays a head")]
 fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
     let (mut server, mut model, _) = under_full_state();
     let join = [server.send(&mut model, member(BOB, BOB, "join")).unwrap()];
@@ -851,7 +899,7 @@ fn a_kick_that_lost_while_we_were_away_does_not_count_after_a_promotion() {
     server.push(&model, &promotion);
 
     assert!(model.current().values().any(|id| *id == join[0]));
-    assert!(has_bob(&server), "known issue: a kick that lost while we were away stays a head");
+    assert!(has_bob(&server));
 }
 
 /// A message follows Ada's join and an event that no peer has. It takes the place of her join as the only head.
@@ -899,4 +947,68 @@ fn a_member_cannot_keep_a_shallow_join_out_by_leaving_out_its_unban_too() {
 
     assert!(model.current().values().any(|id| *id == join));
     assert!(has_bob(&server));
+}
+
+#[test]
+fn a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lacks_the_closing() {
+    let (mut server, mut model, _) = under_full_state();
+    let leave = [leaves(&mut server, &mut model, ADA)];
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let back = returns(&mut server, &mut model, &leave);
+    server.resync(&model);
+    let merge = model.add(message(FOUNDER, "Closed"));
+    server.push(&model, &merge);
+    server.resync(&model);
+    assert!(!ada_is_joined(&server));
+
+    let invite = [model.add_after(member(FOUNDER, BOB, "invite"), &back, &[])];
+    returns_after_a_handover((&mut server, &mut model), BOB, &invite).unwrap();
+    server.resync(&model);
+
+    assert!(!ada_is_joined(&server));
+}
+
+#[test]
+fn a_return_follows_the_messages_of_a_participation_that_never_turned_full() {
+    let mut model = room();
+    let heard = model.heads();
+    let mut server = ada_joins(&mut model);
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+
+    let join = returns_after_a_handover((&mut server, &mut model), ADA, &heard).unwrap();
+
+    assert!(descends(&model, &join, &first));
+}
+
+/// Ada joined and spoke after the backup. Soon after the restore she joins through a resident that has
+/// heard of neither, but of so many `others`. Says whether her next message follows her last.
+fn follows_her_lost_message_beside(others: usize) -> bool {
+    let mut model = room();
+    let (fork, clock) = (model.heads(), model.clock);
+    model.clock += 1000;
+    (0..others).for_each(|_| drop(model.add(message(FOUNDER, "Meanwhile"))));
+    let mut server = ada_joins(&mut model);
+    server.engine.begin_catching_up().unwrap();
+    server.resync(&model);
+    let now = std::mem::replace(&mut model.clock, clock);
+    let join = [model.add_after(member(ADA, ADA, "join"), &fork, &[])];
+    let last = model.add_after(message(ADA, "Before"), &join, &[]);
+    model.clock = now;
+
+    follow(&mut server, &model, model.number(&join[0]));
+    server.resync(&model);
+    let head = server.view().find(&last).unwrap().unwrap().index;
+    server.engine.add_uncounted_head(head, ruma::server_name!("hub")).unwrap();
+    server.engine.end_catching_up(server.engine.status().catching_up.unwrap()).unwrap();
+    let next = server.send(&mut model, message(ADA, "After")).unwrap();
+
+    assert!(model[&last].accepted);
+    model.heads() == [next]
+}
+
+#[test]
+fn after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join() {
+    assert!(follows_her_lost_message_beside(0));
+    assert!(follows_her_lost_message_beside(10));
 }

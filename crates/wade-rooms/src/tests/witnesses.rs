@@ -1,6 +1,6 @@
 //! No peer is trusted alone (ruling 9): one honest server among those asked is enough.
 
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use ruma::{EventId, OwnedEventId, owned_server_name, server_name};
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
@@ -8,13 +8,14 @@ use wade_store::{Limits, Sqlite, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
+    history_order::{backfill, scroll_back},
     history_states::visibility,
-    latecomers::{ADA, MALLORY, ada_joins, room},
+    latecomers::{ADA, MALLORY, ada_joins, follow, room},
     model::{FOUNDER, Model, draft, member, message, topic},
     oracle::{WholeState, key_of},
     partial::ragged_join,
     random,
-    returns::{leaves, returns, says},
+    returns::{leaves, returns, returns_after_a_handover, says},
     server::Server,
     visibility::seen_by_ada,
 };
@@ -296,7 +297,7 @@ fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state(
 }
 
 /// Ada may change the levels only in the stale state. She leaves, and comes back through the same liar.
-fn back_after_changing_the_levels_on_a_false_state() -> (Server, Model) {
+fn back_after_trying_to_change_the_levels_on_a_false_state() -> (Server, Model) {
     let mut model = room();
     model.add(member(FOUNDER, "@cy:newcomer", "invite"));
     let heads = model.heads();
@@ -317,17 +318,17 @@ fn back_on_a_false_state(mut model: Model, parents: &[OwnedEventId]) -> (Server,
     server.supply_state_as(&model, &parent[0], &stale);
     assert!(server.engine.status().awaits_witnesses);
     let levels = model.levels(ADA, json!({ADA: 50, MALLORY: 10}));
-    let levels = server.send(&mut model, levels).unwrap();
+    assert!(matches!(server.send(&mut model, levels), Err(crate::Error::PartialState)));
     let leave = [leaves(&mut server, &mut model, ADA)];
     let back = model.add_after(member(ADA, ADA, "join"), &leave, &[]);
-    stale.extend(model.oracle.state_of([levels, leave[0].clone()]));
+    stale.extend(model.oracle.state_of(leave));
     server.join_on(&model, &back, stale);
     (server, model)
 }
 
 #[test]
-fn a_message_counts_though_its_sender_has_changed_the_levels_on_a_false_state() {
-    let (mut server, mut model) = back_after_changing_the_levels_on_a_false_state();
+fn a_message_counts_though_its_sender_has_tried_to_change_the_levels_on_a_false_state() {
+    let (mut server, mut model) = back_after_trying_to_change_the_levels_on_a_false_state();
 
     let said = says(&mut server, &mut model, ADA);
 
@@ -361,7 +362,7 @@ fn a_second_user_returns_though_our_rejoin_cites_levels_that_have_lost_a_race() 
 #[test]
 fn so_does_one_that_follows_a_new_membership() {
     for user in [ADA, "@bob:newcomer", "@cy:newcomer"] {
-        let (mut server, mut model) = back_after_changing_the_levels_on_a_false_state();
+        let (mut server, mut model) = back_after_trying_to_change_the_levels_on_a_false_state();
 
         server.send(&mut model, member(user, user, "join")).unwrap();
         let said = says(&mut server, &mut model, user);
@@ -371,8 +372,7 @@ fn so_does_one_that_follows_a_new_membership() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a join after an invite on lost levels cites false ones")]
-fn a_join_counts_after_such_a_return_though_its_invite_cites_levels_that_have_lost() {
+fn a_join_counts_after_a_return_on_a_false_state_though_its_invite_cites_levels_that_have_lost() {
     const CY: &str = "@cy:newcomer";
     let mut model = room();
     let fork = model.heads();
@@ -383,12 +383,11 @@ fn a_join_counts_after_such_a_return_though_its_invite_cites_levels_that_have_lo
     let join = server.send(&mut model, member(CY, CY, "join")).unwrap();
 
     let counts = model[&join].accepted;
-    assert!(counts, "known issue: a join after an invite on lost levels cites false ones");
+    assert!(counts);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a leave loses after a rejoin that cites lost levels")]
-fn a_leave_counts_though_our_rejoin_cites_levels_that_have_lost_a_race() {
+fn a_leave_counts_after_a_return_through_a_resident_that_had_levels_which_have_lost() {
     let mut model = Model::new(RoomVersion::V12, 1);
     model.add(member(MALLORY, MALLORY, "join"));
     let fork = [model.add(model.levels(FOUNDER, json!({MALLORY: 50})))];
@@ -401,9 +400,8 @@ fn a_leave_counts_though_our_rejoin_cites_levels_that_have_lost_a_race() {
     leaves(&mut server, &mut model, ADA);
     let lost = model.add_after(model.levels(MALLORY, json!({MALLORY: 50, ADA: 1})), &fork, &[]);
     model.add(message(FOUNDER, "Both"));
-    let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
-    let back = model.add_after(member(ADA, ADA, "join"), &lagging, &[lost]);
-    server.join(&model, &back);
+    let lagging = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[]), lost];
+    returns_after_a_handover((&mut server, &mut model), ADA, &lagging).unwrap();
     server.resync_on_one_peers_word(&model);
     let heads = model.heads();
     server.send(&mut model, member(ADA, ADA, "join")).unwrap();
@@ -414,17 +412,24 @@ fn a_leave_counts_though_our_rejoin_cites_levels_that_have_lost_a_race() {
     model.add_after(message(FOUNDER, "This crosses the leave"), &heads, &[]);
 
     let mut entries = model.current().into_values().map(|id| &model[&id].event);
-    assert!(
-        entries
-            .any(|it| it.state_key() == Some(ADA)
-                && it.membership() == model[&leave].event.membership()),
-        "known issue: a leave loses after a rejoin that cites lost levels"
-    );
+    assert!(entries.any(
+        |it| it.state_key() == Some(ADA) && it.membership() == model[&leave].event.membership()
+    ));
+}
+
+/// Takes the `word` of `witness` on each supplied state that it may be asked about.
+fn hear(witness: &str, server: &mut Server, model: &Model, word: impl Fn(&EventId) -> WholeState) {
+    let (view, mut answers) = (server.view(), std::collections::HashMap::new());
+    for event in view.events_with_supplied_state().unwrap() {
+        let ours = server.whole(model, view.meta(event.index).unwrap().supplied_state.unwrap());
+        let is_asked = view.may_tell_state(witness.try_into().unwrap(), &event).unwrap();
+        answers.insert(event.id().to_owned(), if is_asked { word(event.id()) } else { ours });
+    }
+    server.compare(model, Trust::Vouched, |id| answers[id].clone());
 }
 
 /// The lie omits the founder, so the resident of the rejoin is not known to have been in the room.
 #[test]
-#[should_panic(expected = "known issue: a seal keeps a correction from its own stay")]
 fn a_correction_reaches_an_earlier_participation_that_is_still_sealed() {
     let mut model = room();
     model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": "invite" })));
@@ -447,10 +452,10 @@ fn a_correction_reaches_an_earlier_participation_that_is_still_sealed() {
     };
     assert!(is_rejected(&server));
 
-    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+    hear("hub", &mut server, &model, |id| model[id].before.clone());
 
     assert!(server.engine.status().seals.unconfirmed().next().is_some());
-    assert!(!is_rejected(&server), "known issue: a seal keeps a correction from its own stay");
+    assert!(!is_rejected(&server));
 }
 
 /// Bo speaks beside Ada's join, where she is only invited. Her stay ends under partial state, and she comes
@@ -494,12 +499,11 @@ fn is_seen_after_a_return_through(resident: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stay that was sealed keeps its guessed states")]
 fn a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted() {
     assert!(is_seen_after_a_return_through("hub"));
 
     let is_seen = is_seen_after_a_return_through("later");
-    assert!(is_seen, "known issue: a stay that was sealed keeps its guessed states");
+    assert!(is_seen);
 }
 
 /// Mallory was a moderator when Ada joined, and has been banned since. Ada leaves, and comes back on a
@@ -531,7 +535,7 @@ fn corrected_by_a_made_up_stay() -> (Server, Model, [OwnedEventId; 2]) {
     assert!(server.engine.status().seals.unconfirmed().next().is_some());
     told.extend(model.oracle.state_of(backdated));
     let word = |id: &EventId| if id == parent { told.clone() } else { model[id].before.clone() };
-    server.compare(&model, Trust::Stranger, word);
+    hear("rogue", &mut server, &model, word);
     (server, model, [hello, leave])
 }
 
@@ -543,8 +547,7 @@ fn a_made_up_state_withdraws_no_message_that_is_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a made-up stay's correction outlasts the seal")]
-fn nor_once_a_true_witness_has_corrected_the_same_state() {
+fn a_made_up_state_withdraws_no_message_once_a_true_join_has_lifted_the_seal() {
     let (mut server, mut model, [hello, leave]) = corrected_by_a_made_up_stay();
     let made_up_join = [model.order.last().unwrap().clone()];
     let kick = model.add_after(member(MALLORY, ADA, "leave"), &made_up_join, &[]);
@@ -557,5 +560,51 @@ fn nor_once_a_true_witness_has_corrected_the_same_state() {
     server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
 
     let is_shown = server.shown(Display::Quiet).contains(&hello);
-    assert!(is_shown, "known issue: a made-up stay's correction outlasts the seal");
+    assert!(is_shown);
+}
+
+/// Ada's first stay ends under partial state, with a ban that Mallory has forged. She comes back through
+/// a resident that lies about every state, also about those of that stay, until the truth is heard.
+#[test]
+fn every_true_message_of_an_earlier_participation_is_shown_after_a_return_through_a_liar() {
+    const BO: &str = "@bo:far";
+    for_seeds(150, |case| {
+        let rng = &mut case.rng();
+        let (mut model, _, membership, _) = after_mallory_has_left();
+        let (membership, fork) = ([membership], [model.add(member(BO, BO, "join"))]);
+        model.add(message(BO, "Before the join"));
+        let mut server = ada_joins(&mut model);
+        let (mut said, start) = (vec![says(&mut server, &mut model, ADA)], model.order.len());
+        model.add_after(message(BO, "Beside the join"), &fork, &[]);
+        for level in 0..3 {
+            said.extend([BO, FOUNDER].map(|sender| model.add(message(sender, "Hello"))));
+            model.add(model.levels(FOUNDER, json!({MALLORY: 50, BO: level})));
+        }
+        let heard = model.heads();
+        model.add_after(member(MALLORY, ADA, "ban"), &heard, &membership);
+        follow(&mut server, &model, start);
+        let old = [model.order[rng.random_range(start..model.order.len() - 1)].clone()];
+        let parent = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+        returns(&mut server, &mut model, &parent);
+        model.add_after(message(BO, "On an old parent"), &old, &[]);
+        let merge = model.add(message(FOUNDER, "Both"));
+        server.push(&model, &merge);
+        server.fetch_all(&model);
+        while let Some(id) = server.engine.status().boundary_events.keys().choose(rng) {
+            server.supply_state_as(&model, id, &falsified(&model, id, case.seed));
+            server.fetch_all(&model);
+        }
+        if rng.random() {
+            backfill(&mut server, &model, 2, rng);
+        }
+
+        server.store_outliers(&model, model.order.clone());
+        server.engine.derive_supplied_states().unwrap();
+        server.resync(&model);
+
+        let (mut seen, visible) = (scroll_back(&mut server, &model, rng), seen_by_ada(&server));
+        seen.retain(|id| visible.contains(id));
+        let hidden = said.iter().filter(|id| !seen.contains(id)).map(|id| model.number(id));
+        assert_eq!(Vec::from_iter(hidden), [0; 0]);
+    });
 }

@@ -22,6 +22,7 @@ mod readers;
 mod redaction;
 mod removal;
 mod signers;
+mod since_a_loss;
 mod standing;
 mod supplied;
 mod tips;

@@ -8,7 +8,11 @@ use ruma::{OwnedServerName, ServerName, api::Direction};
 use wade_graph::{AuthEvents, Edits, Event, Membership, Prefix, Slot, State, Trust, allowed_on};
 use wade_store::rooms::{Display, LogIndex};
 
-use crate::{Result, View};
+use crate::{
+    Result, View,
+    engine::moderators_in,
+    seal::{Seal, via_field},
+};
 
 /// How many moderators' servers are witnesses at most.
 pub const MAX_MODERATORS: usize = 10;
@@ -52,6 +56,9 @@ impl View {
     /// may be missing from it because of a lie or a gap, so it is heard if it is named, or if it has
     /// shown a join that our state allows.
     pub fn may_tell_state(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        if let Some(seal) = self.seal_on_state_before(event)? {
+            return self.is_heard_under(seal, server);
+        }
         let is_listed = match self.status.state.full() {
             Some(_) => self.is_in_room(server)?,
             None => self.status.destinations.contains(server),
@@ -60,6 +67,31 @@ impl View {
             || self.is_named(server)?
             || event.author() == Some(server) && self.cites_allowed_join(event)?
             || self.recent_senders()?.iter().any(|sender| sender == server))
+    }
+
+    /// The seal on the participation that `event` belongs to, unless the present one has need of it too.
+    fn seal_on_state_before(&self, event: &Event) -> Result<Option<&Seal>> {
+        let meta = self.meta(event.index)?;
+        let participation = meta.log_index.map(LogIndex::participation);
+        let mut seals = self.status.seals.unconfirmed();
+        let Some(seal) = seals.find(|it| Some(it.log_end.participation()) == participation) else {
+            return Ok(None);
+        };
+        let is_in_use = meta.provisional.map(|it| it.join) == self.latest_join()?;
+        Ok((!is_in_use).then_some(seal))
+    }
+
+    /// Whether `server` was in the room when `seal` was set, or was a witness that a lie may have left
+    /// out. The resident of a made-up rejoin is neither (ruling 18: only a participation's own witnesses
+    /// correct it).
+    fn is_heard_under(&self, seal: &Seal, server: &ServerName) -> Result<bool> {
+        let field = via_field(seal.log_end.participation());
+        let via: Option<Vec<OwnedServerName>> = self.store().room_field(self.number(), &field)?;
+        let moderators = moderators_in(self, self.version(), seal.state)?;
+        let was_named = via.iter().flatten().any(|it| it == server)
+            || moderators.iter().any(|user| user.server_name() == server);
+        Ok(seal.servers.contains(server)
+            || was_named && seal.state.tally(self, Prefix::server(server))?.entries == 0)
     }
 
     /// The servers that have lately spoken and may be asked for a state, each once.

@@ -213,7 +213,7 @@ impl Engine {
         self.assume_state_at_last_events(state, &resident)?;
         self.announce()?;
         self.announced.doubted_end = None;
-        self.outlast_own_leave(&join)?;
+        self.repeat_if_dated_too_early(&join)?;
         self.catch_up_if_lately_restored()
     }
 

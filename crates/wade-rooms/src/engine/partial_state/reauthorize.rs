@@ -415,10 +415,14 @@ impl Engine {
         if let Some(supplied_state) = meta.supplied_state {
             return Ok(Before::Known(supplied_state));
         }
-        let Some(parents) = self.parents(AuthMode::Full, event)? else {
+        let states = match self.parents(AuthMode::Full, event)? {
+            Some(parents) => Some(parents.states),
+            None => self.sealed_parents(event)?,
+        };
+        let Some(states) = states else {
             return Ok(meta.under_full_state.map_or(Before::Unknown, |s| Before::Known(s.before)));
         };
-        Ok(self.resolve_for_reauth(parents.states)?.map_or(Before::Merging, Before::Known))
+        Ok(self.resolve_for_reauth(states)?.map_or(Before::Merging, Before::Known))
     }
 
     fn conclude(&mut self, mut reauth: Reauthorization) -> Result<()> {

@@ -11,9 +11,9 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     Result,
-    engine::Engine,
+    engine::{Engine, receive::resolve::Merge},
     full_state::full,
-    seal::{Seal, Seals},
+    seal::{Seal, Seals, via_field},
 };
 
 /// After more changes of state than this, only a server of the earlier state lifts its seal.
@@ -24,6 +24,7 @@ impl Engine {
     /// room has no past to keep from those who join it.
     pub(crate) fn seal_what_we_hold(&mut self, join: &Event, resident: &ServerName) -> Result<()> {
         let state = self.join.confirmed_state().unwrap_or(self.current.state());
+        let earlier = Seals::clone(&self.seals);
         if self.log.end() != LogIndex::MIN && !self.is_public_in(state)? {
             let mut depth = 0;
             for head in self.heads.indexes() {
@@ -34,9 +35,11 @@ impl Engine {
             let seals = Arc::make_mut(&mut self.seals.0);
             seals.iter_mut().for_each(|seal| seal.confirmed_in = None);
             seals.push(Seal { until, time, state, servers, log_end, depth, confirmed_in: None });
+            let (room, field) = (self.cache().number, via_field(self.log.participation()));
+            self.buffer.batch.set_room_field(room, &field, &self.join.via());
         }
         self.lift_seals_of(resident, self.log.participation() + 1);
-        Ok(())
+        self.look_again_at_unsealed(&earlier)
     }
 
     /// Whether we know the state after `event` only from a participation that is still sealed. A merge
@@ -69,7 +72,9 @@ impl Engine {
         join: EventIndex,
     ) -> Result<()> {
         if self.buffer.log_row(self.log.start())?.is_some_and(|row| row.event == join) {
+            let earlier = Seals::clone(&self.seals);
             self.lift_seals_of(server, self.log.participation());
+            self.look_again_at_unsealed(&earlier)?;
             self.pending.look_at_all();
         }
         Ok(())
@@ -84,12 +89,52 @@ impl Engine {
 
     /// `state` is the full state after our join.
     pub(crate) fn lift_seals_that_lead_to(&mut self, state: State) -> Result<()> {
-        for seal in Seals::clone(&self.seals).unconfirmed() {
+        let earlier = Seals::clone(&self.seals);
+        for seal in earlier.unconfirmed() {
             if state != State::EMPTY && self.leads_to(seal, state)? {
                 self.seals.confirm(self.log.participation(), |it| it.until == seal.until);
             }
         }
+        self.look_again_at_unsealed(&earlier)
+    }
+
+    /// For those of the `earlier` seals that have been lifted since. Under a seal no new state was
+    /// derived, and the present witnesses were not heard.
+    fn look_again_at_unsealed(&mut self, earlier: &Seals) -> Result<()> {
+        for seal in earlier.unconfirmed() {
+            if self.seals.unconfirmed().any(|it| it.until == seal.until) {
+                continue;
+            }
+            let participation = seal.log_end.participation();
+            self.reauthorize_from(LogIndex::start_of(participation));
+            for event in self.supplied.at().clone() {
+                let row = self.buffer.meta(event)?.log_index;
+                if row.map(LogIndex::participation) == Some(participation)
+                    && !self.supplied.unchecked().contains_key(&event)
+                {
+                    self.supplied.check(event, &self.identity.server_name);
+                }
+            }
+        }
         Ok(())
+    }
+
+    /// The states after the parents of `event`, if it has been authorized under a seal that covers them
+    /// too. A correction must reach it, and only that participation's own witnesses can make one.
+    pub(crate) fn sealed_parents(&mut self, event: &Event) -> Result<Option<Merge>> {
+        if !self.has_sealed_state(event.index)? {
+            return Ok(None);
+        }
+        let mut states = Vec::new();
+        for parent in event.prev_events() {
+            match self.buffer.find_meta(parent)? {
+                Some((parent, meta)) if self.has_sealed_state(parent)? => {
+                    states.extend(meta.under_full_state.map(|result| result.after));
+                }
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(Merge::from_iter(states)))
     }
 
     /// Whether proven events, each allowed by what came before it, turn the sealed state into one that

@@ -37,5 +37,4 @@ pub(super) mod stalled_timeline;
 pub(super) mod stand_ins;
 pub(super) mod stuck;
 pub(super) mod tips;
-pub(super) mod trace;
 pub(super) mod withheld;

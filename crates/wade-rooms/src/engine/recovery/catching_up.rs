@@ -20,7 +20,7 @@ impl Engine {
         // A member event may have been signed here and sent into the room by another server.
         if event.sender().server_name() == self.identity.server_name
             && event.membership().is_none()
-            && !self.log.join_boundary().is_after(event)
+            && (self.catching_up.is_some() || !self.log.join_boundary().is_after(event))
             && self.pending.get(event.id()).is_none()
             && self.buffer.find(event.id())?.is_none()
             && !self.is_unsent(event.id())?
@@ -75,12 +75,18 @@ impl Engine {
     }
 
     /// Does nothing if more of our events have come back since the status was `as_of`.
-    pub(crate) fn end_catching_up(&mut self, as_of: CatchingUp) {
+    pub(crate) fn end_catching_up(&mut self, as_of: CatchingUp) -> Result<()> {
         if self.catching_up.take_if(|now| *now == as_of).is_some() {
             // This wakes the syncs from which the room was held back.
             self.log.count_correction();
             let (room, caught_up) = (self.cache().number, CaughtUp::at(self.mark()));
             self.buffer.batch.set_room_field(room, CaughtUp::FIELD, &caught_up);
+            if let Some((_, found)) = as_of.latest_found
+                && let Some(found) = self.buffer.find_hash(found)?
+            {
+                self.follow_if_below_join(found)?;
+            }
         }
+        Ok(())
     }
 }

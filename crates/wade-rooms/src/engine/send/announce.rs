@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use ruma::{OwnedEventId, OwnedUserId, ServerName, events::StateEventType, serde::Raw};
+use ruma::{OwnedUserId, ServerName, events::StateEventType, serde::Raw};
 use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
-use wade_store::rooms::Mark;
+use wade_store::rooms::{Mark, MembershipRecord};
 
 use crate::{Result, cache::ReadCache, engine::Engine};
 
@@ -85,22 +85,27 @@ impl Engine {
         Ok(outside.and_then(|it| it.declined_at) > Some(event.origin_server_ts()))
     }
 
-    /// Whether `event` is an invite whose sender has taken it back, and we are out of the room. That
-    /// kick may never enter our graph.
-    fn has_been_taken_back(&self, event: &Event) -> Result<bool> {
-        let is_invite = event.membership() == Some(Membership::Invite);
-        let Some(user) = event.target().filter(|_| is_invite && self.announced.local_members == 0)
-        else {
+    /// Whether we are out of the room, and have been shown a kick or a ban of the target of `event` that
+    /// this cannot follow. That one may never enter our graph.
+    fn precedes_a_removal_from_outside(&mut self, event: &Event) -> Result<bool> {
+        let Some(user) = event.target().filter(|_| self.announced.local_members == 0) else {
             return Ok(false);
         };
+        let is_removal = |record: &MembershipRecord| {
+            matches!(record.membership, Membership::Leave | Membership::Ban)
+                && record.outside.as_ref().is_some_and(|outside| {
+                    let sender = Raw::<()>::from_json(outside.pdu.clone()).get_field("sender");
+                    sender.ok().flatten().is_some_and(|it: OwnedUserId| it != user)
+                })
+        };
         let record = self.cache().store.membership(user, event.room_id())?;
-        let exit = record.filter(|it| matches!(it.membership, Membership::Leave | Membership::Ban));
-        let Some(outside) = exit.and_then(|it| it.outside) else { return Ok(false) };
-        let exit = Raw::<()>::from_json(outside.pdu);
-        let sender = exit.get_field::<OwnedUserId>("sender").ok().flatten();
-        let cited = exit.get_field::<Vec<OwnedEventId>>("auth_events").ok().flatten();
-        Ok(sender.is_some_and(|it| it == event.sender())
-            && cited.is_some_and(|it| it.iter().any(|id| id == event.id())))
+        let removal = record.filter(is_removal).and_then(|it| it.event_id);
+        let Some(removal) = removal.filter(|id| id != event.id()) else { return Ok(false) };
+        match self.buffer.find(&removal)? {
+            Some(removal) => self.is_or_replaces(self.buffer.event(removal)?, event.index),
+            // An event is stored only after its whole auth chain.
+            None => Ok(true),
+        }
     }
 
     fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {
@@ -121,7 +126,7 @@ impl Engine {
         }
         if change.new.is_some()
             && !was_joined
-            && (self.has_declined_since(&event)? || self.has_been_taken_back(&event)?)
+            && (self.has_declined_since(&event)? || self.precedes_a_removal_from_outside(&event)?)
         {
             return Ok(());
         }

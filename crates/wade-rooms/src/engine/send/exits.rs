@@ -11,7 +11,10 @@ use wade_store::rooms::{LogIndex, Verdict};
 
 use crate::{
     Result,
-    engine::{Engine, receive::authorize::Basis},
+    engine::{
+        Engine,
+        receive::{authorize::Basis, resolve::Merge},
+    },
 };
 
 /// An exit is kept in mind if it is among so many of our last events, or no older than a day. Any other
@@ -78,7 +81,12 @@ impl Engine {
             {
                 // From now on resolution decides.
                 self.exits.0.remove(&change.slot);
-                self.add_as_head(&exit, Basis::firm(result.before))?;
+                // One that loses may be an ancestor of our join, and have lost while we were out. As
+                // a head it would get a second chance with every change of the power levels.
+                let both = Merge::from_iter([self.current.state(), result.after]);
+                if self.resolve_now(&both)?.get(&self.buffer, change.slot)? == exit.entry() {
+                    self.add_as_head(&exit, Basis::firm(result.before))?;
+                }
             }
         }
         Ok(())

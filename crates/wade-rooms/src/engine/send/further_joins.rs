@@ -77,8 +77,8 @@ impl Engine {
             self.push_out_if_lost(&join, result)?;
             self.confirm_member(join.sender(), Some(id))?;
         }
-        self.outlast_own_leave(&join)?;
         self.refresh_current()?;
+        self.repeat_if_dated_too_early(&join)?;
         self.announce()?;
         Ok(!self.current.is_interim())
     }

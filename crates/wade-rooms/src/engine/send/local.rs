@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
-    events::TimelineEventType,
+    events::{StateEventType, TimelineEventType},
 };
 use tokio::sync::oneshot;
 use wade_graph::{
@@ -182,7 +182,7 @@ impl Engine {
             .merge_in(mode, metas.iter().filter_map(|meta| Some(mode.auth_result(meta)?.0.after))))
     }
 
-    fn state_after(&mut self, parents: &[EventIndex]) -> Result<State> {
+    pub(super) fn state_after(&mut self, parents: &[EventIndex]) -> Result<State> {
         let merge = self.merge_of(parents)?;
         self.resolve_now(&merge)
     }
@@ -195,18 +195,11 @@ impl Engine {
     ) -> Result<Verified> {
         self.ensure_may_sign(draft)?;
         let (mode, mut parents) = (self.mode(), parents.to_vec());
-        let mut before = self.state_after(&parents)?;
-        if let Some(last_event) =
-            self.uncited_last_event(&draft.sender, before)?.filter(|it| !parents.contains(it))
-        {
-            let is_leaving = draft.stated_membership() == Some(Membership::Leave);
-            if !is_leaving && self.is_return_in_doubt(&draft.sender, before)? {
-                return Err(Error::PartialState);
-            }
+        if let Some(last_event) = self.uncited_last_event(&draft.sender, &parents)? {
             parents.truncate(MAX_PARENTS - 1);
             parents.push(last_event);
-            before = self.state_after(&parents)?;
         }
+        let before = self.state_after(&parents)?;
         let parents = parents.iter().map(|&parent| self.buffer.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.join.confirmed_state().unwrap_or(before);
@@ -237,8 +230,13 @@ impl Engine {
         // confirmed state objects, the user may well be right, and we cannot know yet.
         let current = self.auth_events_in(self.state(), &slots);
         current?.check(self.version, &event)?;
+        let is_levels = draft.slot() == Some(Slot::of(StateEventType::RoomPowerLevels));
         match cited.check_cited(self.version, &event) {
             Err(_) if self.join.is_partial() => Err(Error::PartialState),
+            // All that our users sign afterwards cites the levels, and would be rejected with them.
+            Ok(()) if is_levels && (self.join.is_partial() || self.supplied.awaits_witnesses()) => {
+                Err(Error::PartialState)
+            }
             checked => Ok(checked.map(|()| event)?),
         }
     }

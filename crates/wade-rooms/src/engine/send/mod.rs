@@ -10,5 +10,4 @@ pub(super) mod merge;
 pub(super) mod outbox;
 pub(super) mod rejoin;
 pub(super) mod removals;
-pub(super) mod returning;
 pub(super) mod stale_templates;

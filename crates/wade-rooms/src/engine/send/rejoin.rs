@@ -1,15 +1,18 @@
-//! Keeping a user's events in order when they rejoin through a resident that may not have their last
-//! event. The join does not descend from that, so their next event must (journal/lost-disks.md).
+//! Keeping a user's events in order when their new join does not descend from their last event.
+//!
+//! A resident is [brought up to date](super::stale_templates) before we join through it. But it builds
+//! on no message that has crossed its sender's kick, so their next event must (journal/rejoining.md).
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use ruma::{OwnedUserId, ServerName, UserId};
+use ruma::{CanonicalJsonObject, OwnedUserId, ServerName, UserId, events::StateEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Pdu, Slot, State};
+use wade_graph::{AuthEvents, Draft, Event, EventIndex, Graph, Membership, Pdu, Slot, State};
 use wade_store::rooms::OutboxIndex;
 
 use crate::{
-    Result,
+    Error, Result,
+    ancestry::{self, Descent},
     engine::{
         Engine,
         backfill::lineage::Lineage,
@@ -75,10 +78,25 @@ impl Engine {
         }
         // Whoever last spoke before those rows follows another user's event, which follows theirs.
         if let Some(sent) = oldest.filter(|_| start > self.outbox.floor() || first_join.is_some()) {
-            for member in self.current.state().entries(&self.buffer, self.local_prefix()) {
-                if let Some(user) = self.buffer.event(member?.event)?.target() {
-                    self.last_sent.0.entry(user.to_owned()).or_insert(sent);
-                }
+            self.have_the_others_follow(sent)?;
+        }
+        Ok(())
+    }
+
+    /// `lost` is our last event from before a lost disk. If it is shallower than our join it is no
+    /// head, and our users must cite it all the same.
+    pub(crate) fn follow_if_below_join(&mut self, lost: EventIndex) -> Result<()> {
+        if self.buffer.meta(lost)?.below_join {
+            self.have_the_others_follow(LastSent { last_event: lost, exit: None, cited_by: None })?;
+        }
+        Ok(())
+    }
+
+    /// Makes `sent` the last event of each of our users who has none.
+    fn have_the_others_follow(&mut self, sent: LastSent) -> Result<()> {
+        for member in self.current.state().entries(&self.buffer, self.local_prefix()) {
+            if let Some(user) = self.buffer.event(member?.event)?.target() {
+                self.last_sent.0.entry(user.to_owned()).or_insert(sent);
             }
         }
         Ok(())
@@ -86,20 +104,16 @@ impl Engine {
 
     /// Whether `event`, which was queued after `other`, was also sent after it.
     fn was_sent_after(&mut self, event: &Event, other: &Event) -> Result<bool> {
-        // A join, or an event that was lost with a disk, can be queued after its descendants.
-        if event.depth() < other.depth() {
-            return Ok(false);
+        let replaced = AuthEvents::load(&self.buffer, &event.auth)?;
+        let replaced =
+            replaced.in_slot(Slot::member(event.sender())).and_then(|it| it.membership());
+        // A rejection goes by way of a resident, and can come back on any branch at any time.
+        if event.membership() == Some(Membership::Leave) && replaced != Some(Membership::Join) {
+            return Ok(ancestry::descends(&mut self.buffer, event, other)? == Descent::Yes);
         }
-        // A leave that a resident took can come back on a deeper branch, after what was sent since.
-        let is_leave =
-            event.membership() == Some(Membership::Leave) && event.target() == Some(event.sender());
-        if !is_leave || event.origin_server_ts() >= other.origin_server_ts() {
-            return Ok(true);
-        }
-        // Or our clock has gone back.
-        let Some(row) = self.buffer.meta(other.index)?.log_index else { return Ok(false) };
-        let ancestors = self.trace(event, row)?.unwrap_or_default().in_graph;
-        Ok(ancestors.iter().any(|(_, ancestor)| ancestor.index == other.index))
+        // A join, or an event that was lost with a disk, can be queued after its descendants. We
+        // have stated both depths ourselves.
+        Ok(event.depth() >= other.depth())
     }
 
     /// Our first join, if the room counted users of ours in by then. It follows what they said before,
@@ -127,15 +141,8 @@ impl Engine {
     /// The sender's member event, if it is `last_event` or descends from them.
     fn exit_after(&mut self, last_event: &Event) -> Result<Option<EventIndex>> {
         let member = self.current.state().event(&self.buffer, Slot::member(last_event.sender()))?;
-        let (Some(exit), Some(log_index)) = (member, self.buffer.meta(last_event.index)?.log_index)
-        else {
-            return Ok(None);
-        };
-        // With too many events between them, the two did not cross.
-        let follows = exit.index == last_event.index
-            || self.trace(&exit, log_index)?.is_none_or(|trace| {
-                trace.in_graph.iter().any(|(_, ancestor)| ancestor.index == last_event.index)
-            });
+        let Some(exit) = member else { return Ok(None) };
+        let follows = ancestry::descends(&mut self.buffer, &exit, last_event)? == Descent::Yes;
         Ok(follows.then_some(exit.index))
     }
 
@@ -166,21 +173,82 @@ impl Engine {
         Ok(())
     }
 
-    /// What `user` must cite beside parents that resolve to `state`. An event whose state no peer
-    /// would supply is left out, since all that followed it would wait for that (ruling 5).
+    /// What `user` must cite beside `parents`. An event whose state no peer would supply is left out,
+    /// since all that followed it would wait for that (ruling 5).
     pub(crate) fn uncited_last_event(
         &mut self,
         user: &UserId,
-        state: State,
+        parents: &[EventIndex],
     ) -> Result<Option<EventIndex>> {
         let Some(&sent) = self.last_sent.0.get(user) else { return Ok(None) };
-        let (last_event, meta) = (sent.last_event, self.buffer.meta(sent.last_event)?);
+        let (last, meta) =
+            (self.buffer.event(sent.last_event)?, self.buffer.meta(sent.last_event)?);
         let has_state = meta.under_full_state.is_some()
             || self.join.is_partial()
-                && (meta.supplied_state.is_some() || self.has_assumed_state(last_event));
-        let is_due =
-            has_state && !self.is_followed(sent)? && !self.is_known_to_follow(sent, state)?;
-        Ok(is_due.then_some(last_event))
+                && (meta.supplied_state.is_some() || self.has_assumed_state(last.index));
+        let state = self.state_after(parents)?;
+        if !has_state || self.is_followed(sent)? || self.is_known_to_follow(sent, state)? {
+            return Ok(None);
+        }
+        let is_due = match ancestry::any_descends(&mut self.buffer, parents.to_vec(), &last)? {
+            Descent::Yes => false,
+            descent if self.join.is_partial() => self.seems_safe_to_cite(&last, descent, state)?,
+            descent => {
+                let merged = self.state_after(&[parents, &[last.index]].concat())?;
+                let is_joined_in = |state: State| -> Result<_> {
+                    let member = state.get(&self.buffer, Slot::member(user))?;
+                    Ok(member.is_some_and(|it| it.membership == Some(Membership::Join)))
+                };
+                // To merge the present with its own past can put an old state back. And a branch that
+                // puts the user out must count in our state before their events are refused for it.
+                merged.digest(&self.buffer)? == state.digest(&self.buffer)?
+                    || descent == Descent::No && (is_joined_in(merged)? || !is_joined_in(state)?)
+            }
+        };
+        // Under partial state the question is asked again, since full state may answer it differently.
+        if !is_due && !self.join.is_partial() {
+            self.last_sent.0.remove(user);
+        }
+        Ok(is_due.then_some(last.index))
+    }
+
+    /// Whether, as far as the partial `state` can tell, a merge with the branch of `last` undoes no join.
+    fn seems_safe_to_cite(&mut self, last: &Event, descent: Descent, state: State) -> Result<bool> {
+        let Some(then) = self.buffer.meta(last.index)?.state_after() else { return Ok(false) };
+        let mut has_same_rules = true;
+        for slot in [StateEventType::RoomJoinRules, StateEventType::RoomPowerLevels].map(Slot::of) {
+            has_same_rules &= then.get(&self.buffer, slot)? == state.get(&self.buffer, slot)?;
+        }
+        Ok(match last.membership() {
+            // Only a public room lets in somebody who has left.
+            Some(Membership::Leave) => has_same_rules && self.is_public_in(state)?,
+            _ => has_same_rules || descent == Descent::No,
+        })
+    }
+
+    /// Signs `join` once more if it is dated before the event of ours that it replaces, and so would lose
+    /// to that in a fork. After a lost disk only the resident's answer shows us that event.
+    pub(crate) fn repeat_if_dated_too_early(&mut self, join: &Event) -> Result<()> {
+        let (user, date) = (join.sender(), join.origin_server_ts());
+        let cited = AuthEvents::load(&self.buffer, &join.auth)?;
+        if !cited.in_slot(Slot::member(user)).is_some_and(|replaced| {
+            replaced.sender() == user
+                && !self.unproven.contains(replaced.index)
+                && replaced.origin_server_ts() > date
+        }) {
+            return Ok(());
+        }
+        let mut content: CanonicalJsonObject = join.content_as().unwrap_or_default();
+        content.remove("join_authorised_via_users_server");
+        let again = Draft::membership(user, user, Membership::Join, content);
+        match self.replace(join.index, &again, date) {
+            Err(error @ Error::Store(_)) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%user, "a join is dated before the last membership: {error}")
+            }
+            Ok(_) => {}
+        }
+        Ok(())
     }
 
     /// Whether the sender of `event` has since come in again, by a way that knew nothing of the

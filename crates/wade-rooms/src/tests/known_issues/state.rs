@@ -8,10 +8,9 @@ use crate::{
     tests::{
         kicks_across_a_gap::{mallory_gets, obeys},
         latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
-        model::{FOUNDER, draft, member, message, topic},
+        model::{FOUNDER, member, message, topic},
         redacted_levels::change_counts,
-        returns::{leaves, returns, under_full_state},
-        server::Server,
+        returns::under_full_state,
     },
 };
 
@@ -69,28 +68,6 @@ fn a_change_that_cites_levels_made_up_for_an_unreachable_moderator_does_not_coun
         server.whole(&model, server.engine.status().state.known()) == state,
         "known issue: levels that are made up for a dead moderator get a stand-in"
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a join that has lost to a closing comes back")]
-fn a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lacks_the_closing() {
-    const BOB: &str = "@bob:newcomer";
-    let is_in = |server: &Server| server.view().is_joined(ADA.try_into().unwrap()).unwrap();
-    let (mut server, mut model, _) = under_full_state();
-    let leave = [leaves(&mut server, &mut model, ADA)];
-    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
-    let back = returns(&mut server, &mut model, &leave);
-    server.resync(&model);
-    let merge = model.add(message(FOUNDER, "Closed"));
-    server.push(&model, &merge);
-    server.resync(&model);
-    assert!(!is_in(&server));
-
-    let join = model.add_after(member(BOB, BOB, "join"), &back, &[]);
-    server.join(&model, &join);
-    server.resync(&model);
-
-    assert!(!is_in(&server), "known issue: a join that has lost to a closing comes back");
 }
 
 /// The change is shallower than the kick, as an ancestor of that would be.

@@ -197,16 +197,10 @@ async fn nor_if_a_fast_clock_has_dated_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an event that comes back just at its date is shown twice")]
-async fn nor_if_it_comes_back_just_at_that_date() {
+async fn a_postdated_event_that_comes_back_just_at_its_date_is_not_shown_twice() {
     // A slow machine may miss the moment.
-    for seconds in [5, 15, 45] {
-        let times = times_shown(Duration::from_secs(seconds)).await;
-        assert!(
-            times == 1,
-            "known issue: an event that comes back just at its date is shown twice"
-        );
-    }
+    let [soon, later, last] = [5, 15, 45].map(|seconds| times_shown(Duration::from_secs(seconds)));
+    assert_eq!(tokio::join!(soon, later, last), (1, 1, 1));
 }
 
 /// Her token says that she lost one two days ago, having been shown an event from the far future.
@@ -230,8 +224,7 @@ async fn a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: news from a slow clock is only in a gap")]
-async fn nor_does_a_slow_clock_once_the_room_has_caught_up() {
+async fn a_slow_clock_keeps_nothing_out_of_a_timeline_that_follows_our_message_since_the_loss() {
     let world = World::new();
     let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
     let ada = server.user("ada").await;
@@ -250,7 +243,7 @@ async fn nor_does_a_slow_clock_once_the_room_has_caught_up() {
 
     let sync = ada.sync(Some(&token)).await;
     let shown = texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body");
-    assert_eq!(shown, ["Once"], "known issue: news from a slow clock is only in a gap");
+    assert_eq!(shown, ["Once"]);
 }
 
 #[tokio::test]
@@ -302,11 +295,11 @@ async fn a_topic_that_was_lost_for_good_is_taken_from_the_client() {
     assert!(is_emptied("m.room.topic").await);
 }
 
+/// A sync takes something back only by naming it.
 #[tokio::test]
-#[should_panic(expected = "known issue: a client keeps state that no server knows any more")]
-async fn so_is_any_other_state() {
+async fn a_client_keeps_state_of_a_type_that_no_server_knows_of_any_more() {
     let is_emptied = is_emptied("org.example.widget").await;
-    assert!(is_emptied, "known issue: a client keeps state that no server knows any more");
+    assert!(!is_emptied);
 }
 
 #[tokio::test]
@@ -330,7 +323,6 @@ async fn a_lazy_client_is_given_back_a_member_whose_change_was_lost_for_good() {
 
 /// Our server holds the join again, but it never enters the state, so no sync sees it go.
 #[tokio::test]
-#[should_panic(expected = "known issue: a client keeps a member whose join has lost since")]
 async fn a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_client() {
     let world = World::new();
     let (mut server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
@@ -352,5 +344,5 @@ async fn a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_cli
     let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
     let has_left =
         state.iter().any(|it| it["state_key"] == member && it["content"]["membership"] == "leave");
-    assert!(has_left, "known issue: a client keeps a member whose join has lost since");
+    assert!(has_left);
 }

@@ -190,3 +190,22 @@ async fn a_return_goes_through_another_resident_if_the_first_cannot_be_given_the
     assert_eq!(gate.requests().iter().filter(|it| it.contains("/send_join/")).count(), 2);
     bob.sees(&room, &dee.say(&room, "I am back").await).await;
 }
+
+#[tokio::test]
+async fn a_change_of_state_is_put_off_if_our_clock_has_gone_back_by_days() {
+    let world = World::new();
+    let (hub, home) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), dee, user) =
+        tokio::join!(public_room(&hub), home.user("dee"), home.user("puppet"));
+    let with_a_fast_clock = Puppet::in_place_of(&world, &home);
+    let mut template = with_a_fast_clock.make_join(&room, hub.name()).await.ok();
+    let ahead = template["event"]["origin_server_ts"].as_u64().unwrap() + 48 * 3_600_000;
+    template["event"]["origin_server_ts"] = ahead.into();
+    with_a_fast_clock.ask(hub.name(), with_a_fast_clock.send_join(&room, &template)).await.ok();
+    dee.join(&room, hub.name()).await;
+    converge(&dee, &ada, &room).await;
+
+    user.post(&format!("/rooms/{room}/leave"), json!({})).await.refused(503, "M_UNKNOWN");
+
+    home.logs("check the system's time").await;
+}

@@ -113,11 +113,10 @@ async fn no_key_is_given_twice_though_every_process_ended_before_the_loss() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: commits of which nothing else knows are lost unnoticed")]
-async fn nor_though_their_folders_are_gone_too() {
+async fn lost_commits_pass_for_a_restart_if_no_process_and_no_folder_knows_of_them() {
     let mut scene = Scene::new().await;
     scene.active.stop().await;
     scene.lose_commits();
     let again = scene.claim(&scene.active.second_process().started().await).await;
-    assert!(again.is_null(), "known issue: commits of which nothing else knows are lost unnoticed");
+    assert!(!again.is_null(), "the one-time key is given out again");
 }

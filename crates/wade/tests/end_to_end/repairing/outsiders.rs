@@ -1,7 +1,8 @@
 //! Servers that a peer does not count as being in the room.
 
 use ruma::OwnedRoomId;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::to_raw_value};
+use wade_graph::{RoomVersion, Unverified};
 use wade_protocol::{heads, missed};
 
 use super::Scene;
@@ -56,5 +57,11 @@ async fn a_message_after_a_rejoin_follows_a_leave_that_the_resident_had_not_hear
 
     let is_it = |event: &Value| event["content"]["body"] == "Back again";
     let message = peer.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
-    assert!(message["prev_events"].as_array().unwrap().contains(&json!(leave)), "{message}");
+    let is_rejoin = |it: &Value| {
+        it["state_key"] == wade.user.id
+            && it["prev_events"].as_array().unwrap().contains(&json!(leave))
+    };
+    let rejoin = peer.is_pushed(is_rejoin).await.into_iter().find(is_rejoin).unwrap();
+    let rejoin = Unverified::parse(RoomVersion::V12, &to_raw_value(&rejoin).unwrap()).unwrap();
+    assert!(message["prev_events"].as_array().unwrap().contains(&json!(rejoin.id())), "{message}");
 }

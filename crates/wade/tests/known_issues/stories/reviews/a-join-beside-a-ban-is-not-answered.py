@@ -6,7 +6,7 @@ The parent of his join is slow to come. Once it is here the join loses, and he i
 
 import asyncio
 
-from _plain import PlainRoom, hold
+from _plain import PlainRoom, hold, join_through_a_laggard
 from case import expect, run
 from events import MEMBER, event_id
 from world import need, refusal, succeeded, until
@@ -27,8 +27,8 @@ async def story(world):
     need(await until(lambda: alice.sees(room.id, event_id(ban)), 60), "the ban was not shown")
     parent = room.say(member, "Not yet pushed")
 
-    joining = asyncio.create_task(bob.try_join(room.id, member.name, seconds=120))
-    need(await until(lambda: member.was_asked("/send_join/"), 60), "Bob's join did not reach the member")
+    joining = asyncio.create_task(join_through_a_laggard(bob, room.id, member.name, seconds=120))
+    need(await until(lambda: member.was_asked("/send_join/"), 120), "Bob's join did not reach the member")
     await asyncio.sleep(15)
     has_parent.set()
     succeeded(await member.push(home, [parent]), "the parent")

@@ -3,7 +3,7 @@
 Carol was kicked, and comes back and speaks just as the room is closed. Her join wins after all, while Alice is out of the room.
 """
 
-from _plain import PlainRoom, is_full, scroll
+from _plain import PlainRoom, is_full, join_through_a_laggard, scroll
 from case import expect, run
 from events import JOIN_RULES, MEMBER, MESSAGE, escape, event_id
 from world import need, succeeded, until
@@ -16,7 +16,7 @@ async def story(world):
     room.add(carol, MEMBER, {"membership": "join"}, carol.user)
 
     async def alice_joins():
-        succeeded(await alice.try_join(room.id, hub.name), "Alice's join")
+        succeeded(await join_through_a_laggard(alice, room.id, hub.name), "Alice's join")
         need(await until(lambda: is_full(alice, room.id), 60), "the state did not become full")
 
     async def is_shown():

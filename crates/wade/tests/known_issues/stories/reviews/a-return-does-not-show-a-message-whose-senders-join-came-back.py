@@ -4,7 +4,7 @@ Carol, who had left, comes back and speaks just as the room is closed, so her me
 again on that branch, and Carol's join wins after all. Then Alice returns. What Carol backdated to her first stay is still hidden.
 """
 
-from _plain import PlainRoom, is_full, membership_in, scroll
+from _plain import PlainRoom, is_full, join_through_a_laggard, membership_in, scroll
 from case import expect, run
 from events import JOIN_RULES, MEMBER, MESSAGE, escape, event_id
 from world import need, succeeded, until
@@ -18,7 +18,7 @@ async def story(world):
     first_join = room.history[-1]
 
     async def alice_joins():
-        succeeded(await alice.try_join(room.id, hub.name), "Alice's join")
+        succeeded(await join_through_a_laggard(alice, room.id, hub.name), "Alice's join")
         need(await until(lambda: is_full(alice, room.id), 60), "the state did not become full")
 
     await alice_joins()

@@ -3,7 +3,7 @@
 Carol leaves, sends a message on old parents, and returns. She is silenced, and sends another. That ends while Alice is out of the room.
 """
 
-from _plain import PlainRoom, is_full, scroll
+from _plain import PlainRoom, is_full, join_through_a_laggard, scroll
 from case import expect, run
 from events import MEMBER, MESSAGE, POWER, escape, event_id
 from world import need, succeeded, until
@@ -16,7 +16,7 @@ async def story(world):
     room.add(carol, MEMBER, {"membership": "join"}, carol.user)
 
     async def alice_joins():
-        succeeded(await alice.try_join(room.id, hub.name), "Alice's join")
+        succeeded(await join_through_a_laggard(alice, room.id, hub.name), "Alice's join")
         need(await until(lambda: is_full(alice, room.id), 60), "the state did not become full")
 
     async def push(*events):

@@ -1,11 +1,11 @@
-"""After an empty disk our users are back in the rooms that still count them in (`saved`, limit 3).
+"""After an empty disk a room of plain peers is joined again once somebody speaks. Nothing names it sooner.
 
 The room's only other server is plain. Its user types there, and neither reads nor says anything.
 """
 
 from _plain import PlainRoom, empty_the_disk, send_edu
 from case import expect, run
-from world import need, succeeded, until
+from world import succeeded, until
 
 
 async def story(world):
@@ -22,8 +22,8 @@ async def story(world):
     was_back_in_silence = await until(is_back, 15)
 
     succeeded(await hub.push(home, [room.say(hub, "Hello")]), "the push")
-    need(await until(is_back, 60), "not even a message brought Alice back")
-    expect(was_back_in_silence, "the room was joined again only when somebody spoke")
+    expect(await until(is_back, 60), "not even a message brought Alice back")
+    expect(not was_back_in_silence, "the room was joined on the word of a typing notice")
 
 
 run(story)

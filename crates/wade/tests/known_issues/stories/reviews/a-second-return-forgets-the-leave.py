@@ -4,7 +4,7 @@ The room is closed, and its resident lags: it takes in nothing that Alice pushes
 cites them, so her leave stands. Then she returns through that resident once more, and speaks.
 """
 
-from _plain import PlainRoom, is_full, pushed_to
+from _plain import PlainRoom, is_full, join_through_a_laggard, pushed_to
 from case import expect, run
 from events import JOIN_RULES, MEMBER, MESSAGE, escape, event_id
 from world import need, succeeded, until
@@ -29,7 +29,7 @@ async def story(world):
 
     leaves = await until(lambda: [it for it, event in pushed().items() if event["content"].get("membership") == "leave"], 60)
     need(leaves, "her leave was not pushed")
-    succeeded(await alice.try_join(room.id, hub.name), "the first return")
+    succeeded(await join_through_a_laggard(alice, room.id, hub.name), "the first return")
     merge = bob.event(room.id, MESSAGE, {"body": "Both"}, [*leaves, event_id(room.history[-1])], room.auth(bob.user), depth=20)
     succeeded(await bob.push(home, [merge]), "Bob's push")
     need(await until(is_out, 60), "her leave did not stand")

@@ -6,7 +6,7 @@ joins and leaves. Then Bob joins through that member, whose state has the join t
 
 import copy
 
-from _plain import PlainRoom, is_full, pushed_to
+from _plain import PlainRoom, is_full, join_through_a_laggard, pushed_to
 from case import expect, run
 from events import JOIN_RULES, MEMBER, MESSAGE, escape, event_id
 from world import need, refusal, succeeded, until
@@ -42,7 +42,9 @@ async def story(world):
         return room.id not in await alice.rooms()
 
     await alice_comes_and_goes(member_falls_behind)
-    succeeded(await alice.try_join(room.id, member.name), "Alice's return")
+    room.route("make_join", lambda *_: refusal(502, "M_UNKNOWN"))
+    succeeded(await join_through_a_laggard(alice, room.id, member.name), "Alice's return")
+    room.route("make_join", room.make_join)
     lost = room.joins[-1]
     both = hub.event(room.id, MESSAGE, {"body": "Both"}, [event_id(room.history[-1]), event_id(lost)], room.auth(hub.user), depth=len(room.history) + 1)
     room.history.append(hub.keep(both))
@@ -50,7 +52,7 @@ async def story(world):
     need(await until(is_out, 60), "her leave did not stand")
     await alice_comes_and_goes(lambda: None)
     room.route("make_join", lambda *_: refusal(502, "M_UNKNOWN"))
-    succeeded(await bob.try_join(room.id, member.name), "Bob's join")
+    succeeded(await join_through_a_laggard(bob, room.id, member.name), "Bob's join")
     need(await until(lambda: is_full(bob, room.id), 60), "the state did not become full")
 
     expect(await until(is_out, 5), "the user who has left is put back by a join that had lost")

@@ -1,9 +1,9 @@
-//! A returning user's first message can cite their last one, though their new join follows it.
+//! A returning user's first message does not cite their last one if that would put an old state back.
 
 use serde_json::json;
 use wade_graph::RoomVersion;
 
-use crate::tests::{
+use super::{
     latecomers::{ADA, MALLORY, ada_joins},
     model::{FOUNDER, Model, draft, member},
     returns::{descends, returns, says},
@@ -50,11 +50,10 @@ fn a_newcomer_stays_if_the_kick_followed_her_last_message() {
 
 /// Resolution applies the moderator's join rule after the founder's, since she ranks lower.
 #[test]
-#[should_panic(expected = "known issue: an old parent puts back an older join rule")]
 fn a_newcomer_stays_though_the_kick_crossed_her_last_message() {
     let stays =
         [RoomVersion::V11, RoomVersion::V12].map(|it| a_newcomer_outlasts_her_return(it, true));
 
     assert_eq!(stays[0], stays[1]);
-    assert!(stays[0], "known issue: an old parent puts back an older join rule");
+    assert!(stays[0]);
 }

@@ -1,8 +1,8 @@
-//! A user who has changed the power levels on a resident's lie leaves, and comes back.
+//! A user who has tried to change the power levels on a resident's lie leaves, and comes back.
 
 use serde_json::json;
 
-use crate::tests::{
+use super::{
     latecomers::{ADA, MALLORY, ada_joins, room},
     model::{FOUNDER, member, message},
     returns::{leaves, says},
@@ -25,10 +25,10 @@ fn her_message_counts_after_a_return(changes_the_levels: bool) -> bool {
     assert!(server.engine.status().awaits_witnesses);
     if changes_the_levels {
         let levels = model.levels(ADA, json!({ADA: 50, MALLORY: 10}));
-        server.send(&mut model, levels).unwrap();
+        assert!(matches!(server.send(&mut model, levels), Err(crate::Error::PartialState)));
     }
     let leave = leaves(&mut server, &mut model, ADA);
-    assert_eq!(model[&leave].accepted, !changes_the_levels);
+    assert!(model[&leave].accepted);
     let back = model.add_after(member(ADA, ADA, "join"), &join, &[]);
     stale.extend(model.oracle.state_of(join));
     server.join_on(&model, &back, stale);
@@ -37,8 +37,6 @@ fn her_message_counts_after_a_return(changes_the_levels: bool) -> bool {
 
     let said = says(&mut server, &mut model, ADA);
 
-    let mut cited = model[&said].event.auth_events().iter().map(|id| &model[id].event);
-    assert!(model[&said].accepted || cited.any(|it| it.auth_events().contains(&leave)));
     model[&said].accepted
 }
 
@@ -48,9 +46,8 @@ fn a_message_counts_after_a_return_on_a_stale_state() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second join cites a leave that the room has rejected")]
-fn so_it_does_if_its_sender_had_changed_the_levels_there() {
+fn a_message_counts_after_a_return_though_its_sender_had_tried_to_change_stale_levels() {
     let counts = her_message_counts_after_a_return(true);
 
-    assert!(counts, "known issue: a second join cites a leave that the room has rejected");
+    assert!(counts);
 }
