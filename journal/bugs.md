@@ -66,7 +66,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with forgeries | A message from before our second join was hidden for backfill to show, and backfill was given only its parents. | `a_message_that_was_waiting_when_we_joined_again_is_shown_as_history` | |
 | simulator, with forgeries | A kick was shown, set aside at the end of the resync, and put into the timeline again when it came back. | `a_kick_that_was_set_aside_with_it_and_comes_back_is_not_for_a_second_sync` | |
 | a run in a large room | A server whose only user left during the resync was refused the chunks, and downloaded the whole state instead. | `leaving_during_the_resync_does_not_set_off_a_download_of_the_whole_state` | |
-| simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_partial_state` | |
+| simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `our_own_moderator_sets_no_power_levels_until_the_witnesses_are_heard` | |
 | simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
 | simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |
 | simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule` | |
@@ -107,7 +107,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `so_does_one_that_fell_between_the_last_sync_and_the_leave` | |
 | simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again` | |
 | simulator, seed 10,161,616 | A banned user's message that was shown early under partial state stayed shown if the state before it never came. | `what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost` | |
-| simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `nor_on_newer_levels_than_the_resident_put_into_our_join` | |
+| simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `a_message_does_not_rest_on_newer_levels_than_the_resident_put_into_our_join` | |
 | running new tests against an older build | The tests of ruling 13 had never been compiled, since no `mod` named their file. | `every_source_file_is_a_module` | |
 | Complement, `TestUnbanViaInvite`, in one run of seven | A user who was banned before their client's first sync was never told. The room was just missing. | `a_first_sync_tells_of_a_kick_or_a_ban_until_the_room_is_forgotten` | |
 | simulator | An event that was accepted under partial state and then rejected was neither a head nor a tip, and reached no other server. | `an_event_that_only_full_state_rejects_is_a_tip` | |

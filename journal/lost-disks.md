@@ -154,6 +154,26 @@ A token that listed them would grow with the account, past what a URL can hold. 
 How far a bridge had come was on the lost disk, and no request asks a bridge what it has had. Two servers are put back to the same copy. One had sent its bridge a message in the lost time, and the other
 had not yet. Their disks are equal and they hear the same from peers, so either the first repeats the message or the second loses it. We repeat it, under the same event ID, by which a bridge can tell.
 
+## Asking instead of assuming
+
+Eight defects shared one cause: we assumed what a disk had lost. Two of them overturn what is said above of devices and of empty disks.
+
+| | the assumption | now |
+|---|---|---|
+| W116 | A server without a database is new. | Wade makes a key only for a database, and marks the folder until that exists. An unmarked key of our making beside no database is a lost disk, and counts as a restore. |
+| W118 | A peer whose answer failed has nothing of ours. | Its own 401, 429 or 5xx is asked again while its time lasts. |
+| W202 | A peer that has not named its heads in 1.5 s is out of reach. | Halfway it is asked for `/version`. If it answers that, it has 10 s. |
+| W117 | An event of ours that is shallower than our join is an ancestor of it. | While the room catches up it is fetched, and cited by [the rule for rejoins](rejoining.md#citing-only-heads). |
+| W206 | Our clock is ahead of all that we have signed. | The resident's answer has the member event that our join replaces. If that is ours and later, the join is signed once more. |
+| W88 | An event dated within 3 s of our clock is new. | It is new if it descends from one that a client has sent here since the loss. That also lets a slow clock's news into timelines (W90). |
+| W89 | A join that is hidden now was never shown. | The holder of a lost token is given a leave for it. |
+| W36 | Without a sign, no device was lost. | After each start, the servers of encrypted rooms are told to fetch our members' lists afresh. |
+
+For the key we rejected the file's date, which a copy does not keep, and "any key without a database", which would make every server with a provisioned key wait after its first join.
+So a key from another program gives no sign. For the devices we rejected a digest between Wade servers, since plain peers need the EDU anyway. The price is one EDU for each user and server at each start, paced to 100 a second.
+
+A clock that has gone back by over a day cannot be made up for, since peers bound a date by our key's validity. A change of state that would lose by its date is now refused with 503 (W61), unless the levels have changed since, or the room has no other server.
+
 ## Whether it still stands
 
 Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no

@@ -16,5 +16,5 @@ Neither dates nor depths count, and a sender can hold back only their own invite
 
 ## What is left
 
-The exit cites only the last invite. An earlier member event of the user that the graph brings late still replaces it (`nor_does_an_invite_before_that_one`), and the exit can then be shown again.
+The exit cites only the last invite. An earlier member event of the user that the graph brings late still replaces it (`an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one`), and the exit can then be shown again.
 Whoever mends that must give the end-to-end test above another sign that the graph has the ban.

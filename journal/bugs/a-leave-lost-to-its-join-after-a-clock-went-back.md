@@ -16,5 +16,5 @@ Only proven events in our own name count, so no other server moves our dates. On
 
 ## What is left
 
-- A clock that goes back by more than a day (`a_leave_outlasts_a_fork_though_our_clock_went_back_by_days`, which is expected to fail).
+- A clock that goes back by more than a day (`a_leave_is_refused_just_when_our_clock_has_gone_back_so_far_that_it_would_lose`, which is expected to fail).
 - A user's first event after an empty disk is dated by the clock, since we no longer have their last.

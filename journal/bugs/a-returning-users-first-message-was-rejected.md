@@ -10,12 +10,12 @@ leave's power levels and is dated after it, so it comes later in every resolutio
 for full state, and are refused if the join has lost there.
 
 **The test.** `a_returning_users_first_message_counts_though_their_leave_cited_newer_power_levels`,
-`a_return_outlasts_a_leave_that_cites_newer_levels_or_bears_a_later_date`, `if_the_room_was_closed_before_that_leave_a_message_waits_and_is_then_refused`.
+`a_return_outlasts_a_leave_that_cites_newer_levels_or_bears_a_later_date`, `a_return_beside_a_closing_and_a_leave_loses_no_message_and_ends_when_the_fork_is_merged`.
 
 **The cost.** One more member event, or in a closed room a wait. Neither happens if the resident has the leave.
 
 ## What is left
 
 In a closed room the join that will lose is our only head, so the user shows as joined until a member's event merges it with the leave. A new leave of theirs follows both, and the state before it has them out.
-So under full state it is refused (`a_user_whose_return_loses_to_that_leave_is_out_or_can_leave`). Under partial state it is taken, and full state then puts them back (`if_she_leaves_under_partial_state_she_stays_out`).
+So under full state it is refused (`a_user_whose_return_will_lose_to_their_leave_can_leave`). Under partial state it is taken, and full state then puts them back (`a_user_who_leaves_under_partial_state_after_a_return_beside_their_leave_stays_out`).
 Both tests are expected to fail. No fix has been tried.
