@@ -11,4 +11,4 @@ or on a server that has no member any more. Such a state is checked at once, and
 
 **The cost.** A whole list from each plain witness for each such state. In a large and busy room whose history is not shared, that is most of them.
 
-**What is left.** Other lies about the members go unchecked as before (`a_state_beside_our_join_that_lacks_a_member_is_cross_checked`). The check comes after the state's first use, and a witness can only add to it.
+**Since then.** A member's word [decides no reading, and a witness's replaces it](../told-states.md).

@@ -30,6 +30,12 @@ pub enum StateIds {
 }
 
 impl StateIds {
+    /// The events of the state that the peer has named.
+    pub(crate) fn named(&self) -> &BTreeSet<EventHash> {
+        let (Self::Whole(events) | Self::Relative { added: events, .. }) = self;
+        events
+    }
+
     pub fn without(&self, unneeded: &[EventHash]) -> Self {
         let mut ids = self.clone();
         let (Self::Whole(events) | Self::Relative { added: events, .. }) = &mut ids;
@@ -43,10 +49,9 @@ impl StateIds {
 impl View {
     /// The events that `ids` name and that are not stored.
     pub fn not_held(&self, ids: &StateIds) -> Result<Vec<EventHash>> {
-        let (StateIds::Whole(events) | StateIds::Relative { added: events, .. }) = ids;
         Ok(self.cache.store.find_events(
             self.cache.number,
-            events.iter().copied().collect(),
+            ids.named().iter().copied().collect(),
             |_| {},
         )?)
     }

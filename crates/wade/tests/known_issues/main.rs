@@ -80,14 +80,8 @@ fixed! { disks:
 }
 
 known_issues! { reviews:
-    a_crafted_change_of_state_counts_only_elsewhere
-        => "the room goes on, but without the change of profile",
-    a_dead_moderators_change_never_counts
-        => "the dead moderator's topic never counts",
     a_delegate_blanks_a_message_for_good
         => "plain servers keep the message without its content",
-    a_forgery_in_a_dead_servers_name_outlasts_a_true_join
-        => "the forged past stands, and Mallory stays in the room",
     a_silent_delegate_delays_a_message
         => "the message waited for the silent delegate",
     an_invite_waits_for_full_state
@@ -116,8 +110,13 @@ known_issues! { scripted_peers:
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
         => "the room with the keyless event stays partial",
-    a_state_with_very_many_keyless_events_is_not_used
-        => "the state with over 16,000 keyless events is not used",
+}
+
+fixed! { unproven:
+    a_room_goes_on_without_a_change_that_synapse_cannot_store,
+    a_room_goes_on_without_a_change_whose_key_only_a_member_has,
+    a_state_with_very_many_keyless_events_is_not_used,
+    one_members_denial_does_not_overturn_a_past_in_a_dead_servers_name,
 }
 
 fixed! { costs:
@@ -160,9 +159,6 @@ fixed! { restarts:
     a_second_return_forgets_the_leave,
     a_silent_room_is_not_joined_again_after_an_empty_disk,
     an_old_disk_signs_before_a_plain_peers_backlog,
-}
-
-known_issues! { returns:
 }
 
 fixed! { lost_joins:

@@ -20,6 +20,7 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
+        flags::Flags,
         receive::authorize::AuthMode,
         saved::{Part, Saved},
     },
@@ -46,6 +47,12 @@ pub(crate) struct SuppliedStates {
     /// Whether the events' grounds say which were a witness's word. Older databases do not.
     has_grounds: Saved<bool>,
     pub(crate) guesses: Saved<Guesses>,
+    /// The changes of state that have a stand-in, and for which the list of those had no room.
+    pub(in crate::engine) further_stand_ins: Flags,
+    /// See [`super::forgone`].
+    pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
+    /// The changes of the power levels that only a witness's state can make count.
+    pub(crate) doubtful_levels: Saved<Arc<BTreeSet<EventIndex>>>,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -62,6 +69,9 @@ impl SuppliedStates {
             wanted: Saved::load(cache, "wanted states")?,
             has_grounds: Saved::load(cache, "supplied states have grounds")?,
             guesses: Saved::load(cache, "guessed states")?,
+            forgone: Saved::load(cache, "forgone events")?,
+            doubtful_levels: Saved::load(cache, "doubtful levels")?,
+            further_stand_ins: Flags::named("further stand-ins"),
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -166,6 +176,9 @@ impl Part for SuppliedStates {
         self.wanted.save(cache, batch);
         self.has_grounds.save(cache, batch);
         self.guesses.save(cache, batch);
+        self.forgone.save(cache, batch);
+        self.doubtful_levels.save(cache, batch);
+        self.further_stand_ins.save(cache, batch);
         self.children.save(cache, batch);
     }
 }

@@ -2,6 +2,5 @@
 //! Once it passes, move it among the ordinary tests and delete the README's line.
 
 mod costs;
-mod privacy;
 mod state;
 mod waits;
