@@ -35,7 +35,7 @@ use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
 use wade_store::Store;
 
 pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
-use self::{backfill::RecentFailures, stuck_gaps::StuckGaps, told_states::ToldStates};
+use self::{backfill::Recent, stuck_gaps::StuckGaps, told_states::ToldStates};
 
 pub(crate) use self::join::is_contested;
 
@@ -54,11 +54,13 @@ pub struct Remote {
     stuck: StuckGaps,
     told: ToldStates,
     /// The servers that gave no answer.
-    silent: RecentFailures<OwnedServerName>,
+    silent: Recent<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
-    unfillable: RecentFailures<OwnedRoomId>,
+    unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
-    denied: RecentFailures<(OwnedRoomId, OwnedEventId)>,
+    denied: Recent<(OwnedRoomId, OwnedEventId)>,
+    /// The participations for whose first scroll the resident has been asked for its heads.
+    asked_for_heads: Recent<(OwnedRoomId, u32)>,
     rejoin_after: Duration,
 }
 
@@ -72,7 +74,7 @@ impl Remote {
         rejoin_after: Duration,
     ) -> Self {
         let backfills = RoomLocks::default();
-        let (silent, unfillable) = (RecentFailures::new(), RecentFailures::new());
+        let (silent, unfillable) = (Recent::new(), Recent::new());
         Self {
             identity,
             store,
@@ -85,7 +87,8 @@ impl Remote {
             told: ToldStates::new(),
             silent,
             unfillable,
-            denied: RecentFailures::new(),
+            asked_for_heads: Recent::new(),
+            denied: Recent::new(),
             rejoin_after,
         }
     }

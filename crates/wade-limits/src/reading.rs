@@ -5,16 +5,16 @@ use crate::MIB;
 /// The most events in a page of relations, threads or search results.
 pub const PAGE_EVENTS: usize = 100;
 
-/// Rows of the index of relations that are read to answer one question. A longer thread is counted
-/// as this long, and deeper relations are followed from only this many children.
+/// Rows of the index of relations that are read to answer one question. Deeper relations are
+/// followed from only this many children.
 pub const RELATION_ROWS: usize = 5000;
 
 /// Events that are read and found unfit, because they are redacted or hidden or do not qualify,
 /// before a question about relations is answered with what there is.
 pub const UNFIT_EVENTS: usize = 200;
 
-/// Replies that are read to count the threads of one page of events. Of each further thread only the
-/// latest [`UNFIT_EVENTS`] replies are read, so a longer one is counted short.
+/// Replies that are read to count the threads of one page of events. The index counts most of a long thread,
+/// but not the replies that may be redacted, or that history visibility may keep from the reader.
 pub const COUNTED_REPLIES: usize = 2 * RELATION_ROWS;
 
 /// The references that are bundled with an event.

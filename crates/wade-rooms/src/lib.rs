@@ -71,7 +71,7 @@ pub use self::{
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, History, KeySearch, MemberBatch, Members,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, KeySearch, MemberBatch, Members,
         Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},

@@ -13,7 +13,7 @@ use wade_graph::Pdu;
 use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{
-    Cut, Gap, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
+    Cut, HistoryIndex, HistoryPage, LogEntry, LogIndex, Order, Room, Rooms, Scroll, View,
 };
 use wade_store::{Moment, Store};
 
@@ -123,6 +123,7 @@ pub(crate) async fn messages(
     }
     let viewer = room.read(move |view| Viewer::new(view, session)).await?;
     if direction == Direction::Backward && !matches!(from, Some(Token::Page(..))) {
+        remote.learn_of_old_heads(&room).await;
         remote.backfill_what_is_owed(&room).await;
     }
     let (pager, range) = {
@@ -341,23 +342,22 @@ impl Pager {
         let (mut backfills, mut passed_gaps_from) = (0, u32::MAX);
         while !rest.is_empty() {
             let participation = row_before(rest.end).participation();
-            let gap = self.room.read(move |view| view.gap(participation)).await?;
-            let gap =
-                gap.filter(|gap| participation < passed_gaps_from && gap.oldest > self.rows.start);
-            let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
-            let floor = HistoryIndex::before(floor).clamp(rest.start, rest.end);
+            let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
+            let gap = self.room.read(move |view| {
+                let gap = view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
+                gap.map(|gap| view.floor_of(&gap)).transpose()
+            });
+            let gap = gap.await?;
+            let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
             let page =
                 self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
             entries.extend(page.entries);
             rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
             let is_full = page.rest.is_some() || entries.len() == limit_of(&self.request);
-            let cut_off =
-                gap.as_ref().and_then(|gap| passes_frontier(&entries, gap, participation));
-            let (page, first_row) = (entries.clone(), self.rows.start);
+            let page = entries.clone();
             let unplaced =
                 self.room.read(move |view| view.first_unplaced(&page, first_row)).await?;
-            let needs_more =
-                gap.is_some() && if is_full { cut_off.is_some() } else { !rest.is_empty() };
+            let needs_more = gap.is_some() && !is_full && !rest.is_empty();
             let Some(to_fill) = needs_more.then_some(participation).or(unplaced.map(|it| it.1))
             else {
                 if is_full {
@@ -367,7 +367,7 @@ impl Pager {
             };
             if backfills == MAX_BACKFILLS {
                 // What is still coming may descend from the rest of the page.
-                if let Some(first) = cut_off.into_iter().chain(unplaced.map(|it| it.0)).min() {
+                if let Some((first, _)) = unplaced {
                     rest.end = entries[first].0.next();
                     entries.truncate(first);
                 }
@@ -425,21 +425,6 @@ impl Pager {
             Direction::Backward => Bookmark { synced_from, ..Bookmark::new(at, order) },
         }
     }
-}
-
-/// The first of the `entries`, newest first, beyond one whose parent is in the frontier, if they go on
-/// into history. What backfill has yet to bring may then descend from some of them.
-fn passes_frontier(
-    entries: &[(HistoryIndex, LogEntry)],
-    gap: &Gap,
-    participation: u32,
-) -> Option<usize> {
-    let ((last, _), others) = entries.split_last()?;
-    let is_cut_off = |(_, entry): &(_, LogEntry)| {
-        entry.event.prev_events().iter().any(|parent| gap.frontier.contains(parent))
-    };
-    let first = others.iter().position(is_cut_off).map(|cut_off| cut_off + 1);
-    first.filter(|_| *last < HistoryIndex::of(LogIndex::start_of(participation)))
 }
 
 /// Where the history before `participation` begins.

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, hash::Hash, mem, sync::Arc, time::Duration};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{EventId, OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_graph::EventHash;
+use wade_graph::{EventHash, FullState};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
@@ -32,16 +32,16 @@ const SHORT_HISTORY: u64 = 1000;
 /// A page can have a hundred authors.
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
-const FAILURES_LAST: Duration = Duration::from_mins(5);
-const MAX_FAILURES: usize = 4096;
+const REMEMBERED_FOR: Duration = Duration::from_mins(5);
+const MOST_REMEMBERED: usize = 4096;
 
-/// The servers or rooms with which backfill has lately failed. Or each page would wait for them anew.
+/// What backfill has lately tried, or failed with. Or each page would wait for it anew.
 #[derive(Clone)]
-pub(super) struct RecentFailures<K>(Arc<Cache<K, Instant>>);
+pub(super) struct Recent<K>(Arc<Cache<K, Instant>>);
 
-impl<K: Eq + Hash> RecentFailures<K> {
+impl<K: Eq + Hash> Recent<K> {
     pub(super) fn new() -> Self {
-        Self(Cache::new(MAX_FAILURES).into())
+        Self(Cache::new(MOST_REMEMBERED).into())
     }
 
     pub(super) fn insert(&self, key: K) {
@@ -49,11 +49,11 @@ impl<K: Eq + Hash> RecentFailures<K> {
     }
 
     pub(super) fn includes(&self, key: &K) -> bool {
-        self.0.get(key).is_some_and(|since| since.elapsed() < FAILURES_LAST)
+        self.0.get(key).is_some_and(|since| since.elapsed() < REMEMBERED_FOR)
     }
 }
 
-impl RecentFailures<OwnedServerName> {
+impl Recent<OwnedServerName> {
     pub(super) fn note(&self, failure: &Failure) {
         if let Failure::Peer(server, error) = failure
             && error.refusal().is_none()
@@ -129,9 +129,12 @@ fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<V
 impl Remote {
     /// Tries to extend the history before `participation`. It is no error if no server helps.
     pub async fn backfill(&self, room: &Room, participation: u32) -> Result<Backfill, RemoteError> {
-        let oldest =
-            || room.read(move |view| view.gap(participation).map(|gap| gap.map(|gap| gap.oldest)));
-        let Some(before) = oldest().await? else { return Ok(Backfill::Grown) };
+        let progress = || {
+            room.read(move |view| -> wade_rooms::Result<_> {
+                view.gap(participation)?.map(|gap| Ok((gap.oldest, view.floor_of(&gap)?))).transpose()
+            })
+        };
+        let Some((before, floor)) = progress().await? else { return Ok(Backfill::Grown) };
         let (remote, ours) = (self.clone(), room.clone());
         let work = spawn(async move {
             // Or the tries of a client that keeps asking would pile up behind a slow one.
@@ -145,7 +148,7 @@ impl Remote {
             }
         });
         time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(()))?;
-        Ok(match oldest().await? == Some(before) {
+        Ok(match progress().await? == Some((before, floor)) {
             false => Backfill::Grown,
             true if self.stuck.is_lost(&(room.id().to_owned(), before)) => Backfill::Lost,
             true => Backfill::NotYet,
@@ -167,6 +170,9 @@ impl Remote {
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
         {
             self.fill(room, participation, gap.frontier, &place).await?;
+        }
+        if is_lost {
+            room.settle_history(participation).await?;
         }
         self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
@@ -346,7 +352,7 @@ impl Remote {
             let state = match stop {
                 // The room will record it, and go by it from then on.
                 Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
-                Stop::Visibility | Stop::Ancestors => self.told.state_before(source, &event).await,
+                Stop::Visibility | Stop::Ancestors => self.told_state(source, participation, &event).await,
             };
             let state = match state {
                 Ok(state) => state,
@@ -375,6 +381,29 @@ impl Remote {
                 }
             }
         }
+    }
+
+    /// The state before an `event` that `giver` has given us. `None` if nobody who may tell it does.
+    async fn told_state(
+        &self,
+        giver: &PeerClient,
+        participation: u32,
+        event: &EventId,
+    ) -> Result<Option<FullState>> {
+        let (room, server, mut outcome) = (&giver.room, giver.server.clone(), Ok(None));
+        let mut tellers = room.read(move |view| view.tellers_for(participation, server)).await?;
+        tellers.sort_by_cached_key(|server| self.silent.includes(server));
+        for teller in tellers.into_iter().take(SERVERS_TO_TRY) {
+            match self.told.state_before(&self.peer_clients.source(room, teller), event).await {
+                Err(failure) if failure.refusal().is_some() => {}
+                Err(failure) => {
+                    self.silent.note(&failure);
+                    outcome = Err(failure);
+                }
+                state => return state,
+            }
+        }
+        outcome
     }
 
     async fn fetch_history(

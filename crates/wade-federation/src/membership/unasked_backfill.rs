@@ -6,9 +6,11 @@
 
 use std::time::Duration;
 
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
 use tokio::time;
-use wade_resync::failure::RemoteError;
-use wade_rooms::{Room, View};
+use wade_graph::Graph;
+use wade_resync::failure::{Failure, RemoteError};
+use wade_rooms::{Display, LogIndex, Room, Status, View};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
@@ -20,7 +22,57 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_mi
 /// How long a user who begins to scroll waits for it.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// By this time after a join, repair has compared heads several times.
+const NEW_FOR: Duration = Duration::from_mins(10);
+
+/// Whether we have lately joined, and all our heads are our own events.
+fn is_new_and_quiet(view: &View) -> wade_rooms::Result<bool> {
+    let Status { us, heads, log_end, .. } = view.status();
+    for &head in heads.iter() {
+        if view.event(head)?.sender().server_name() != us {
+            return Ok(false);
+        }
+    }
+    let stay = LogIndex::start_of(log_end.participation())..*log_end;
+    let join = view.log(stay, Direction::Forward, Display::Hidden, 1)?.pop();
+    let now = MilliSecondsSinceUnixEpoch::now().0;
+    let age = join.map(|join| now.saturating_sub(join.event.origin_server_ts().0));
+    Ok(age.is_some_and(|age| Duration::from_millis(age.into()) < NEW_FOR))
+}
+
 impl Remote {
+    /// Has a first scroll include the branches that only the resident's heads lead to. As soon as anybody
+    /// else speaks, we hear of those anyway.
+    pub async fn learn_of_old_heads(&self, room: &Room) {
+        let Status { us, via, log_end, .. } = room.status();
+        let stay = (room.id().to_owned(), log_end.participation());
+        let Some(resident) = via.first().filter(|_| !self.asked_for_heads.includes(&stay)) else {
+            return;
+        };
+        let work = async {
+            if room.read(is_new_and_quiet).await? {
+                self.asked_for_heads.insert(stay);
+                let source = self.peer_clients.source(room, resident.clone());
+                let heads = source.heads(&us).await?.heads;
+                let unfetched = room.read(move |view| {
+                    let keep = |id: OwnedEventId| Ok(view.may_be_unfetched(&id)?.then_some(id));
+                    heads.into_iter().map(keep).filter_map(Result::transpose).collect::<wade_rooms::Result<Vec<_>>>()
+                });
+                let heads = unfetched.await?;
+                if !heads.is_empty() {
+                    let (mut copies, boundary) = (source.fetch(heads.clone()).await?, room.status().join_boundary);
+                    copies.retain(|head| boundary.is_after(head));
+                    source.hold(copies).await?;
+                    room.add_old_heads(heads).await?;
+                }
+            }
+            Ok::<_, Failure>(())
+        };
+        if let Ok(Err(failure)) = time::timeout(PATIENCE / 2, work).await {
+            tracing::debug!(room = %room.id(), "no heads for a first scroll: {failure}");
+        }
+    }
+
     /// Fetches now what would be fetched unasked, for a user who begins to scroll. Events that we
     /// already show may turn out to belong further back, which is too late once a page has had them.
     pub async fn backfill_what_is_owed(&self, room: &Room) {

@@ -32,33 +32,44 @@ impl Thread {
         if Relation::of(root).is_some() {
             return Ok(None);
         }
-        let (view, range) = (reader.view(), LogIndex::MIN..reader.log_end()?);
-        let replies = view.store().children(
-            view.number(),
-            root.hash(),
-            Some(THREAD),
-            range,
-            Direction::Backward,
-            RELATION_ROWS,
-        )?;
+        let (view, store, room) = (reader.view(), reader.view().store(), reader.view().number());
+        let replies_before = |end, limit| {
+            let range = LogIndex::MIN..end;
+            store.children(room, root.hash(), Some(THREAD), range, Direction::Backward, limit)
+        };
+        let is_heard = |sender: &str| !<&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
 
-        let is_ignored = |sender| <&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
-        let mut replies = replies.iter().filter(|reply| !is_ignored(&*reply.sender));
-
-        let mut thread = None;
-        for reply in replies.by_ref().take(UNFIT_EVENTS.max(*allowance)) {
+        let newest = replies_before(reader.log_end()?, RELATION_ROWS)?;
+        let (mut latest, mut senders, mut unread_before) = (None, Vec::new(), None);
+        for (nth, reply) in newest.iter().filter(|reply| is_heard(&reply.sender)).enumerate() {
+            if nth >= UNFIT_EVENTS && (latest.is_some() || *allowance == 0) {
+                unread_before = Some(reply.log_index.next());
+                break;
+            }
             *allowance = allowance.saturating_sub(1);
-            let Some(latest) = reader.intact_at(reply.log_index)? else { continue };
-            let has_participated = root.sender() == reader.user();
-            let thread = thread.get_or_insert(Self { latest, count: 0, has_participated });
-            thread.count += 1;
-            thread.has_participated |= reply.sender == reader.user().as_str();
+            if let Some(entry) = reader.intact_at(reply.log_index)? {
+                latest.get_or_insert(entry);
+                senders.push((reply.sender.clone(), 1));
+            }
         }
-        // A reply that was not read is not counted, but users know of their own.
-        if let Some(thread) = &mut thread {
-            thread.has_participated |= replies.any(|reply| reply.sender == reader.user().as_str());
+        let Some(latest) = latest else { return Ok(None) };
+
+        // Where the reader may see everything, the index says how many there are.
+        if let Some(end) = unread_before.or(newest.get(RELATION_ROWS - 1).map(|it| it.log_index)) {
+            let open = view.open_from(reader.user())?.min(end)..end;
+            senders.extend(store.reply_counts(room, root.hash(), open.clone())?);
+            let mut others = store.doubtful_replies(room, root.hash(), open.clone(), *allowance)?;
+            others.extend(replies_before(open.start, *allowance - others.len())?);
+            *allowance -= others.len();
+            for reply in others {
+                senders.extend(reader.intact_at(reply.log_index)?.map(|_| (reply.sender, 1)));
+            }
         }
-        Ok(thread)
+        senders.retain(|(sender, _)| is_heard(sender));
+        let count = senders.iter().map(|&(_, count)| count as usize).sum();
+        let has_participated = root.sender() == reader.user()
+            || senders.iter().any(|(sender, _)| sender == reader.user().as_str());
+        Ok(Some(Self { latest, count, has_participated }))
     }
 }
 

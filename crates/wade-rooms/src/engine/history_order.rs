@@ -10,6 +10,7 @@ use std::{
     mem::take,
 };
 
+use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Pdu};
 use wade_store::{
@@ -27,8 +28,20 @@ use crate::{Result, cache::ReadCache};
 const MOST_AWAITED: usize = 1024;
 /// A place is handed on through so many pending events in a turn, for each row that may be moved.
 const PASSED_FOR_EACH_MOVE: usize = 16;
+/// After an outage thousands of messages lack parents, and their gaps are nearly all the same one.
+const MOST_AFTER_MISSING: usize = 128;
+/// Before how many of those a late event is tried.
+const PLACES_TRIED: usize = 8;
+
+/// A row whose event came while its `parent` was missing.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum AfterMissing {
+    V1 { parent: EventHash, row: LogIndex, depth: u64, time: MilliSecondsSinceUnixEpoch },
+}
 
 pub(crate) struct HistoryOrder {
+    /// In the order of the log, until those parents have rows.
+    after_missing: Saved<Vec<AfterMissing>>,
     /// Events that have no row yet, each with the place that it must come before.
     awaited: Saved<AwaitedPlaces>,
     /// Events that must come before a place, and have not been looked at. The earliest goes first, so
@@ -78,7 +91,8 @@ impl HistoryOrder {
         }
         let awaited = Saved::load(cache, "awaited places")?;
         let (behind_pending, uncommitted) = Default::default();
-        Ok(Self { awaited, unchecked, behind_pending, uncommitted, earlier })
+        let after_missing = Saved::load(cache, "rows after missing parents")?;
+        Ok(Self { after_missing, awaited, unchecked, behind_pending, uncommitted, earlier })
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -106,6 +120,7 @@ fn parents_of(child: &Pdu) -> impl Iterator<Item = EventHash> {
 
 impl Part for HistoryOrder {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.after_missing.save(cache, batch);
         self.awaited.save(cache, batch);
         self.unchecked.save(cache, batch);
         self.earlier.awaited.save(cache, batch);
@@ -120,6 +135,10 @@ impl Engine {
     pub(crate) fn order_new_row(&mut self, event: &Pdu, replaces: Option<LogIndex>) -> Result<()> {
         let before = replaces.map(|row| self.place_of(row)).transpose()?;
         let before = before.into_iter().chain(self.awaited_before(event)).min();
+        let awaits_it = |&AfterMissing::V1 { parent, .. }: &_| parent == event.hash();
+        if self.history_order.after_missing.iter().any(awaits_it) {
+            self.history_order.after_missing.retain(|row| !awaits_it(row));
+        }
         if self.history_order.awaited.0.contains_key(&event.hash()) {
             self.history_order.awaited.0.remove(&event.hash());
         }
@@ -194,7 +213,7 @@ impl Engine {
 
     /// Moves the `row` of `event` to before the first of `later` that all its parents precede. It cannot
     /// descend from that one, and takes no other row along.
-    pub(crate) fn move_ahead_of(
+    fn move_ahead_of(
         &mut self,
         event: &Event,
         row: LogIndex,
@@ -211,6 +230,52 @@ impl Engine {
         }
         if first.row != row {
             self.move_row(event, row, &parents, first);
+        }
+        Ok(())
+    }
+
+    /// Moves the `row` of `event` to before `anchor`, unless a parent has a later place. So a false depth
+    /// takes no other row along.
+    pub(crate) fn move_alone(&mut self, event: &Event, row: LogIndex, anchor: LogIndex) -> Result<()> {
+        let (parents, before) = (self.places_of_parents(event)?, HistoryIndex::of(anchor));
+        if row >= self.horizon.shown_from
+            && self.place_of(row)? > before
+            && parents.iter().flatten().all(|&parent| parent < before)
+        {
+            self.move_row(event, row, &parents, before);
+        }
+        Ok(())
+    }
+
+    /// `event` is about to get the next row, though some of its parents have none.
+    pub(crate) fn order_after_parents(&mut self, event: &Pdu) {
+        let row = self.log.end();
+        self.history_order.put_parents_before(event, HistoryIndex::of(row));
+        let mut missing = event.prev_events().iter().filter(|&id| self.pending.missing.contains_key(id));
+        if let Some(parent) = missing.find_map(|id| EventHash::of(id)).filter(|_| row > self.log.start()) {
+            let (depth, time) = (event.depth(), event.origin_server_ts());
+            let rows = &mut *self.history_order.after_missing;
+            // The first rows after an outage matter most, and the latest must find room too.
+            if rows.len() == MOST_AFTER_MISSING {
+                rows.remove(MOST_AFTER_MISSING / 2);
+            }
+            rows.push(AfterMissing::V1 { parent, row, depth, time });
+        }
+    }
+
+    /// `event` has been added to the graph at `row`. It may lead to an earlier row by way of an event that
+    /// is missing. No path shows that until then, if ever, so it goes by depth and time, as in Synapse.
+    pub(crate) fn order_across_missing(&mut self, event: &Event, row: LogIndex) -> Result<()> {
+        let seems_later = |&AfterMissing::V1 { row, depth, time, .. }: &_| {
+            (depth > event.depth() && time > event.origin_server_ts()).then_some(row)
+        };
+        let later = self.history_order.after_missing.iter().filter_map(seems_later);
+        let later = Vec::from_iter(later.take(PLACES_TRIED));
+        if !later.is_empty()
+            && event.sender().server_name() != self.identity.server_name
+            && self.row_of(event.index)?.is_some_and(|it| it.log_index == row)
+        {
+            self.move_ahead_of(event, row, &later)?;
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ use self::{
     },
 };
 pub use self::{
-    backfill::history::{Backfilled, Gap, History, Stop},
+    backfill::history::{Backfilled, Gap, Giver, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
@@ -77,7 +77,8 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
+        unsettled::{Unsettled, unsettled_field},
+        states::{shows_no_stay, LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },
     buffer::{Demand, stored_counts},
     copying::Copier,

@@ -147,6 +147,16 @@ impl Room {
         Ok((events, refused))
     }
 
+    /// Has the room hide those of a page's `events` that the policy server does not sign.
+    pub(super) async fn screen_history(&self, events: Vec<OwnedEventId>) -> Result<()> {
+        if !self.has_policy() {
+            return Ok(());
+        }
+        let events = self.writer.call(move |engine| engine.history_to_screen(&events)).await?;
+        let (_, refused) = self.screen(events).await?;
+        self.writer.call(|engine| engine.receive_screened(refused, |_| Ok(()))).await
+    }
+
     async fn ask(
         &self,
         server: &PolicyServer,

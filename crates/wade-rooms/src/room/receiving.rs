@@ -110,12 +110,14 @@ impl Room {
 
     /// Extends a participation's history with those events of `history` that continue it.
     pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
+        self.screen_history(history.events.clone()).await?;
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }
 
     /// Judges the events of `history`, which need not continue any that we have, so that they can be read
     /// [by their IDs](crate::View::entry_of).
     pub async fn add_excerpt(&self, history: History) -> Result<Backfilled> {
+        self.screen_history(history.events.clone()).await?;
         self.writer.call(move |engine| engine.add_excerpt(&history)).await
     }
 
@@ -124,7 +126,19 @@ impl Room {
         &self,
         participation: u32,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        self.writer.call(move |engine| engine.backfill_from_store(participation)).await
+        let history = self.writer.call(move |engine| engine.stored_history(participation)).await?;
+        let outcome = self.backfill(participation, history.clone()).await?;
+        Ok((outcome.added > 0).then_some(history.events))
+    }
+
+    /// Lets pages have all the rows before `participation`, since no server gives what may belong among them.
+    pub async fn settle_history(&self, participation: u32) -> Result<()> {
+        self.writer.call(move |engine| engine.set_unsettled(participation, None)).await
+    }
+
+    /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.
+    pub async fn add_old_heads(&self, heads: Vec<OwnedEventId>) -> Result<()> {
+        self.writer.call(move |engine| engine.add_old_heads(&heads)).await
     }
 
     /// For a frontier that no server knows. Adds older state events to it, and says whether there were any.

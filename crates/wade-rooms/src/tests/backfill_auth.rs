@@ -5,6 +5,7 @@ use serde_json::json;
 use wade_store::StreamPosition;
 
 use super::{
+    history_order::backfill_from_store,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room as small_room},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
@@ -159,12 +160,12 @@ fn history_goes_on_from_what_we_hold_and_past_a_lost_event() {
     server.resync(&model);
     server.store_outliers(&model, model.order.iter().filter(|&id| *id != lost).cloned());
 
-    assert!(server.engine.backfill_from_store(1).unwrap().is_some());
+    assert!(backfill_from_store(&mut server));
     server.run();
     assert!(server.shown(Display::Quiet).contains(&late));
-    assert!(server.engine.backfill_from_store(1).unwrap().is_none());
+    assert!(!backfill_from_store(&mut server));
     assert!(server.engine.pass_lost_history(1).unwrap());
-    assert!(server.engine.backfill_from_store(1).unwrap().is_some());
+    assert!(backfill_from_store(&mut server));
     server.run();
 
     assert!(server.shown(Display::Quiet).contains(&early));

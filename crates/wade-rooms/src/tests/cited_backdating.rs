@@ -27,8 +27,7 @@ fn spam_after(model: &mut Model, fork: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: our first join vouches for all its ancestors")]
-fn it_is_no_history_at_our_first_join() {
+fn a_banned_users_events_are_history_if_our_first_join_descends_from_them() {
     let mut model = room();
     let fork = model.heads();
     model.add(member(FOUNDER, MALLORY, "ban"));
@@ -39,8 +38,7 @@ fn it_is_no_history_at_our_first_join() {
     server.resync(&model);
     scroll_back(&mut server, &model, 1);
 
-    let shown = count_shown(&server, &spam);
-    assert_eq!(shown, 0, "known issue: our first join vouches for all its ancestors");
+    assert_eq!(count_shown(&server, &spam), spam.len());
 }
 
 /// How the spam was hidden in our first stay.

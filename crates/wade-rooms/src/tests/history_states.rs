@@ -8,7 +8,7 @@ use super::{
     cases::Case,
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message, reissued},
-    returns::returns,
+    returns::{leaves, returns},
     server::Server,
     visibility::seen_by_ada,
 };
@@ -289,4 +289,50 @@ fn history_goes_on_beyond_another_users_join_that_our_join_follows() {
     read_page(&mut server, &model, &all, &[]);
 
     assert!(server.shown(Display::Quiet).contains(&said));
+}
+
+#[test]
+fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {
+    let mut model = room();
+    let setting = json!({"history_visibility": "invited"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), setting));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    leaves(&mut server, &mut model, ADA);
+    let heard = ["One", "Two", "Three"].map(|body| model.add(message(FOUNDER, body)));
+    returns(&mut server, &mut model, &heard[2..]);
+    server.resync(&model);
+    server.store_outliers(&model, heard.to_vec());
+
+    let history = History { events: heard.to_vec(), ..History::default() };
+    let page = server.engine.backfill(2, &history).unwrap();
+
+    assert!(
+        page.needs_state.is_none());
+}
+
+/// History was opened long before the message, so only the giver's check speaks for it.
+fn states_asked_for_long_after_an_opening(has_stayed: bool, is_full: bool) -> usize {
+    let (mut model, dee) = (room(), "@dee:newcomer");
+    model.add(visibility("joined"));
+    if has_stayed {
+        model.add(member(dee, dee, "join"));
+        model.add(member(dee, dee, "leave"));
+    }
+    model.add(visibility("shared"));
+    model.add_at_depth(message(FOUNDER, "Years later"), 5000);
+    let page = [model.add(message(FOUNDER, "Hello"))];
+    let mut server = ada_joins(&mut model);
+    if is_full {
+        server.resync(&model);
+    }
+    let earlier = model[&page[0]].event.prev_events();
+    read_page(&mut server, &model, &[&page, earlier].concat(), &[])
+}
+
+#[test]
+fn history_that_was_not_always_shared_needs_a_state_unless_full_state_shows_no_earlier_stay() {
+    assert_eq!(states_asked_for_long_after_an_opening(false, true), 0);
+    assert_eq!(states_asked_for_long_after_an_opening(true, true), 1);
+    assert_eq!(states_asked_for_long_after_an_opening(true, false), 1);
 }

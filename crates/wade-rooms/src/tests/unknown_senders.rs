@@ -215,19 +215,18 @@ fn nor_what_they_backdated_after_a_ban_and_nobody_vouches_for() {
 }
 
 #[test]
-fn nor_what_a_peer_rejects() {
+fn a_state_that_follows_from_an_earlier_stay_overrules_a_peer_that_rejects_the_message() {
     whenever_ada_scrolls(|mut story, scroll| {
         let [hello] = story.hello.clone();
         story.disowned.push(hello.clone());
         story.ada_comes_and_goes();
 
-        assert!(!story.ends(scroll, &[]).contains(&hello), "{scroll:?}");
+        assert!(story.ends(scroll, &[]).contains(&hello), "{scroll:?}");
     });
 }
 
-/// Neither join's state has the mute, so both estimates go by the levels that Bob cites.
+/// Neither join's state has the mute, so an estimate would go by the levels that Bob cites.
 #[test]
-#[should_panic(expected = "known issue: an estimate shows a message that its own state rejects")]
 fn no_scroll_shows_what_they_said_under_a_mute_that_has_lost() {
     let mut story = Story::new();
     let mute = story.model.levels(MALLORY, json!({MALLORY: 50, BOB: -1}));
@@ -237,7 +236,5 @@ fn no_scroll_shows_what_they_said_under_a_mute_that_has_lost() {
     story.ada_comes_and_goes();
 
     assert!(
-        !story.ends(Scroll::Late, &spam).contains(&spam[0]),
-        "known issue: an estimate shows a message that its own state rejects"
-    );
+        !story.ends(Scroll::Late, &spam).contains(&spam[0]));
 }

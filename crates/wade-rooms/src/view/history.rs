@@ -2,17 +2,17 @@
 
 use std::ops::Range;
 
-use ruma::api::Direction;
-use wade_graph::Graph;
+use ruma::{UserId, api::Direction, events::StateEventType};
+use wade_graph::{Graph, Membership, Slot};
 use wade_store::{
     StreamPosition,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
 };
 
-use super::{LogEntry, View};
+use super::{LogEntry, View, visibility::MAX_PROFILE_CHANGES};
 use crate::{
     Gap, Result,
-    engine::{AfterGaps, OPEN_GAPS_FIELD},
+    engine::{AfterGaps, OPEN_GAPS_FIELD, Unsettled, may_be_secret_below, unsettled_field},
 };
 
 /// Which rows a user is paging through, and in the order of what moment.
@@ -137,6 +137,32 @@ impl View {
             }
         }
         Ok(false)
+    }
+
+    /// The row from which history visibility keeps nothing from `user`.
+    pub fn open_from(&self, user: &UserId) -> Result<LogIndex> {
+        let state = self.status.state;
+        let member = state.known().event(self, Slot::member(user))?;
+        let Some(member) = member.filter(|it| it.membership() == Some(Membership::Join)) else {
+            return Ok(LogIndex::MAX);
+        };
+        let setting = state.event(self, StateEventType::RoomHistoryVisibility)?;
+        if setting.is_none_or(|it| may_be_secret_below(&it) == 0)
+            && self.status.seals.at(LogIndex::MIN).is_none()
+        {
+            return Ok(LogIndex::MIN);
+        }
+        let line = self.member_line(member, MAX_PROFILE_CHANGES)?;
+        let join = line.iter().take_while(|it| it.membership() == Some(Membership::Join)).last();
+        let row = join.map(|join| self.meta(join.index)).transpose()?.and_then(|it| it.log_index);
+        Ok(row.unwrap_or(LogIndex::MAX))
+    }
+
+    /// How far back a page may go while `gap` is open.
+    pub fn floor_of(&self, gap: &Gap) -> Result<HistoryIndex> {
+        let field = unsettled_field(gap.oldest.participation());
+        let unsettled: Option<Option<_>> = self.store().room_field(self.number(), &field)?;
+        Ok(HistoryIndex::of(unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below }| below)))
     }
 
     /// The first of the `entries` that backfill has yet to reach, and in the gap before which participation.

@@ -6,12 +6,12 @@
 
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
-use ruma::{OwnedEventId, api::Direction::Backward, events::StateEventType};
+use ruma::{OwnedEventId, OwnedServerName, api::Direction::Backward, events::StateEventType};
 use wade_graph::{Event, Graph, Membership, Prefix, RoomState, Slot};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
-use crate::{Result, View, engine::LONGEST_FORK};
+use crate::{MAX_MODERATORS, Result, View, engine::{LONGEST_FORK, shows_no_stay}};
 
 /// So many event IDs take about as many bytes as a page of history.
 const CHEAP_LISTS: usize = 2000;
@@ -44,6 +44,28 @@ impl View {
         let stays = self.stays_before(participation)?;
         let was_attended = stays.iter().any(|stay| depths.iter().any(|it| stay.contains(it)));
         Ok(if is_cheap || was_attended { starts } else { Vec::new() })
+    }
+
+    /// Who may tell the states for a page that `giver` has given us. A mere member's word opens nothing
+    /// that we hold for the sake of an earlier stay (ruling 16).
+    pub fn tellers_for(
+        &self,
+        participation: u32,
+        giver: OwnedServerName,
+    ) -> Result<Vec<OwnedServerName>> {
+        let at_join = self.state_at_start_of(participation)?;
+        if self.is_present_witness(&giver)?
+            || participation == 1 && shows_no_stay(self, at_join, &self.status.us)?
+        {
+            return Ok(vec![giver]);
+        }
+        let mut witnesses = Vec::new();
+        for server in self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?) {
+            if self.is_present_witness(&server)? && !witnesses.contains(&server) {
+                witnesses.push(server);
+            }
+        }
+        Ok(witnesses)
     }
 
     /// Whether a peer's list has the history visibility that was in force when `participation` began.

@@ -100,6 +100,36 @@ impl Store {
         self.values(sql, params![room, parent, limit as u64])
     }
 
+    /// How many replies to `root` each user has in `range`, without the [doubtful](Self::doubtful_replies) ones.
+    pub fn reply_counts(
+        &self,
+        room: RoomNumber,
+        root: EventHash,
+        range: Range<LogIndex>,
+    ) -> Result<Vec<(String, u64)>> {
+        let sql = "SELECT sender, COUNT(*) FROM relations
+                   WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
+                   AND rel_type = 'm.thread' AND was_hidden = 0
+                   AND NOT EXISTS (SELECT 1 FROM redactions WHERE target = child) GROUP BY sender";
+        self.rows(sql, params![room, root, range.start, range.end])
+    }
+
+    /// The replies to `root` in `range` that were hidden, or that some redaction names.
+    pub fn doubtful_replies(
+        &self,
+        room: RoomNumber,
+        root: EventHash,
+        range: Range<LogIndex>,
+        limit: usize,
+    ) -> Result<Vec<RelationRow>> {
+        let sql = "SELECT parent, log_index, child, sender, was_hidden FROM relations
+                   WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
+                   AND rel_type = 'm.thread'
+                   AND (was_hidden <> 0 OR EXISTS (SELECT 1 FROM redactions WHERE target = child))
+                   LIMIT ?5";
+        self.rows(sql, params![room, root, range.start, range.end, limit as u64]).map(relation_rows)
+    }
+
     /// The replies in all threads that come before `end`, the last first, each with its root.
     pub fn thread_replies(
         &self,

@@ -22,7 +22,7 @@ use wade_keys::{
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Arrival, History, Result, Room, Rooms};
+use wade_rooms::{Arrival, Giver, History, Result, Room, Rooms};
 use wade_tasks::{joined, spawn};
 
 use crate::membership::handshake::Signed;
@@ -160,7 +160,7 @@ async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page)
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     };
     let (news, support) = tokio::join!(sort(page.news), sort(page.support));
-    let history = History { events: page.history, disowned: page.rejected, ..History::default() };
+    let history = History { events: page.history, disowned: page.rejected, giver: Giver::Feed, ..History::default() };
     Checked { news, support, history }
 }
 

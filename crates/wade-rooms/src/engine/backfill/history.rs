@@ -20,6 +20,7 @@ use super::{
     authorize::BackfillAuth,
     page::Judgement,
     redaction::{Levels, LevelsInForce},
+    unsettled::{Unsettled, unsettled_field},
 };
 use crate::{
     JoinBoundary, Result,
@@ -64,6 +65,19 @@ pub struct History {
     pub unusable: BTreeMap<OwnedEventId, Vec<OwnedEventId>>,
     /// Something can still be done to spare this page an estimate. See [`Stop::Ancestors`].
     pub avoids_estimates: bool,
+    pub giver: Giver,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Giver {
+    /// It was asked for the frontier, and has given the deepest events that it has from there.
+    #[default]
+    Peer,
+    /// The resident knows only of our join's parents. It lists no event that was sent under a strict
+    /// history visibility, unless the page or the state at our join shows that.
+    Feed,
+    /// Whatever we happen to hold.
+    Store,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -106,7 +120,9 @@ pub(crate) fn gap_field(participation: u32) -> String {
 }
 
 /// The gap before each participation.
-pub(crate) struct Gaps(BTreeMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>);
+pub(crate) struct Gaps(BTreeMap<u32, GapRecords>);
+
+type GapRecords = (Saved<Gap>, Saved<LevelsInForce>, Saved<Option<Unsettled>>);
 
 impl Gaps {
     pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
@@ -116,7 +132,7 @@ impl Gaps {
     }
 
     pub(super) fn frontiers(&self) -> BTreeSet<EventHash> {
-        let ids = self.0.values().flat_map(|(gap, _)| &gap.frontier);
+        let ids = self.0.values().flat_map(|(gap, ..)| &gap.frontier);
         ids.filter_map(|id| EventHash::of(id)).collect()
     }
 
@@ -124,12 +140,13 @@ impl Gaps {
         &mut self,
         cache: &ReadCache,
         participation: u32,
-    ) -> Result<&mut (Saved<Gap>, Saved<LevelsInForce>)> {
+    ) -> Result<&mut GapRecords> {
         Ok(match self.0.entry(participation) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert((
                 Saved::load(cache, &gap_field(participation))?,
                 Saved::load(cache, &format!("levels in gap {participation}"))?,
+                Saved::load(cache, &unsettled_field(participation))?,
             )),
         })
     }
@@ -137,7 +154,8 @@ impl Gaps {
 
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
-        for (gap, levels) in self.0.values_mut() {
+        for (gap, levels, unsettled) in self.0.values_mut() {
+            unsettled.save(cache, batch);
             gap.save(cache, batch);
             levels.save(cache, batch);
         }
@@ -159,7 +177,7 @@ impl Engine {
                 ancestry.add(parent);
             }
         }
-        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
+        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
         levels.reach(&frontier, in_force);
         **gap = Gap { frontier, oldest, ancestry, previous, ..Gap::default() };
         self.begin_tracing_ancestry(participation);
@@ -170,7 +188,7 @@ impl Engine {
     /// when a user scrolls back to them.
     pub(crate) fn replace_frontier(&mut self, missing: &[OwnedEventId]) -> Result<()> {
         let missing = &missing[missing.len().saturating_sub(FRONTIER_LIMIT)..];
-        let (gap, levels) = self.gaps.get(&self.buffer.cache, self.log.participation())?;
+        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, self.log.participation())?;
         (gap.frontier, gap.ancestry) = (missing.to_vec(), Ancestry::including(missing));
         levels.keep_only(missing);
         Ok(())
@@ -182,10 +200,24 @@ impl Engine {
         self.add_to_frontier(self.log.participation(), event.prev_events(), in_force)
     }
 
-    /// Has backfill go as far as `event` itself, which is in the graph, and show it if it is hidden.
+    /// Has backfill go as far as `event` itself, and show it if it is hidden.
     pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
         let in_force = self.levels_in(self.current.state())?;
         self.add_to_frontier(self.log.participation(), &[event.id().to_owned()], in_force)
+    }
+
+    /// See [`crate::Room::add_old_heads`].
+    pub(crate) fn add_old_heads(&mut self, heads: &[OwnedEventId]) -> Result<()> {
+        for id in heads {
+            if let Some(index) = self.buffer.find(id)?
+                && self.row_of(index)?.is_none()
+                && let head = self.buffer.event(index)?
+                && self.log.join_boundary().is_after(&head)
+            {
+                self.leave_to_backfill(&head)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn gap(&mut self, participation: u32) -> Result<Gap> {
@@ -198,19 +230,34 @@ impl Engine {
         ids: &[OwnedEventId],
         in_force: Levels,
     ) -> Result<()> {
-        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
+        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        let (oldest, mut added) = (gap.oldest, Vec::new());
         for id in ids {
             if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
                 levels.reach(std::slice::from_ref(id), in_force);
                 gap.frontier.push(id.clone());
+                added.push(id.clone());
             }
+        }
+        if self.any_lacks_a_row(&added)? {
+            self.set_unsettled(participation, Some(LogIndex::start_of(participation)))?;
+        }
+        self.keep_below(oldest, &added)
+    }
+
+    /// Pages stop at the row `below`, or at the oldest if that is `None`. See [`Unsettled`].
+    pub(crate) fn set_unsettled(&mut self, participation: u32, below: Option<LogIndex>) -> Result<()> {
+        let (.., saved) = self.gaps.get(&self.buffer.cache, participation)?;
+        let unsettled = below.and_then(|below| Some(Unsettled::V1 { below }).max(**saved));
+        if unsettled != **saved {
+            **saved = unsettled;
         }
         Ok(())
     }
 
     /// Has backfill go on from `ids`, which a lost event has cut off from our join.
     pub(super) fn resume_at(&mut self, participation: u32, ids: &[OwnedEventId]) -> Result<()> {
-        let (gap, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        let (gap, ..) = self.gaps.get(&self.buffer.cache, participation)?;
         ids.iter().for_each(|id| _ = gap.ancestry.add(id));
         let in_force = self.levels_in(self.current.state())?;
         self.add_to_frontier(participation, ids, in_force)
@@ -224,7 +271,7 @@ impl Engine {
 
     /// See [`crate::Status::to_backfill`].
     pub(crate) fn to_backfill(&self) -> Vec<u32> {
-        let needs_more = |(&participation, (gap, _)): (&u32, &(Saved<Gap>, _))| {
+        let needs_more = |(&participation, (gap, ..)): (&u32, &GapRecords)| {
             let is_owed = !self.horizon.closes_gap(participation)
                 && gap.is_shallow()
                 && gap.ancestry.needs_more(&gap.frontier);
@@ -253,7 +300,7 @@ impl Engine {
         let mut page = self.read_page(participation, history)?;
         let with_id = |event: &Arc<Event>| (event.id().to_owned(), event.clone());
         let mut events: HashMap<_, _> = page.events.iter().map(with_id).collect();
-        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
+        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let earlier_pages = gap.oldest..LogIndex::start_of(participation);
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
@@ -312,14 +359,20 @@ impl Engine {
                 }
                 let finding = page.auth.finding(&event, is_allowed);
                 if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
+                    self.keep_below(gap.oldest, &[event.id().to_owned()])?;
                     self.place_early_message(event.index, state)?;
                     // An estimate is no better than whatever had it shown.
                     if !state.is_partial() {
                         self.reconcile(&event, finding)?;
                     }
                 } else {
-                    let is_shown = self.is_to_be_shown(&event, finding)?;
+                    let is_shown = self.is_to_be_shown(&event, finding)? && !self.is_refused_by_policy(event.id())?;
                     let display = if is_shown { Display::Quiet } else { Display::Hidden };
+                    if history.giver != Giver::Peer
+                        && gap.frontier.iter().any(|id| !events.contains_key(id))
+                    {
+                        self.set_unsettled(participation, Some(gap.oldest))?;
+                    }
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
                     if is_shown && self.is_owed_unasked(&gap, &event) {
@@ -345,6 +398,11 @@ impl Engine {
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
         gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
+        self.keep_below(gap.oldest, &gap.frontier)?;
+        let has_answered = history.giver == Giver::Peer && outcome.added > 0;
+        if has_answered || gap.frontier.is_empty() {
+            self.set_unsettled(participation, None)?;
+        }
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
@@ -410,7 +468,7 @@ impl Engine {
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added
     /// there any more, since it would come before its ancestors.
     pub(super) fn depth_reached(&mut self, participation: u32) -> Result<u64> {
-        let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, _)| gap.oldest) else {
+        let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, ..)| gap.oldest) else {
             return Ok(0);
         };
         let Some(row) = self.buffer.log_row(oldest)? else { return Ok(u64::MAX) };

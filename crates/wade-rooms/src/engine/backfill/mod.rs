@@ -16,3 +16,4 @@ pub(super) mod standing;
 pub(super) mod states;
 mod unknown_senders;
 mod unserved;
+pub(super) mod unsettled;

@@ -7,7 +7,7 @@ use wade_graph::{Event, Graph, PartialState, RoomState};
 
 use super::{
     authorize::{BackfillAuth, BackfillVerdict},
-    history::{History, Stop},
+    history::{Giver, History, Stop},
     states::next_to_ask,
 };
 use crate::{Result, engine::Engine, full_state::full};
@@ -45,9 +45,13 @@ impl Engine {
         }
         let mut auth = self.backfill_auth(participation, &history.disowned)?;
         let with_ancestors = self.derive_page(&mut auth, events.clone(), &history.states)?;
-        let varies_below = match self.has_a_strict_setting(&history.states)? {
-            true => u64::MAX,
-            false => self.visibility_varies_below(&mut auth, &events)?,
+        // Ruling 16: history is read without a state if it has always been shared, or if the giver would
+        // have withheld whatever was not. Where a stricter setting is likely, we ask all the same.
+        let varies_below = match self.visibility_varies_below(&mut auth, &events)? {
+            _ if self.has_a_strict_setting(&history.states)? => u64::MAX,
+            0 => 0,
+            depth if history.giver == Giver::Feed || self.had_no_earlier_stay(participation)? => depth,
+            _ => u64::MAX,
         };
         Ok(Page { history, auth, events, with_ancestors, varies_below })
     }

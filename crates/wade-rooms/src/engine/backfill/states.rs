@@ -11,10 +11,10 @@ use std::{
 };
 
 use ruma::{
-    OwnedEventId,
+    OwnedEventId, ServerName,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{AuthEvents, Event, FullState, Graph, HistoryVisibility, RoomState, Slot, State};
+use wade_graph::{AuthEvents, Entry, Event, FullState, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot, State};
 use wade_store::rooms::{EventMeta, Provenance};
 
 use super::{
@@ -34,6 +34,9 @@ const CREATION_DEPTH: u64 = 7;
 /// An event that is this many generations deeper than a change of visibility is taken to follow it.
 pub(crate) const LONGEST_FORK: u64 = 2000;
 
+/// A server with more invites, knocks and bans than this is taken to have had a member too.
+const MOST_MEMBER_EVENTS: usize = 256;
+
 /// A state, or else the event before which a peer must be asked for one.
 pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
 
@@ -50,8 +53,8 @@ impl Engine {
             |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
         let events = self.with_ancestors(page, is_derived)?;
         self.derive_states(auth, &events, |event, meta| {
-            let known = meta.state_before().and_then(RoomState::full);
-            known.or(*supplied.get(event.id())?)
+            let known = meta.state_for_reading().known().and_then(RoomState::full);
+            known.or_else(|| *supplied.get(event.id())?)
         })?;
         Ok(events)
     }
@@ -180,6 +183,13 @@ impl Engine {
         Ok(below)
     }
 
+    /// Whether full state shows that none of our users was joined before `participation`. A peer then gives us
+    /// whole only what was shared.
+    pub(crate) fn had_no_earlier_stay(&mut self, participation: u32) -> Result<bool> {
+        let at_join = self.state_at_start_of(participation)?;
+        Ok(participation == 1 && shows_no_stay(&self.buffer, at_join, &self.identity.server_name)?)
+    }
+
     /// Whether history is closed to later members in one of the states that a peer has `supplied`.
     pub(super) fn has_a_strict_setting(
         &self,
@@ -202,6 +212,27 @@ impl Engine {
         let Some(levels) = cited.in_slot(slot) else { return Ok(true) };
         Ok(AuthEvents::load(&self.buffer, &levels.auth)?.in_slot(slot).is_none())
     }
+}
+
+/// Whether `state` is full, and shows that no user of `server` has ever been joined.
+pub(crate) fn shows_no_stay<G: Graph>(
+    graph: &G,
+    state: Option<RoomState>,
+    server: &ServerName,
+) -> Result<bool, G::Error> {
+    let Some(state) = state.and_then(RoomState::full) else { return Ok(false) };
+    let mut allowance = 0..MOST_MEMBER_EVENTS;
+    for entry in state.state().entries(graph, Prefix::server(server)) {
+        let Entry { slot, event, .. } = entry?;
+        let mut next = Some(graph.event(event)?);
+        while let Some(member) = next {
+            if member.membership() == Some(Membership::Join) || allowance.next().is_none() {
+                return Ok(false);
+            }
+            next = AuthEvents::load(graph, &member.auth)?.in_slot(slot).cloned();
+        }
+    }
+    Ok(true)
 }
 
 /// Where to ask next for a state that leads to the one before `event`, if the peer has denied the one

@@ -8,32 +8,29 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use ruma::OwnedEventId;
 use wade_graph::{EventIndex, Graph, Membership, Prefix};
 
-use super::{history::History, states::MOST_DERIVED};
+use super::{history::{Giver, History}, states::MOST_DERIVED};
 use crate::{Result, engine::Engine};
 
 /// From how many state events history goes on at once. The deepest leads to most of the others.
 const RESUMED_AT_ONCE: usize = 4;
 
 impl Engine {
-    /// See [`crate::Room::backfill_from_store`].
-    pub(crate) fn backfill_from_store(
-        &mut self,
-        participation: u32,
-    ) -> Result<Option<Vec<OwnedEventId>>> {
+    /// What we hold of the frontier before `participation`, and of its ancestors.
+    pub(crate) fn stored_history(&mut self, participation: u32) -> Result<History> {
         let mut frontier = Vec::new();
         for id in self.gap(participation)?.frontier {
             if let Some(index) = self.buffer.find(&id)? {
                 frontier.push(self.buffer.event(index)?);
             }
         }
-        let mut history = History::default();
+        let mut history = History { giver: Giver::Store, ..History::default() };
         for event in self.with_ancestors(frontier, |_| false)? {
             history.events.push(event.id().to_owned());
             if self.unproven.unlisted.contains(&event.index) {
                 history.disowned.push(event.id().to_owned());
             }
         }
-        Ok((self.backfill(participation, &history)?.added > 0).then_some(history.events))
+        Ok(history)
     }
 
     /// See [`crate::Room::pass_lost_history`].

@@ -83,7 +83,7 @@ impl Engine {
             // A change of state reaches clients without a timeline.
             self.gap_notices.owe(log_index);
         }
-        self.place_in_open_gap(event, log_index)?;
+        self.order_across_missing(event, log_index)?;
         if below_join && display == Display::Quiet {
             // It is history, so it makes no gap among the events since our join.
             self.order_new_row(event, Some(self.log.start()))?;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId};
-use wade_graph::{Event, Pdu};
+use wade_graph::Pdu;
 use wade_store::{Batch, rooms::LogIndex};
 
 use super::intake::Arrival;
@@ -21,7 +21,6 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
-    join_boundary::seems_newer,
 };
 
 pub(crate) const OPEN_GAPS_FIELD: &str = "open gaps";
@@ -123,23 +122,6 @@ impl Engine {
                 gaps.close(row);
             }
         }
-    }
-
-    /// `event` has been added to the graph at `row`. If it comes from the older end of a gap, the graph
-    /// will show that only when the gap is filled, and until then it would pass for the latest news.
-    pub(super) fn place_in_open_gap(&mut self, event: &Event, row: LogIndex) -> Result<()> {
-        let precedes = |message: &EventId| {
-            self.pending.get(message).is_some_and(|message| seems_newer(&message.event, event))
-        };
-        let gaps = self.open_gaps.rows.iter().filter(|(_, message)| precedes(message));
-        let gaps = Vec::from_iter(gaps.map(|(&row, _)| row));
-        if !gaps.is_empty()
-            && event.sender().server_name() != self.identity.server_name
-            && self.row_of(event.index)?.is_some_and(|it| it.log_index == row)
-        {
-            self.move_ahead_of(event, row, &gaps)?;
-        }
-        Ok(())
     }
 
     /// A gap is filled when the message after it is in the graph, and all rows are in their places.

@@ -5,11 +5,11 @@
 use std::collections::HashSet;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, events::StateEventType};
-use wade_graph::{Draft, Slot, Verified};
+use wade_graph::{Draft, Graph, Slot, Verified};
 use wade_store::{Batch, rooms::ClientTransaction};
 
 use crate::{
-    Result,
+    JoinBoundary, Result,
     cache::ReadCache,
     engine::{Engine, saved::Part},
 };
@@ -65,6 +65,22 @@ impl Engine {
             }
         }
         outcome
+    }
+
+    /// Those of the stored events `ids` that the policy server has yet to be asked about. What is older than
+    /// the room's policy was never meant for it to see.
+    pub(crate) fn history_to_screen(&mut self, ids: &[OwnedEventId]) -> Result<Vec<Verified>> {
+        let (slot, mut events) = (Slot::of(StateEventType::RoomPolicy), Vec::new());
+        let Some(policy) = self.current.state().event(&self.buffer, slot)? else { return Ok(events) };
+        for id in ids {
+            if let Some(index) = self.buffer.find(id)?
+                && !JoinBoundary::at(&policy).is_after(&*self.buffer.event(index)?)
+                && !self.is_refused_by_policy(id)?
+            {
+                events.extend(self.stored_as_received(index)?);
+            }
+        }
+        Ok(events)
     }
 
     /// Builds an event of ours for the policy server to sign. That may refuse it, keep it, and push it

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, Membership, Pdu};
 use wade_store::{
     Batch,
-    rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
+    rooms::{Display, LastShown, LogIndex, SenderKey},
 };
 
 use crate::{
@@ -93,7 +93,7 @@ impl Engine {
     /// `event` is about to be added to the graph without its parents.
     pub(crate) fn record_skip(&mut self, event: &Pdu) {
         let (latest, depth) = (self.log.end(), event.depth());
-        self.history_order.put_parents_before(event, HistoryIndex::of(latest));
+        self.order_after_parents(event);
         *self.sender_order.skips = Some(match *self.sender_order.skips {
             Some(skips) => Skips { latest, deepest: skips.deepest.max(depth), ..skips },
             None => Skips { latest, deepest: depth, flushed_until: latest },

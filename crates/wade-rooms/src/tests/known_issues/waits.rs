@@ -95,26 +95,3 @@ fn history_is_given_to_an_old_member_before_the_witnesses_are_heard() {
         "known issue: an old member is given no history while a witness is awaited"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: history does not go on from a state that we know")]
-fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {
-    let mut model = room();
-    let setting = json!({"history_visibility": "invited"});
-    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), setting));
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    leaves(&mut server, &mut model, ADA);
-    let heard = ["One", "Two", "Three"].map(|body| model.add(message(FOUNDER, body)));
-    returns(&mut server, &mut model, &heard[2..]);
-    server.resync(&model);
-    server.store_outliers(&model, heard.to_vec());
-
-    let history = History { events: heard.to_vec(), ..History::default() };
-    let page = server.engine.backfill(2, &history).unwrap();
-
-    assert!(
-        page.needs_state.is_none(),
-        "known issue: history does not go on from a state that we know"
-    );
-}

@@ -227,21 +227,22 @@ async fn the_edits_of_a_redacted_message_are_not_listed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a thread is counted short among long ones")]
 async fn a_thread_is_counted_in_full_however_long_the_others_on_its_page_are() {
     let server = World::on_sqlite().wade().await;
     let (ada, room) = &public_room(&server).await;
     let roots = [ada.say(room, "A").await, ada.say(room, "B").await, ada.say(room, "C").await];
-    for (root, replies) in roots.iter().zip([5000, 5000, 250]) {
+    redact(ada, room, &reply(ada, room, &roots[0], "Taken back").await).await;
+    for (root, replies) in roots.iter().zip([5050, 5000, 250]) {
         for _ in 0..replies / 50 {
             join_all((0..50).map(|_| reply(ada, room, root, "Hear, hear"))).await;
         }
     }
     assert_eq!(bundle(ada, room, &roots[2]).await["m.thread"]["count"], 250);
+    assert_eq!(bundle(ada, room, &roots[0]).await["m.thread"]["count"], 5050);
 
     let page = ada.get(&format!("/rooms/{room}/messages?dir=f&limit=30")).await.ok();
 
     let last = page["chunk"].as_array().unwrap().iter().find(|it| it["event_id"] == roots[2]);
     let count = &last.unwrap()["unsigned"]["m.relations"]["m.thread"]["count"];
-    assert_eq!(count, 250, "known issue: a thread is counted short among long ones");
+    assert_eq!(count, 250);
 }

@@ -325,7 +325,6 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a late message keeps the newest from the first page")]
 async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
     let world = World::new();
     let ((hub, gate), newcomer, puppet) =
@@ -358,9 +357,7 @@ async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
 
     assert!(page["end"].is_string());
     assert!(
-        page["chunk"].to_string().contains("Newest"),
-        "known issue: a late message keeps the newest from the first page"
-    );
+        page["chunk"].to_string().contains("Newest"));
 }
 
 /// Each of the many members is a place to go on from, and no state is to be had at any of them.
