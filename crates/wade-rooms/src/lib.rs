@@ -71,8 +71,8 @@ pub use self::{
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, KeySearch, MemberBatch, Members,
-        Placement, Reception, Removal, Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, KeySearch, MemberBatch,
+        Members, Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

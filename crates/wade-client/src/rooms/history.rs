@@ -344,7 +344,8 @@ impl Pager {
             let participation = row_before(rest.end).participation();
             let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
             let gap = self.room.read(move |view| {
-                let gap = view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
+                let gap =
+                    view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
                 gap.map(|gap| view.floor_of(&gap)).transpose()
             });
             let gap = gap.await?;

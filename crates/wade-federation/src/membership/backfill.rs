@@ -131,7 +131,9 @@ impl Remote {
     pub async fn backfill(&self, room: &Room, participation: u32) -> Result<Backfill, RemoteError> {
         let progress = || {
             room.read(move |view| -> wade_rooms::Result<_> {
-                view.gap(participation)?.map(|gap| Ok((gap.oldest, view.floor_of(&gap)?))).transpose()
+                view.gap(participation)?
+                    .map(|gap| Ok((gap.oldest, view.floor_of(&gap)?)))
+                    .transpose()
             })
         };
         let Some((before, floor)) = progress().await? else { return Ok(Backfill::Grown) };
@@ -352,7 +354,9 @@ impl Remote {
             let state = match stop {
                 // The room will record it, and go by it from then on.
                 Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
-                Stop::Visibility | Stop::Ancestors => self.told_state(source, participation, &event).await,
+                Stop::Visibility | Stop::Ancestors => {
+                    self.told_state(source, participation, &event).await
+                }
             };
             let state = match state {
                 Ok(state) => state,

@@ -56,11 +56,16 @@ impl Remote {
                 let heads = source.heads(&us).await?.heads;
                 let unfetched = room.read(move |view| {
                     let keep = |id: OwnedEventId| Ok(view.may_be_unfetched(&id)?.then_some(id));
-                    heads.into_iter().map(keep).filter_map(Result::transpose).collect::<wade_rooms::Result<Vec<_>>>()
+                    heads
+                        .into_iter()
+                        .map(keep)
+                        .filter_map(Result::transpose)
+                        .collect::<wade_rooms::Result<Vec<_>>>()
                 });
                 let heads = unfetched.await?;
                 if !heads.is_empty() {
-                    let (mut copies, boundary) = (source.fetch(heads.clone()).await?, room.status().join_boundary);
+                    let (mut copies, boundary) =
+                        (source.fetch(heads.clone()).await?, room.status().join_boundary);
                     copies.retain(|head| boundary.is_after(head));
                     source.hold(copies).await?;
                     room.add_old_heads(heads).await?;

@@ -37,7 +37,8 @@ impl Thread {
             let range = LogIndex::MIN..end;
             store.children(room, root.hash(), Some(THREAD), range, Direction::Backward, limit)
         };
-        let is_heard = |sender: &str| !<&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
+        let is_heard =
+            |sender: &str| !<&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
 
         let newest = replies_before(reader.log_end()?, RELATION_ROWS)?;
         let (mut latest, mut senders, mut unread_before) = (None, Vec::new(), None);

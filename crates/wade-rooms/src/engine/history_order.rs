@@ -213,12 +213,7 @@ impl Engine {
 
     /// Moves the `row` of `event` to before the first of `later` that all its parents precede. It cannot
     /// descend from that one, and takes no other row along.
-    fn move_ahead_of(
-        &mut self,
-        event: &Event,
-        row: LogIndex,
-        later: &[LogIndex],
-    ) -> Result<()> {
+    fn move_ahead_of(&mut self, event: &Event, row: LogIndex, later: &[LogIndex]) -> Result<()> {
         let parents = self.places_of_parents(event)?;
         let mut first = self.place_of(row)?;
         for &other in later {
@@ -236,7 +231,12 @@ impl Engine {
 
     /// Moves the `row` of `event` to before `anchor`, unless a parent has a later place. So a false depth
     /// takes no other row along.
-    pub(crate) fn move_alone(&mut self, event: &Event, row: LogIndex, anchor: LogIndex) -> Result<()> {
+    pub(crate) fn move_alone(
+        &mut self,
+        event: &Event,
+        row: LogIndex,
+        anchor: LogIndex,
+    ) -> Result<()> {
         let (parents, before) = (self.places_of_parents(event)?, HistoryIndex::of(anchor));
         if row >= self.horizon.shown_from
             && self.place_of(row)? > before
@@ -251,8 +251,11 @@ impl Engine {
     pub(crate) fn order_after_parents(&mut self, event: &Pdu) {
         let row = self.log.end();
         self.history_order.put_parents_before(event, HistoryIndex::of(row));
-        let mut missing = event.prev_events().iter().filter(|&id| self.pending.missing.contains_key(id));
-        if let Some(parent) = missing.find_map(|id| EventHash::of(id)).filter(|_| row > self.log.start()) {
+        let mut missing =
+            event.prev_events().iter().filter(|&id| self.pending.missing.contains_key(id));
+        if let Some(parent) =
+            missing.find_map(|id| EventHash::of(id)).filter(|_| row > self.log.start())
+        {
             let (depth, time) = (event.depth(), event.origin_server_ts());
             let rows = &mut *self.history_order.after_missing;
             // The first rows after an outage matter most, and the latest must find room too.

@@ -77,8 +77,8 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
+        states::{LONGEST_FORK, may_be_secret_below, may_predate_its_setting, shows_no_stay},
         unsettled::{Unsettled, unsettled_field},
-        states::{shows_no_stay, LONGEST_FORK, may_be_secret_below, may_predate_its_setting},
     },
     buffer::{Demand, stored_counts},
     copying::Copier,

@@ -68,10 +68,36 @@ fn first_scroll_is_in_order(seed: u64) -> bool {
     let (mut server, model) = comes_and_goes(case, Talk::WithWrongClocks);
     let shown = scroll_back(&mut server, &model, &mut case.rng());
     shown.iter().enumerate().all(|(place, id)| {
-        for p in model[id].event.prev_events().iter().filter(|p| shown[place..].contains(p)) { //DBG
+        for p in model[id].event.prev_events().iter().filter(|p| shown[place..].contains(p)) {
+            //DBG
             let v = server.view(); //DBG
-            for x in [id, p] { let e = v.find(x).unwrap().unwrap(); let m = v.meta(e.index).unwrap(); let r = v.log_entry(e.index).unwrap().unwrap().log_index; println!("seed {seed} n{} d{} t{:?} row {:x} at {:x?} early {:x?} below {}", model.number(x), e.depth(), e.origin_server_ts().0, r.0, v.history_index(r, v.store().position()).unwrap().anchor, m.shown_early, m.below_join); } //DBG
-            for q in 1..=v.status().log_end.participation() { let e = &v.log(LogIndex::start_of(q)..LogIndex::MAX, Direction::Forward, Display::Hidden, 1).unwrap()[0].event; println!("  join {q} d{} t{}", e.depth(), e.origin_server_ts().0); } //DBG
+            for x in [id, p] {
+                let e = v.find(x).unwrap().unwrap();
+                let m = v.meta(e.index).unwrap();
+                let r = v.log_entry(e.index).unwrap().unwrap().log_index;
+                println!(
+                    "seed {seed} n{} d{} t{:?} row {:x} at {:x?} early {:x?} below {}",
+                    model.number(x),
+                    e.depth(),
+                    e.origin_server_ts().0,
+                    r.0,
+                    v.history_index(r, v.store().position()).unwrap().anchor,
+                    m.shown_early,
+                    m.below_join
+                );
+            } //DBG
+            for q in 1..=v.status().log_end.participation() {
+                let e = &v
+                    .log(
+                        LogIndex::start_of(q)..LogIndex::MAX,
+                        Direction::Forward,
+                        Display::Hidden,
+                        1,
+                    )
+                    .unwrap()[0]
+                    .event;
+                println!("  join {q} d{} t{}", e.depth(), e.origin_server_ts().0);
+            } //DBG
         } //DBG
         model[id].event.prev_events().iter().all(|parent| !shown[place..].contains(parent))
     })
@@ -117,8 +143,7 @@ fn a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_stor
 
     assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
     let place = |id| shown.iter().position(|it| it == id).unwrap();
-    assert!(
-        place(&parent) < place(&missing));
+    assert!(place(&parent) < place(&missing));
 }
 
 #[test]
@@ -263,8 +288,7 @@ fn a_late_message_comes_before_a_descendant_beyond_an_event_that_never_comes() {
 
     let history = read(&server, everything(&server), Direction::Forward);
     assert!(history.contains(&late) && history.contains(&news));
-    assert!(
-        history.ends_with(&[late, news]));
+    assert!(history.ends_with(&[late, news]));
 }
 
 #[test]

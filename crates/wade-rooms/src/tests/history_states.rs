@@ -307,8 +307,7 @@ fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {
     let history = History { events: heard.to_vec(), ..History::default() };
     let page = server.engine.backfill(2, &history).unwrap();
 
-    assert!(
-        page.needs_state.is_none());
+    assert!(page.needs_state.is_none());
 }
 
 /// History was opened long before the message, so only the giver's check speaks for it.

@@ -7,11 +7,13 @@ use ruma::{OwnedEventId, api::Direction};
 use super::{
     history_order::{everything, read},
     latecomers::MALLORY,
-    model::{FOUNDER, Model, message},
+    model::{FOUNDER, Model, member, message},
     returns::under_full_state,
     server::Server,
 };
 use crate::{Arrival, HistoryIndex, LogIndex};
+
+const EVE: &str = "@eve:far";
 
 struct Scene {
     server: Server,
@@ -24,8 +26,14 @@ struct Scene {
 impl Scene {
     /// The news has been shown, and the backlog before it has yet to come.
     fn new(length: usize) -> Self {
+        Self::with_backlog_of(FOUNDER, length)
+    }
+
+    fn with_backlog_of(sender: &str, length: usize) -> Self {
         let (mut server, mut model, _) = under_full_state();
-        let backlog = Vec::from_iter((0..length).map(|_| model.add(message(FOUNDER, "Meanwhile"))));
+        let join = model.add(member(EVE, EVE, "join"));
+        server.push(&model, &join);
+        let backlog = Vec::from_iter((0..length).map(|_| model.add(message(sender, "Meanwhile"))));
         let news = [FOUNDER, MALLORY].map(|sender| model.add(message(sender, "News")));
         news.iter().for_each(|id| server.push(&model, id));
         let mut scene = Self { server, model, backlog, news, now: Instant::now() };
@@ -94,21 +102,24 @@ fn later_talk_does_not_keep_a_gap_open() {
     assert!(!scene.is_open());
 }
 
-/// Nothing tells it from ancestors that a member makes up without end.
-#[test]
-#[should_panic(expected = "known issue: a scroll passes a backlog that takes over eight minutes")]
-fn a_gap_stays_open_however_long_its_backlog_takes() {
-    let mut scene = Scene::new(40);
-
-    for (id, nth) in scene.backlog.clone().iter().rev().zip(0..) {
-        assert!(scene.is_open() || nth > 30);
-        assert!(
-            scene.is_open(),
-            "known issue: a scroll passes a backlog that takes over eight minutes"
-        );
+/// Whether the gap is still open after ten minutes of a backlog that `sender` has written.
+fn stays_open_for_a_backlog_of(sender: &str) -> bool {
+    let mut scene = Scene::with_backlog_of(sender, 41);
+    for id in scene.backlog.clone()[1..].iter().rev() {
         scene.give(id, Arrival::Fetched);
         scene.pass(15);
     }
+    scene.is_open()
+}
+
+#[test]
+fn a_gap_stays_open_however_long_its_backlog_takes() {
+    assert!(stays_open_for_a_backlog_of(FOUNDER));
+}
+
+#[test]
+fn ancestors_that_a_mere_member_may_be_making_up_hold_up_a_scroll_only_for_minutes() {
+    assert!(!stays_open_for_a_backlog_of(EVE));
 }
 
 #[test]

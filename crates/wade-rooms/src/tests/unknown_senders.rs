@@ -235,6 +235,5 @@ fn no_scroll_shows_what_they_said_under_a_mute_that_has_lost() {
     story.model.add_after(story.model.levels(FOUNDER, json!({})), &story.fork, &[]);
     story.ada_comes_and_goes();
 
-    assert!(
-        !story.ends(Scroll::Late, &spam).contains(&spam[0]));
+    assert!(!story.ends(Scroll::Late, &spam).contains(&spam[0]));
 }

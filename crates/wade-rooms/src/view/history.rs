@@ -162,7 +162,9 @@ impl View {
     pub fn floor_of(&self, gap: &Gap) -> Result<HistoryIndex> {
         let field = unsettled_field(gap.oldest.participation());
         let unsettled: Option<Option<_>> = self.store().room_field(self.number(), &field)?;
-        Ok(HistoryIndex::of(unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below }| below)))
+        Ok(HistoryIndex::of(
+            unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below }| below),
+        ))
     }
 
     /// The first of the `entries` that backfill has yet to reach, and in the gap before which participation.

@@ -11,7 +11,10 @@ use wade_graph::{Event, Graph, Membership, Prefix, RoomState, Slot};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
-use crate::{MAX_MODERATORS, Result, View, engine::{LONGEST_FORK, shows_no_stay}};
+use crate::{
+    MAX_MODERATORS, Result, View,
+    engine::{LONGEST_FORK, shows_no_stay},
+};
 
 /// So many event IDs take about as many bytes as a page of history.
 const CHEAP_LISTS: usize = 2000;
@@ -60,7 +63,9 @@ impl View {
             return Ok(vec![giver]);
         }
         let mut witnesses = Vec::new();
-        for server in self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?) {
+        for server in
+            self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?)
+        {
             if self.is_present_witness(&server)? && !witnesses.contains(&server) {
                 witnesses.push(server);
             }

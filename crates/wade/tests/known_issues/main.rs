@@ -106,8 +106,6 @@ fixed! { stand_ins:
 }
 
 known_issues! { scripted_peers:
-    a_first_scroll_lacks_a_side_branch
-        => "the first scroll lacks the message of the side branch",
     a_join_over_a_slow_link_takes_over_3_s
         => "the join over the slow link took over 3 s",
     a_keyless_event_keeps_a_room_without_witnesses_partial
@@ -141,6 +139,7 @@ fixed! { further_joins:
 }
 
 fixed! { reading:
+    a_first_scroll_lacks_a_side_branch,
     a_page_that_waits_reads_past_a_kick,
     a_scroll_passes_a_gap_that_is_being_filled,
     an_invented_parent_stops_a_scroll,

@@ -160,7 +160,12 @@ async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page)
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
     };
     let (news, support) = tokio::join!(sort(page.news), sort(page.support));
-    let history = History { events: page.history, disowned: page.rejected, giver: Giver::Feed, ..History::default() };
+    let history = History {
+        events: page.history,
+        disowned: page.rejected,
+        giver: Giver::Feed,
+        ..History::default()
+    };
     Checked { news, support, history }
 }
 

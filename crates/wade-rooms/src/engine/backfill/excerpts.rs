@@ -41,7 +41,9 @@ impl Engine {
             }
             match self.judge(&mut page, &event)? {
                 Judgement::Made { state, is_allowed } => {
-                    let is_shown = is_allowed && !self.is_refused_by_policy(event.id())? && !self.is_unapplied_redaction(&event)?;
+                    let is_shown = is_allowed
+                        && !self.is_refused_by_policy(event.id())?
+                        && !self.is_unapplied_redaction(&event)?;
                     let found = Excerpted::V1 { participation, was_partial, state, is_shown };
                     let room = self.cache().number;
                     self.buffer.batch.set_room_field(room, &excerpted_field(event.index), &found);

@@ -136,11 +136,7 @@ impl Gaps {
         ids.filter_map(|id| EventHash::of(id)).collect()
     }
 
-    fn get(
-        &mut self,
-        cache: &ReadCache,
-        participation: u32,
-    ) -> Result<&mut GapRecords> {
+    fn get(&mut self, cache: &ReadCache, participation: u32) -> Result<&mut GapRecords> {
         Ok(match self.0.entry(participation) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert((
@@ -246,7 +242,11 @@ impl Engine {
     }
 
     /// Pages stop at the row `below`, or at the oldest if that is `None`. See [`Unsettled`].
-    pub(crate) fn set_unsettled(&mut self, participation: u32, below: Option<LogIndex>) -> Result<()> {
+    pub(crate) fn set_unsettled(
+        &mut self,
+        participation: u32,
+        below: Option<LogIndex>,
+    ) -> Result<()> {
         let (.., saved) = self.gaps.get(&self.buffer.cache, participation)?;
         let unsettled = below.and_then(|below| Some(Unsettled::V1 { below }).max(**saved));
         if unsettled != **saved {
@@ -366,7 +366,8 @@ impl Engine {
                         self.reconcile(&event, finding)?;
                     }
                 } else {
-                    let is_shown = self.is_to_be_shown(&event, finding)? && !self.is_refused_by_policy(event.id())?;
+                    let is_shown = self.is_to_be_shown(&event, finding)?
+                        && !self.is_refused_by_policy(event.id())?;
                     let display = if is_shown { Display::Quiet } else { Display::Hidden };
                     if history.giver != Giver::Peer
                         && gap.frontier.iter().any(|id| !events.contains_key(id))

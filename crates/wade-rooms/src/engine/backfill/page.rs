@@ -50,7 +50,9 @@ impl Engine {
         let varies_below = match self.visibility_varies_below(&mut auth, &events)? {
             _ if self.has_a_strict_setting(&history.states)? => u64::MAX,
             0 => 0,
-            depth if history.giver == Giver::Feed || self.had_no_earlier_stay(participation)? => depth,
+            depth if history.giver == Giver::Feed || self.had_no_earlier_stay(participation)? => {
+                depth
+            }
             _ => u64::MAX,
         };
         Ok(Page { history, auth, events, with_ancestors, varies_below })

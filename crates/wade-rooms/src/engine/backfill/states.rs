@@ -14,7 +14,10 @@ use ruma::{
     OwnedEventId, ServerName,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{AuthEvents, Entry, Event, FullState, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot, State};
+use wade_graph::{
+    AuthEvents, Entry, Event, FullState, Graph, HistoryVisibility, Membership, Prefix, RoomState,
+    Slot, State,
+};
 use wade_store::rooms::{EventMeta, Provenance};
 
 use super::{

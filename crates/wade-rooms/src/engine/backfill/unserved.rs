@@ -5,10 +5,12 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use ruma::OwnedEventId;
 use wade_graph::{EventIndex, Graph, Membership, Prefix};
 
-use super::{history::{Giver, History}, states::MOST_DERIVED};
+use super::{
+    history::{Giver, History},
+    states::MOST_DERIVED,
+};
 use crate::{Result, engine::Engine};
 
 /// From how many state events history goes on at once. The deepest leads to most of the others.

@@ -88,7 +88,7 @@ impl Engine {
         while let Some(id) = self.early.pop_overdue(now) {
             self.show_early_in_order(&id)?;
         }
-        self.close_stalled_gaps(now);
+        self.close_stalled_gaps(now)?;
         Ok(())
     }
 

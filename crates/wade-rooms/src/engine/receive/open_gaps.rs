@@ -18,7 +18,7 @@ use crate::{
     Result,
     cache::ReadCache,
     engine::{
-        Engine,
+        Engine, moderators_in,
         saved::{Part, Saved},
     },
 };
@@ -27,7 +27,8 @@ pub(crate) const OPEN_GAPS_FIELD: &str = "open gaps";
 
 /// How long a gap stays open while nothing comes: time to ask several servers, and for their keys.
 const AT_A_STANDSTILL: Duration = Duration::from_secs(20);
-/// A member can serve ancestors without end. By this time the room [goes on without them](super::stuck) too.
+/// A member can serve ancestors without end, but cannot make up those of a witness. So a gap stays open for
+/// at most this long after the last of those.
 const LONGEST: Duration = Duration::from_mins(8);
 /// After an outage thousands of messages lack parents, and their gaps are nearly all the same one.
 const MOST_OPEN: usize = 64;
@@ -44,13 +45,14 @@ pub(crate) struct OpenGaps {
 }
 
 struct Times {
-    opened: Instant,
+    /// When it was opened, or a witness's event last came.
+    vouched_for: Instant,
     last_progress: Instant,
 }
 
 impl Times {
     fn closes(&self) -> Instant {
-        (self.last_progress + AT_A_STANDSTILL).min(self.opened + LONGEST)
+        (self.last_progress + AT_A_STANDSTILL).min(self.vouched_for + LONGEST)
     }
 }
 
@@ -108,20 +110,34 @@ impl Engine {
     }
 
     /// Closes the gaps that have had their time.
-    pub(super) fn close_stalled_gaps(&mut self, now: Instant) {
+    pub(super) fn close_stalled_gaps(&mut self, now: Instant) -> Result<()> {
+        let mut witnesses = Vec::new();
+        if !self.open_gaps.rows.is_empty() {
+            let moderators = moderators_in(&self.buffer, self.version, self.current.state())?;
+            witnesses.extend(moderators.iter().map(|user| user.server_name().to_owned()));
+            witnesses.extend(self.join.via().iter().cloned());
+        }
         let (gaps, arrivals) = (&mut self.open_gaps, self.pending.take_moved_on());
         for (row, message) in gaps.rows.clone() {
-            let times = gaps.times.entry(row).or_insert(Times { opened: now, last_progress: now });
-            let is_filling = self.pending.get(&message).is_some_and(|message| {
-                arrivals.iter().any(|(event, arrival)| may_precede(event, *arrival, &message.event))
-            });
-            if is_filling || gaps.is_sorting {
+            let times =
+                gaps.times.entry(row).or_insert(Times { vouched_for: now, last_progress: now });
+            let message = self.pending.get(&message);
+            for (event, arrival) in &arrivals {
+                if message.is_some_and(|message| may_precede(event, *arrival, &message.event)) {
+                    times.last_progress = now;
+                    if witnesses.iter().any(|witness| event.author() == Some(witness)) {
+                        times.vouched_for = now;
+                    }
+                }
+            }
+            if gaps.is_sorting {
                 times.last_progress = now;
             }
             if times.closes() <= now {
                 gaps.close(row);
             }
         }
+        Ok(())
     }
 
     /// A gap is filled when the message after it is in the graph, and all rows are in their places.

@@ -71,7 +71,9 @@ impl Engine {
     /// the room's policy was never meant for it to see.
     pub(crate) fn history_to_screen(&mut self, ids: &[OwnedEventId]) -> Result<Vec<Verified>> {
         let (slot, mut events) = (Slot::of(StateEventType::RoomPolicy), Vec::new());
-        let Some(policy) = self.current.state().event(&self.buffer, slot)? else { return Ok(events) };
+        let Some(policy) = self.current.state().event(&self.buffer, slot)? else {
+            return Ok(events);
+        };
         for id in ids {
             if let Some(index) = self.buffer.find(id)?
                 && !JoinBoundary::at(&policy).is_after(&*self.buffer.event(index)?)

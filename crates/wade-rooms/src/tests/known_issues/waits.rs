@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use ruma::server_name;
-use serde_json::json;
 
 use crate::{
     Arrival, Display, History,
     tests::{
-        latecomers::{ADA, MALLORY, ada_joins, room},
-        model::{FOUNDER, draft, message, topic},
-        returns::{leaves, returns, under_full_state},
+        latecomers::{MALLORY, ada_joins, room},
+        model::{FOUNDER, message, topic},
+        returns::under_full_state,
     },
 };
 

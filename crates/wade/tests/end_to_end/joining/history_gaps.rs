@@ -356,8 +356,7 @@ async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=10")).await.ok();
 
     assert!(page["end"].is_string());
-    assert!(
-        page["chunk"].to_string().contains("Newest"));
+    assert!(page["chunk"].to_string().contains("Newest"));
 }
 
 /// Each of the many members is a place to go on from, and no state is to be had at any of them.

@@ -4,7 +4,7 @@ use wade_graph::{RoomVersion, Unverified};
 
 use crate::{
     harness::{PolicyServer, Puppet, World, texts},
-    joining::{Pen, converge, is_partial, pdu, promote, public_room, push},
+    joining::{Pen, converge, is_partial, pdu, promote, public_room, push, scroll_back},
 };
 
 fn id_of(pdu: &Value) -> String {
@@ -168,4 +168,26 @@ async fn an_outsider_cannot_have_us_ask_the_policy_server() {
         let is_asked = policy.times_asked(junk.id().as_str()) > 0;
         assert!(!is_asked, "known issue: a policy server is asked about an outsider's event");
     }
+}
+
+#[tokio::test]
+async fn history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy()
+ {
+    let world = World::new();
+    let (hub, home, policy, rogue) =
+        tokio::join!(world.wade(), world.wade(), PolicyServer::new(&world), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let pen = Pen::of(&rogue, &hub, &ada, &room).await;
+    let older = ada.say(&room, "We need a spam filter").await;
+    let spam = pen.message("Plain spam", &policy.take_charge_of(&room, &ada).await);
+    let honest = pen.at_depth(1001).message("Honest", spam.id().as_str());
+    push(&rogue, &hub, &[pdu(&spam), pdu(&honest)]).await.ok();
+    for number in 0..25 {
+        ada.set_topic(&room, &number.to_string()).await;
+    }
+    bob.join(&room, hub.name()).await;
+
+    bob.event(&room, spam.id().as_str()).await.refused(404, "M_NOT_FOUND");
+    assert_eq!(scroll_back(&bob, &room).await, ["We need a spam filter", "Honest"]);
+    assert_eq!(policy.times_asked(&older), 0);
 }
