@@ -133,7 +133,7 @@ impl Room {
 
     /// Lets pages have all the rows before `participation`, since no server gives what may belong among them.
     pub async fn settle_history(&self, participation: u32) -> Result<()> {
-        self.writer.call(move |engine| engine.set_unsettled(participation, None)).await
+        self.writer.call(move |engine| engine.settle(participation)).await
     }
 
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.

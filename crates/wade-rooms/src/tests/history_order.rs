@@ -68,37 +68,6 @@ fn first_scroll_is_in_order(seed: u64) -> bool {
     let (mut server, model) = comes_and_goes(case, Talk::WithWrongClocks);
     let shown = scroll_back(&mut server, &model, &mut case.rng());
     shown.iter().enumerate().all(|(place, id)| {
-        for p in model[id].event.prev_events().iter().filter(|p| shown[place..].contains(p)) {
-            //DBG
-            let v = server.view(); //DBG
-            for x in [id, p] {
-                let e = v.find(x).unwrap().unwrap();
-                let m = v.meta(e.index).unwrap();
-                let r = v.log_entry(e.index).unwrap().unwrap().log_index;
-                println!(
-                    "seed {seed} n{} d{} t{:?} row {:x} at {:x?} early {:x?} below {}",
-                    model.number(x),
-                    e.depth(),
-                    e.origin_server_ts().0,
-                    r.0,
-                    v.history_index(r, v.store().position()).unwrap().anchor,
-                    m.shown_early,
-                    m.below_join
-                );
-            } //DBG
-            for q in 1..=v.status().log_end.participation() {
-                let e = &v
-                    .log(
-                        LogIndex::start_of(q)..LogIndex::MAX,
-                        Direction::Forward,
-                        Display::Hidden,
-                        1,
-                    )
-                    .unwrap()[0]
-                    .event;
-                println!("  join {q} d{} t{}", e.depth(), e.origin_server_ts().0);
-            } //DBG
-        } //DBG
         model[id].event.prev_events().iter().all(|parent| !shown[place..].contains(parent))
     })
 }
@@ -111,8 +80,7 @@ fn so_it_is_on_the_first_scroll() {
 /// In one room of a thousand, backfill comes upon a branch when it is past the fork already.
 #[test]
 fn a_first_scroll_is_in_order_though_a_branch_is_found_after_its_ancestors() {
-    let failing = Vec::from_iter((500..2500).filter(|&seed| !first_scroll_is_in_order(seed)));
-    assert_eq!(failing, [0; 0]);
+    (500..5000).for_each(|seed| assert!(first_scroll_is_in_order(seed), "seed {seed}"));
 }
 
 /// Our store has all the history but one message. Gives that, and its parent before it.

@@ -163,7 +163,7 @@ impl View {
         let field = unsettled_field(gap.oldest.participation());
         let unsettled: Option<Option<_>> = self.store().room_field(self.number(), &field)?;
         Ok(HistoryIndex::of(
-            unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below }| below),
+            unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below, .. }| below),
         ))
     }
 

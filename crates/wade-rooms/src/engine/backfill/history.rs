@@ -236,23 +236,16 @@ impl Engine {
             }
         }
         if self.any_lacks_a_row(&added)? {
-            self.set_unsettled(participation, Some(LogIndex::start_of(participation)))?;
+            self.unsettle(LogIndex::start_of(participation), oldest)?;
         }
         self.keep_below(oldest, &added)
     }
 
-    /// Pages stop at the row `below`, or at the oldest if that is `None`. See [`Unsettled`].
-    pub(crate) fn set_unsettled(
+    pub(super) fn unsettled(
         &mut self,
         participation: u32,
-        below: Option<LogIndex>,
-    ) -> Result<()> {
-        let (.., saved) = self.gaps.get(&self.buffer.cache, participation)?;
-        let unsettled = below.and_then(|below| Some(Unsettled::V1 { below }).max(**saved));
-        if unsettled != **saved {
-            **saved = unsettled;
-        }
-        Ok(())
+    ) -> Result<&mut Saved<Option<Unsettled>>> {
+        Ok(&mut self.gaps.get(&self.buffer.cache, participation)?.2)
     }
 
     /// Has backfill go on from `ids`, which a lost event has cut off from our join.
@@ -372,7 +365,7 @@ impl Engine {
                     if history.giver != Giver::Peer
                         && gap.frontier.iter().any(|id| !events.contains_key(id))
                     {
-                        self.set_unsettled(participation, Some(gap.oldest))?;
+                        self.unsettle(gap.oldest, gap.oldest.previous())?;
                     }
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
@@ -400,9 +393,10 @@ impl Engine {
         gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
         self.keep_below(gap.oldest, &gap.frontier)?;
-        let has_answered = history.giver == Giver::Peer && outcome.added > 0;
-        if has_answered || gap.frontier.is_empty() {
-            self.set_unsettled(participation, None)?;
+        if gap.frontier.is_empty() {
+            self.settle(participation)?;
+        } else if history.giver == Giver::Peer && outcome.added > 0 {
+            self.settle_if_passed(gap.oldest)?;
         }
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
@@ -472,8 +466,7 @@ impl Engine {
         let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, ..)| gap.oldest) else {
             return Ok(0);
         };
-        let Some(row) = self.buffer.log_row(oldest)? else { return Ok(u64::MAX) };
-        Ok(self.buffer.event(row.event)?.depth())
+        self.depth_at(oldest)
     }
 
     /// Whether an earlier participation or an earlier backfill has shown it, and all before it. That

@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 use wade_graph::Graph;
 use wade_store::rooms::{Display, LogIndex};
 
+use super::history::MOST_UNASKED;
 use crate::{Result, engine::Engine};
 
 /// An event in a gap's frontier, for which no peer has been asked, may belong among the rows that backfill
-/// has added. So no page has those `below` this one, until a peer has answered or the event is lost.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// has added. So no page has those `below` one row, until peers' answers have come down as far as
+/// the row that had been `reached`, or the event is lost.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Unsettled {
-    V1 { below: LogIndex },
+    V1 { below: LogIndex, reached: LogIndex },
 }
 
 pub(crate) fn unsettled_field(participation: u32) -> String {
@@ -19,6 +21,41 @@ pub(crate) fn unsettled_field(participation: u32) -> String {
 }
 
 impl Engine {
+    pub(super) fn unsettle(&mut self, mut below: LogIndex, mut reached: LogIndex) -> Result<()> {
+        let saved = self.unsettled(below.participation())?;
+        // A member who keeps citing old events must not keep moving the goal.
+        if let Some(Unsettled::V1 { below: earlier, reached: goal }) = **saved {
+            (below, reached) = (below.max(earlier), goal);
+        }
+        **saved = Some(Unsettled::V1 { below, reached });
+        Ok(())
+    }
+
+    pub(crate) fn settle(&mut self, participation: u32) -> Result<()> {
+        let saved = self.unsettled(participation)?;
+        // Asking first spares us saving a record that has not changed.
+        if saved.is_some() {
+            **saved = None;
+        }
+        Ok(())
+    }
+
+    /// A peer's answer has brought a gap down to its `oldest` row.
+    pub(super) fn settle_if_passed(&mut self, oldest: LogIndex) -> Result<()> {
+        if let Some(Unsettled::V1 { reached, .. }) = **self.unsettled(oldest.participation())?
+            && (self.depth_at(oldest)? <= self.depth_at(reached)?
+                || oldest.0 + MOST_UNASKED < reached.0)
+        {
+            self.settle(oldest.participation())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn depth_at(&mut self, row: LogIndex) -> Result<u64> {
+        let Some(row) = self.buffer.log_row(row)? else { return Ok(u64::MAX) };
+        Ok(self.buffer.event(row.event)?.depth())
+    }
+
     pub(super) fn any_lacks_a_row(&mut self, ids: &[OwnedEventId]) -> Result<bool> {
         for id in ids {
             if self.buffer.find(id)?.map(|it| self.row_of(it)).transpose()?.flatten().is_none() {
@@ -31,8 +68,7 @@ impl Engine {
     /// Moves to before the `oldest` row of a gap those of `ids` that are shown already, though they are older.
     /// No page goes there while the gap is open. So they stay ahead of every scroll, and hold none up.
     pub(super) fn keep_below(&mut self, oldest: LogIndex, ids: &[OwnedEventId]) -> Result<()> {
-        let Some(reached) = self.buffer.log_row(oldest)? else { return Ok(()) };
-        let (reached, mut older) = (self.buffer.event(reached.event)?.depth(), Vec::new());
+        let (reached, mut older) = (self.depth_at(oldest)?, Vec::new());
         for id in ids {
             if let Some(index) = self.buffer.find(id)?
                 && let Some(row) = self.row_of(index)?
