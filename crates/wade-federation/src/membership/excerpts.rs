@@ -153,7 +153,9 @@ impl Remote {
         limit: usize,
     ) -> Result<Option<Excerpt>, RemoteError> {
         let last = self.excerpt_before(room, cut, STRIDE).await?.events;
-        let Some(depth) = last.first().map(|event| event.depth()) else { return Ok(None) };
+        let Some(too_deep) = last.first().map(|event| event.depth_after(LONGEST_STRIDE)) else {
+            return Ok(None);
+        };
         let mut times = Vec::from_iter(last.iter().map(|it| u64::from(it.origin_server_ts().0)));
         let oldest = times[times.len() - 1];
         // One wrong clock does not move the median.
@@ -174,7 +176,7 @@ impl Remote {
             loop {
                 let (cut, id, known) = (cut.clone(), later.event_id.clone(), links.clone());
                 let read = room.read(move |view| match view.find(&id)? {
-                    Some(event) if event.depth() > depth + LONGEST_STRIDE => Ok(None),
+                    Some(event) if event.depth() > too_deep => Ok(None),
                     _ => view.excerpt_after(&cut, &id, &known, limit).map(Some),
                 });
                 match read.await? {

@@ -40,7 +40,7 @@ enum AfterMissing {
 }
 
 pub(crate) struct HistoryOrder {
-    /// In the order of the log, until those parents have rows.
+    /// The earliest first, until those parents have rows.
     after_missing: Saved<Vec<AfterMissing>>,
     /// Events that have no row yet, each with the place that it must come before.
     awaited: Saved<AwaitedPlaces>,
@@ -196,6 +196,7 @@ impl Engine {
         {
             let Some(row) = self.row_by_hash(hash)? else {
                 self.history_order.awaited.add(hash, before);
+                self.note_if_missing(hash, before.row)?;
                 self.hand_on_to_parents(hash, before);
                 continue;
             };
@@ -247,16 +248,13 @@ impl Engine {
         Ok(())
     }
 
-    /// `event` is about to get the next row, though some of its parents have none.
-    pub(crate) fn order_after_parents(&mut self, event: &Pdu) {
-        let row = self.log.end();
-        self.history_order.put_parents_before(event, HistoryIndex::of(row));
-        let mut missing =
-            event.prev_events().iter().filter(|&id| self.pending.missing.contains_key(id));
-        if let Some(parent) =
-            missing.find_map(|id| EventHash::of(id)).filter(|_| row > self.log.start())
+    fn note_if_missing(&mut self, parent: EventHash, row: LogIndex) -> Result<()> {
+        if row > self.log.start()
+            && self.pending.missing.contains_key(&parent.event_id())
+            && let Some(child) = self.buffer.log_row(row)?
         {
-            let (depth, time) = (event.depth(), event.origin_server_ts());
+            let child = self.buffer.event(child.event)?;
+            let (depth, time) = (child.depth(), child.origin_server_ts());
             let rows = &mut *self.history_order.after_missing;
             // The first rows after an outage matter most, and the latest must find room too.
             if rows.len() == MOST_AFTER_MISSING {
@@ -264,6 +262,7 @@ impl Engine {
             }
             rows.push(AfterMissing::V1 { parent, row, depth, time });
         }
+        Ok(())
     }
 
     /// `event` has been added to the graph at `row`. It may lead to an earlier row by way of an event that

@@ -80,7 +80,7 @@ fn so_it_is_on_the_first_scroll() {
 /// In one room of a thousand, backfill comes upon a branch when it is past the fork already.
 #[test]
 fn a_first_scroll_is_in_order_though_a_branch_is_found_after_its_ancestors() {
-    (500..5000).for_each(|seed| assert!(first_scroll_is_in_order(seed), "seed {seed}"));
+    assert_eq!(Vec::from_iter((500..5000).filter(|&seed| !first_scroll_is_in_order(seed))), [0; 0]);
 }
 
 /// Our store has all the history but one message. Gives that, and its parent before it.

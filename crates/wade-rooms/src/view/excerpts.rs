@@ -122,8 +122,10 @@ impl View {
                 && let Some((top, reached)) = self.depth_at(start)?.zip(self.depth_at(gap.oldest)?)
                 && let Some(generations) = reached.checked_sub(event.depth())
             {
-                let width = (start.0 - gap.oldest.0) / top.saturating_sub(reached).max(1);
-                if generations.saturating_mul(width.max(1)) <= NEAR {
+                // The rows so far show how many there are to a generation.
+                let (rows, descended) =
+                    (start.0 - gap.oldest.0 + 1, top.saturating_sub(reached) + 1);
+                if generations.saturating_mul(rows) / descended <= NEAR {
                     return Ok(Some(participation));
                 }
             }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, Graph, Membership, Pdu};
 use wade_store::{
     Batch,
-    rooms::{Display, LastShown, LogIndex, SenderKey},
+    rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
 };
 
 use crate::{
@@ -94,7 +94,7 @@ impl Engine {
     /// `event` is about to be added to the graph without its parents.
     pub(crate) fn record_skip(&mut self, event: &Pdu) {
         let (latest, depth) = (self.log.end(), event.depth());
-        self.order_after_parents(event);
+        self.history_order.put_parents_before(event, HistoryIndex::of(latest));
         *self.sender_order.skips = Some(match *self.sender_order.skips {
             Some(skips) => Skips { latest, deepest: skips.deepest.max(depth), ..skips },
             None => Skips { latest, deepest: depth, flushed_until: latest },
