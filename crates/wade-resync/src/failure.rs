@@ -90,13 +90,6 @@ pub enum RemoteError {
     Room(#[from] wade_rooms::Error),
 }
 
-impl RemoteError {
-    /// The other servers have not answered in time, and the client may try again.
-    pub fn not_yet(why: &str) -> Self {
-        Self::Peer(MatrixError::new(StatusCode::GATEWAY_TIMEOUT, ErrorCode::Unknown, why))
-    }
-}
-
 impl From<RemoteError> for MatrixError {
     fn from(error: RemoteError) -> Self {
         match error {

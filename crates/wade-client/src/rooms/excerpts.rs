@@ -23,6 +23,16 @@ pub(super) async fn may_fetch(room: &Room, session: &Session) -> Result<bool> {
     Ok(room.read(move |view| view.is_joined(&user)).await?)
 }
 
+/// Clients poll for events that are on their way, and expect no other refusal than a 404.
+async fn fetch_alone(remote: &Remote, room: &Room, id: &EventId) -> Result<Existence> {
+    match remote.fetch_old_event(room, id).await? {
+        Existence::Unheard => Err(MatrixError::not_found(
+            "That event is not here, and no other server has answered yet",
+        )),
+        known => Ok(known),
+    }
+}
+
 /// Fetches the event `id` if it is from before our join, and nothing that followed it.
 pub(super) async fn fetch(
     remote: &Remote,
@@ -31,7 +41,7 @@ pub(super) async fn fetch(
     id: &EventId,
 ) -> Result<()> {
     if may_fetch(room, session).await? {
-        remote.fetch_old_event(room, id).await?;
+        fetch_alone(remote, room, id).await?;
         // The parents of our join have hidden rows, until backfill shows them.
         let id = id.to_owned();
         let gap = move |view: &View| match view.find(&id)? {
@@ -50,8 +60,7 @@ pub(super) async fn fetch_with_sequel(
     session: &Session,
     id: &EventId,
 ) -> Result<()> {
-    if may_fetch(room, session).await?
-        && remote.fetch_old_event(room, id).await? != Existence::Denied
+    if may_fetch(room, session).await? && fetch_alone(remote, room, id).await? != Existence::Denied
     {
         let id = id.to_owned();
         // No excerpt takes an event whose date is wrong, or any once events have expired.
@@ -93,23 +102,35 @@ pub(super) enum Resumed {
     InLog(Token),
 }
 
-pub(super) async fn resume(remote: &Remote, room: &Room, number: u64) -> Result<Resumed> {
+pub(super) async fn resume(
+    remote: &Remote,
+    room: &Room,
+    number: u64,
+    direction: Direction,
+) -> Result<Resumed> {
     let read = room.read(move |view| -> Result<_> {
         let saved = view.store().room_field(view.number(), &cut_field(number))?;
         let SavedCut::V1(events) =
             saved.ok_or_else(|| MatrixError::invalid_param("That token is not of this room"))?;
         let cut = Cut(events.iter().map(|hash| hash.event_id()).collect());
-        Ok((view.excerpt_before(&cut, &Links::new(), 1)?.events.pop(), cut))
+        Ok((view.excerpt_before(&cut, &Links::new(), PAGE_EVENTS)?.events, cut))
     });
-    let (last, cut) = read.await?;
-    let Some(last) = last else { return Ok(Resumed::InExcerpt(cut)) };
+    let (before, cut) = read.await?;
+    let Some((last, earlier)) = before.first().cloned().zip(before.last()) else {
+        return Ok(Resumed::InExcerpt(cut));
+    };
     remote.backfill_if_near(room, last.id()).await?;
+    // Those beside the last need their rows too.
+    remote.backfill_if_near(room, earlier.id()).await?;
     room.read(move |view| {
         let now = view.store().latest_moment()?;
         let Some(entry) = view.log_entry(last.index)? else { return Ok(Resumed::InExcerpt(cut)) };
         let at = view.history_index(entry.log_index, now.position)?;
         // News may have cited it. Its row is then not yet where it belongs.
-        Ok(match view.is_unplaced(at, &entry)? {
+        let is_unplaced = view.is_unplaced(at, &entry)?;
+        let would_skip =
+            direction == Direction::Forward && !view.excerpt_beside(&cut, 1)?.events.is_empty();
+        Ok(match is_unplaced || would_skip {
             true => Resumed::InExcerpt(cut),
             false => {
                 Resumed::InLog(Token::Page(Bookmark::new(at.next(), Order::new(now.position)), now))

@@ -114,7 +114,7 @@ pub(crate) async fn messages(
     let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     if let Some(Token::Excerpt(number, _)) = from {
         require_access(&room, &session).await?;
-        match excerpts::resume(&remote, &room, number).await? {
+        match excerpts::resume(&remote, &room, number, direction).await? {
             Resumed::InLog(token) => from = Some(token),
             Resumed::InExcerpt(cut) => {
                 return page_of_excerpt((&store, &remote, &room), session, request, cut).await;

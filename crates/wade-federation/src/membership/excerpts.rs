@@ -39,6 +39,8 @@ pub enum Existence {
     /// It may be no old event, or not for our users to read.
     Possible,
     Denied,
+    /// No server has answered in time.
+    Unheard,
 }
 
 /// Those who run a room are the likeliest to have its past, and to have applied its redactions.
@@ -58,7 +60,7 @@ fn servers_to_ask(view: &View) -> wade_rooms::Result<Vec<OwnedServerName>> {
 }
 
 impl Remote {
-    /// Fetches the event `id`, if it may be from history that we lack. It fails if no server answers.
+    /// Fetches the event `id`, if it may be from history that we lack.
     pub async fn fetch_old_event(
         &self,
         room: &Room,
@@ -88,9 +90,12 @@ impl Remote {
             Ok(Existence::Possible)
         };
         tokio::select! {
-            outcome = joined(work) => Ok(outcome?),
+            outcome = joined(work) => match outcome {
+                Err(Failure::Peer(..)) => Ok(Existence::Unheard),
+                outcome => Ok(outcome?),
+            },
             outcome = arrival => outcome,
-            () = time::sleep(DEADLINE) => Err(RemoteError::not_yet("The event is still being fetched")),
+            () = time::sleep(DEADLINE) => Ok(Existence::Unheard),
         }
     }
 
@@ -152,6 +157,11 @@ impl Remote {
         cut: &Cut,
         limit: usize,
     ) -> Result<Option<Excerpt>, RemoteError> {
+        let place = cut.clone();
+        let beside = room.read(move |view| view.excerpt_beside(&place, limit)).await?;
+        if !beside.events.is_empty() {
+            return Ok(Some(beside));
+        }
         let last = self.excerpt_before(room, cut, STRIDE).await?.events;
         let Some(too_deep) = last.first().map(|event| event.depth_after(LONGEST_STRIDE)) else {
             return Ok(None);

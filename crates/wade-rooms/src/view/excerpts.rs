@@ -6,9 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
-use wade_store::rooms::LogIndex;
+use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
     LogEntry, Result, View,
@@ -187,6 +187,25 @@ impl View {
         events.reverse();
         events.truncate(limit);
         Ok(Excerpt { end: self.cut_after(cut, &events)?, events, lacking })
+    }
+
+    /// Up to `limit` events after `cut` that the log has before the last of its own. A scroll forwards
+    /// that went on from that one's row would miss them.
+    pub fn excerpt_beside(&self, cut: &Cut, limit: usize) -> Result<Excerpt> {
+        let (before, mut events) =
+            (self.excerpt_before(cut, &Links::new(), WIDEST_CUT)?.events, Vec::new());
+        if let Some((last, first)) = before.first().zip(before.last())
+            && let Some(LogEntry { log_index: row, .. }) = self.log_entry(last.index)?
+        {
+            let (rows, ranks) =
+                (LogIndex::floor_of(row.participation())..row, rank(first)..rank(last));
+            let before = BTreeSet::from_iter(before.iter().map(|event| event.index));
+            let rows = self.log(rows, Direction::Backward, Display::Quiet, WIDEST_CUT)?;
+            events.extend(rows.into_iter().rev().map(|entry| entry.event));
+            events.retain(|event| ranks.contains(&rank(event)) && !before.contains(&event.index));
+            events.truncate(limit);
+        }
+        Ok(Excerpt { end: self.cut_after(cut, &events)?, events, lacking: Vec::new() })
     }
 
     fn cut_after(&self, cut: &Cut, events: &[Arc<Event>]) -> Result<Cut> {

@@ -20,6 +20,7 @@ use super::{
     authorize::BackfillAuth,
     page::Judgement,
     redaction::{Levels, LevelsInForce},
+    side_branches::WaitingBranches,
     unsettled::{Unsettled, unsettled_field},
 };
 use crate::{
@@ -120,24 +121,27 @@ pub(crate) fn gap_field(participation: u32) -> String {
 }
 
 /// The gap before each participation.
-pub(crate) struct Gaps(BTreeMap<u32, GapRecords>);
+pub(crate) struct Gaps {
+    each: BTreeMap<u32, GapRecords>,
+    pub(super) waiting: WaitingBranches,
+}
 
 type GapRecords = (Saved<Gap>, Saved<LevelsInForce>, Saved<Option<Unsettled>>);
 
 impl Gaps {
     pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
-        let mut gaps = Self(BTreeMap::new());
+        let mut gaps = Self { each: BTreeMap::new(), waiting: WaitingBranches::load(cache)? };
         (1..=participation).try_for_each(|it| gaps.get(cache, it).map(drop))?;
         Ok(gaps)
     }
 
     pub(super) fn frontiers(&self) -> BTreeSet<EventHash> {
-        let ids = self.0.values().flat_map(|(gap, ..)| &gap.frontier);
+        let ids = self.each.values().flat_map(|(gap, ..)| &gap.frontier);
         ids.filter_map(|id| EventHash::of(id)).collect()
     }
 
     fn get(&mut self, cache: &ReadCache, participation: u32) -> Result<&mut GapRecords> {
-        Ok(match self.0.entry(participation) {
+        Ok(match self.each.entry(participation) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert((
                 Saved::load(cache, &gap_field(participation))?,
@@ -150,7 +154,8 @@ impl Gaps {
 
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
-        for (gap, levels, unsettled) in self.0.values_mut() {
+        self.waiting.save(cache, batch);
+        for (gap, levels, unsettled) in self.each.values_mut() {
             unsettled.save(cache, batch);
             gap.save(cache, batch);
             levels.save(cache, batch);
@@ -190,30 +195,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
-    pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
-        let in_force = self.levels_in(self.current.state())?;
-        self.add_to_frontier(self.log.participation(), event.prev_events(), in_force)
-    }
-
-    /// Has backfill go as far as `event` itself, and show it if it is hidden.
-    pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
-        let in_force = self.levels_in(self.current.state())?;
-        self.add_to_frontier(self.log.participation(), &[event.id().to_owned()], in_force)
-    }
-
-    /// See [`crate::Room::add_old_heads`].
-    pub(crate) fn add_old_heads(&mut self, heads: &[OwnedEventId]) -> Result<()> {
-        for id in heads {
-            if let Some(index) = self.buffer.find(id)?
-                && self.row_of(index)?.is_none()
-                && let head = self.buffer.event(index)?
-                && self.log.join_boundary().is_after(&head)
-            {
-                self.leave_to_backfill(&head)?;
-            }
-        }
-        Ok(())
+    /// Its oldest row, and how many events its frontier has.
+    pub(super) fn extent_of_gap(&mut self, participation: u32) -> Result<(LogIndex, usize)> {
+        let (gap, ..) = self.gaps.get(&self.buffer.cache, participation)?;
+        Ok((gap.oldest, gap.frontier.len()))
     }
 
     pub(super) fn gap(&mut self, participation: u32) -> Result<Gap> {
@@ -235,7 +220,7 @@ impl Engine {
                 added.push(id.clone());
             }
         }
-        if self.any_lacks_a_row(&added)? {
+        if self.is_any_unshown(&added)? {
             self.unsettle(LogIndex::start_of(participation), oldest)?;
         }
         self.keep_below(oldest, &added)
@@ -270,7 +255,7 @@ impl Engine {
                 && gap.ancestry.needs_more(&gap.frontier);
             is_owed.then_some(participation)
         };
-        self.gaps.0.iter().rev().filter_map(needs_more).collect()
+        self.gaps.each.iter().rev().filter_map(needs_more).collect()
     }
 
     /// The rows before our join that a re-authorization which began at `start` must look at too:
@@ -401,6 +386,7 @@ impl Engine {
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
+        self.resume_branches()?;
         self.hand_backlog_to_backfill(participation)?;
         // The end of a resync does the same.
         if is_whole && !self.join.is_partial() {
@@ -463,7 +449,7 @@ impl Engine {
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added
     /// there any more, since it would come before its ancestors.
     pub(super) fn depth_reached(&mut self, participation: u32) -> Result<u64> {
-        let Some(oldest) = self.gaps.0.get(&participation).map(|(gap, ..)| gap.oldest) else {
+        let Some(oldest) = self.gaps.each.get(&participation).map(|(gap, ..)| gap.oldest) else {
             return Ok(0);
         };
         self.depth_at(oldest)

@@ -12,6 +12,7 @@ pub(super) mod history;
 pub(super) mod lineage;
 mod page;
 pub(super) mod redaction;
+mod side_branches;
 pub(super) mod standing;
 pub(super) mod states;
 mod unknown_senders;

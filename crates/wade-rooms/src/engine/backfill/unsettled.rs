@@ -56,9 +56,10 @@ impl Engine {
         Ok(self.buffer.event(row.event)?.depth())
     }
 
-    pub(super) fn any_lacks_a_row(&mut self, ids: &[OwnedEventId]) -> Result<bool> {
+    pub(super) fn is_any_unshown(&mut self, ids: &[OwnedEventId]) -> Result<bool> {
         for id in ids {
-            if self.buffer.find(id)?.map(|it| self.row_of(it)).transpose()?.flatten().is_none() {
+            let row = self.buffer.find(id)?.map(|it| self.row_of(it)).transpose()?.flatten();
+            if row.is_none_or(|row| row.display == Display::Hidden) {
                 return Ok(true);
             }
         }

@@ -229,7 +229,7 @@ async fn an_id_that_exists_nowhere_is_asked_for_once() {
 }
 
 #[tokio::test]
-async fn an_old_event_is_not_denied_while_no_server_answers() {
+async fn an_old_event_is_asked_for_again_if_no_server_has_answered() {
     let scene = Scene::new(Speaks::PlainMatrix).await;
     let Scene { gate, ada, bob, room, .. } = &scene;
     let pinned = ada.say(room, "The rules").await;
@@ -237,7 +237,8 @@ async fn an_old_event_is_not_denied_while_no_server_answers() {
     scene.bob_joins().await;
     gate.lose_answers("/backfill/");
 
-    assert_eq!(bob.event(room, &pinned).await.status, 502);
+    let refusal = bob.event(room, &pinned).await.refused(404, "M_NOT_FOUND");
+    assert!(refusal["error"].as_str().unwrap().contains("no other server has answered"));
 
     gate.release();
     bob.event(room, &pinned).await.ok();

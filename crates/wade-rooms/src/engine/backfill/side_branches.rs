@@ -1,0 +1,123 @@
+//! The old events that lead backfill to branches which our join does not descend from.
+//!
+//! When a partition heals there can be thousands, and each may be the only way to its parents. So those
+//! for which the frontier has no room wait on disk.
+
+use ruma::OwnedEventId;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph};
+use wade_store::{
+    Batch,
+    rooms::{Display, LogRow},
+};
+
+use super::history::FRONTIER_LIMIT;
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        flags::Flags,
+        saved::{Part, Saved},
+    },
+};
+
+/// The rest of the frontier is left for the parents that a page brings.
+const ROOM_IN_FRONTIER: usize = FRONTIER_LIMIT / 2;
+const SEARCHED_AT_ONCE: u32 = 1024;
+
+pub(super) struct WaitingBranches {
+    events: Flags,
+    span: Saved<Option<Span>>,
+}
+
+/// No event outside it waits.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Span {
+    V1 { first: EventIndex, last: EventIndex },
+}
+
+impl WaitingBranches {
+    pub(super) fn load(cache: &ReadCache) -> Result<Self> {
+        let span = Saved::load(cache, "span of waiting branches")?;
+        Ok(Self { events: Flags::named("waiting branches"), span })
+    }
+}
+
+impl Part for WaitingBranches {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.events.save(cache, batch);
+        self.span.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
+    pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
+        self.add_branch(event, event.prev_events())
+    }
+
+    /// Has backfill go as far as `event` itself, and show it if it is hidden.
+    pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
+        self.add_branch(event, &[event.id().to_owned()])
+    }
+
+    /// See [`crate::Room::add_old_heads`].
+    pub(crate) fn add_old_heads(&mut self, heads: &[OwnedEventId]) -> Result<()> {
+        for id in heads {
+            if let Some(index) = self.buffer.find(id)?
+                && self.row_of(index)?.is_none()
+                && let head = self.buffer.event(index)?
+                && self.log.join_boundary().is_after(&head)
+            {
+                self.leave_to_backfill(&head)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_branch(&mut self, event: &Event, ids: &[OwnedEventId]) -> Result<()> {
+        let participation = self.log.participation();
+        if self.horizon.closes_gap(participation) {
+            return Ok(());
+        }
+        let (oldest, width) = self.extent_of_gap(participation)?;
+        if width < ROOM_IN_FRONTIER {
+            let in_force = self.levels_in(self.current.state())?;
+            return self.add_to_frontier(participation, ids, in_force);
+        }
+        let (waiting, index) = (&mut self.gaps.waiting, event.index);
+        waiting.events.add(&self.buffer.cache, index)?;
+        let Span::V1 { first, last } =
+            waiting.span.unwrap_or(Span::V1 { first: index, last: index });
+        *waiting.span = Some(Span::V1 { first: first.min(index), last: last.max(index) });
+        self.keep_below(oldest, &[event.id().to_owned()])
+    }
+
+    /// Fills the frontier up with branches that wait. The last to have come are likely to be the deepest.
+    pub(super) fn resume_branches(&mut self) -> Result<()> {
+        while let Some(Span::V1 { first, last }) = *self.gaps.waiting.span
+            && self.extent_of_gap(self.log.participation())?.1 < ROOM_IN_FRONTIER
+        {
+            let (waiting, cache) = (&mut self.gaps.waiting, &self.buffer.cache);
+            let from = EventIndex(last.0 - last.0 % SEARCHED_AT_ONCE);
+            let found = waiting.events.within(cache, from..EventIndex(last.0 + 1))?.pop();
+            let searched = found.unwrap_or(from);
+            *waiting.span =
+                (searched > first).then(|| Span::V1 { first, last: EventIndex(searched.0 - 1) });
+            let Some(index) = found else { continue };
+            waiting.events.remove(cache, index)?;
+            // Expiry may have removed one without a row.
+            if self.horizon.closes_gap(1) && self.row_of(index)?.is_none() {
+                continue;
+            }
+            let event = self.buffer.event(index)?;
+            let mut ids = event.prev_events().to_vec();
+            // One that is soft-failed must stay hidden.
+            let is_owed = |row: LogRow| row.display != Display::Hidden || row.state.is_partial();
+            ids.extend(self.row_of(index)?.is_some_and(is_owed).then(|| event.id().to_owned()));
+            self.add_branch(&event, &ids)?;
+        }
+        Ok(())
+    }
+}
