@@ -151,9 +151,13 @@ impl PeerClient {
         let is_member = self.room.status().destinations.contains(&self.server);
         let heads = if is_member { self.room.read(newest_heads).await? } else { Vec::new() };
         let earliest = heads.iter().map(|head| head.event_id()).collect();
+        // A branch can be newer than our join and yet shallower, as on the far side of a partition.
+        let (join_depth, child) = (self.room.status().join_boundary.depth, before.clone());
+        let child = self.room.read(move |view| view.find(&child)).await?;
+        let is_shallow = child.is_some_and(|child| child.depth() + BELOW_JOIN <= join_depth);
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
-        let join_depth = UInt::new_saturating(self.room.status().join_boundary.depth);
+        let join_depth = UInt::new_saturating(if is_shallow { 0 } else { join_depth });
         request.min_depth = join_depth.saturating_sub(UInt::new_saturating(BELOW_JOIN));
         let request = |limit| {
             let mut request = request.clone();

@@ -291,9 +291,12 @@ impl Engine {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
             given.max_by_key(|event| (depths[&event.index], event.origin_server_ts())).cloned()
         };
-        let mut unusable = history.unusable.clone();
+        let (mut unusable, mut first_passed_at) = (history.unusable.clone(), None);
         while let Some(event) = {
             self.pass_unusable(&mut gap, &mut levels, &mut unusable)?;
+            if unusable.len() < history.unusable.len() {
+                first_passed_at.get_or_insert(gap.oldest);
+            }
             newest(&gap, &events)
         } {
             let was_hidden = self.was_hidden_before(event.id(), participation)?;
@@ -382,6 +385,8 @@ impl Engine {
             self.settle(participation)?;
         } else if history.giver == Giver::Peer && outcome.added > 0 {
             self.settle_if_passed(gap.oldest)?;
+            // A key may merely be late, so no page passes its event until that has had a second try.
+            first_passed_at.map(|row| self.unsettle(row, gap.oldest)).transpose()?;
         }
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;

@@ -54,12 +54,12 @@ impl Part for WaitingBranches {
 impl Engine {
     /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
     pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
-        self.add_branch(event, event.prev_events())
+        self.add_side_branch(event, event.prev_events())
     }
 
     /// Has backfill go as far as `event` itself, and show it if it is hidden.
     pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
-        self.add_branch(event, &[event.id().to_owned()])
+        self.add_side_branch(event, &[event.id().to_owned()])
     }
 
     /// See [`crate::Room::add_old_heads`].
@@ -76,7 +76,7 @@ impl Engine {
         Ok(())
     }
 
-    fn add_branch(&mut self, event: &Event, ids: &[OwnedEventId]) -> Result<()> {
+    fn add_side_branch(&mut self, event: &Event, ids: &[OwnedEventId]) -> Result<()> {
         let participation = self.log.participation();
         if self.horizon.closes_gap(participation) {
             return Ok(());
@@ -116,7 +116,7 @@ impl Engine {
             // One that is soft-failed must stay hidden.
             let is_owed = |row: LogRow| row.display != Display::Hidden || row.state.is_partial();
             ids.extend(self.row_of(index)?.is_some_and(is_owed).then(|| event.id().to_owned()));
-            self.add_branch(&event, &ids)?;
+            self.add_side_branch(&event, &ids)?;
         }
         Ok(())
     }

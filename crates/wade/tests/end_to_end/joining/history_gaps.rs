@@ -404,3 +404,64 @@ async fn scrolling_forward_from_after_an_absence_does_not_wait_for_it() {
 
     assert_eq!(texts(&page["chunk"], "/content/body"), ["Next"]);
 }
+
+#[tokio::test]
+async fn a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come() {
+    let world = World::new();
+    let ((hub, gate), (slow, slow_gate), newcomer) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade()
+    );
+    let ((ada, room), sam, bob) =
+        tokio::join!(public_room(&hub), slow.user("sam"), newcomer.user("bob"));
+    sam.join(&room, hub.name()).await;
+    sam.sees(&room, &ada.say(&room, "One").await).await;
+    ada.sees(&room, &sam.say(&room, "Two").await).await;
+    ada.say(&room, "Three").await;
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    gate.hold("/state");
+    slow_gate.hold("/key/v2/server");
+    bob.join(&room, hub.name()).await;
+
+    let key_comes_for_the_second_try = async {
+        let pages = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+        eventually("a second try", async || (pages() > 1).then_some(())).await;
+        slow_gate.release();
+        std::future::pending().await
+    };
+    tokio::select! {
+        read = scroll_back(&bob, &room) => assert_eq!(read, ["One", "Two", "Three"]),
+        () = key_comes_for_the_second_try => {}
+    }
+}
+
+#[tokio::test]
+async fn a_branch_that_is_newer_than_our_join_and_yet_shallower_is_fetched_in_pages() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    puppet.serve_no_events();
+    let mut last = ada.say(&room, "Fork").await;
+    push(&puppet, &hub, &[pdu(&pen.message("Deep", &last))]).await.ok();
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    for first in [100, 150] {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("From the far side", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+
+    bob.sees(&room, &ada.set_topic(&room, "Together again").await).await;
+
+    let singly = gate.requests().iter().filter(|it| it.contains("/v1/event/")).count();
+    assert!(singly < 30, "{singly} events were fetched one by one");
+    let read = scroll_back(&bob, &room).await;
+    assert_eq!(read.iter().filter(|body| *body == "From the far side").count(), 100);
+}

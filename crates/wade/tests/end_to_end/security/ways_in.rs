@@ -451,9 +451,11 @@ async fn state(flaw: Flaw, route: Route) {
     lies.falsify("/state_ids/", move |answer| {
         answer["pdu_ids"].as_array_mut().unwrap().retain(|listed| *listed != id);
     });
-    lies.falsify("/state/", |answer| {
-        answer["pdus"].as_array_mut().unwrap().retain(|pdu| !pdu.to_string().contains(MARK));
-    });
+    for request in ["/state/", "/backfill/"] {
+        lies.falsify(request, |answer| {
+            answer["pdus"].as_array_mut().unwrap().retain(|pdu| !pdu.to_string().contains(MARK));
+        });
+    }
     lies.hold("/state_ids/");
     stage.hold_fetches();
     hub.gate.stop_holding("/send/");
