@@ -43,16 +43,18 @@ visibility. That treats history as a line. The simulator's `visibility` twist sh
 
 Now each page and its stored ancestors, up to 2,000 events, are authorized forwards, and the row keeps the true state. In
 a small room that covers all history before our first join with no request for a state.
-It should also go on from a state that we know already, such as one of an earlier participation or of an earlier page. But `derive_page` drops that unless a peer has also
-supplied one for the same event, which is a defect (`no_state_is_asked_for_where_history_follows_an_earlier_stay`, expected to fail).
+It also goes on from any state that we know already, such as one of an earlier participation. For a long time it did not, because a `?` was evaluated eagerly. A state that we work out overrules a peer that says it rejects the event.
 
 For an event that it does not reach:
 
-- If history has been shared since the room was created, or for 2,000 generations before the event, the estimate
-  above decides. That is every event of a large public room, so scrolling there costs what it did.
+- If history has been shared since the room was created, the estimate above decides. That is every event of a large public room, so scrolling there costs what it did.
+  So it did if history had been shared for 2,000 generations before the event, which is a guess. By ruling 16 that now also takes a full state that shows no earlier stay of ours, since the giver then withholds whatever was not shared.
+  The price falls on a room whose setting has ever changed: under partial state, and after a return, its pages cost states. The join's feed does not, since the resident checks each of its events.
+  The ruling would let us go by whole copies in the first 2,000 generations too. We ask there all the same, since a state event reaches us whole by other ways, and a giver may not check.
   "Has been shared" goes by the state at our join and by the page, so it misses an older setting that lost in resolution. A short history is therefore [fetched ahead](bugs/a-stricter-setting-that-lost-was-not-noticed.md), and in a long one [the peer may be asked](bugs/a-long-history-hid-a-setting-that-lost.md).
 - Otherwise a peer is asked for the state where the branch breaks off. If it joined too late to know, we read up to ten
   pages further back, [seek where its states begin](bugs/one-unknown-state-hid-all-history.md), and then try another peer. The event is not shown until its state is known.
+  After an earlier stay only a witness may tell such a state, since we may hold content that was meant for another of our users.
   The answers are [kept for ten minutes](bugs/a-scroll-asked-for-the-same-states-at-every-try.md), since the next page needs most of them again.
 
 A peer may also lack the content of history that our users may read, because its own may not. So the authors are asked for

@@ -30,6 +30,7 @@ Further back, a thread has its root and all replies since our join, and the earl
 **Paging goes by the graph.** A token names a *cut*: some events, which with their ancestors are before it. It can have hundreds, so it is saved and the token has its number.
 Backwards is one `/backfill`. Forwards there is no request, so we ask `/timestamp_to_event` for an event about 32 ahead, and walk back from that until we meet the cut. Dates only choose where
 to begin: the graph decides what is in the page. If no peer answers that, ordinary backfill comes to meet the user, who gets empty pages meanwhile. Once the cut has rows, the token becomes an ordinary one.
+At first that skipped two of 1,500 messages in a graph three wide: they were beside the cut, and before it in the log. Those now get a page first.
 
 **An ID that exists nowhere** costs one small request to each of at most five servers, and then none for five minutes. If no server answers, the 404 says so, and is not remembered. At first we gave 502 there, but whoever polls for an event that is on its way expects 404.
 

@@ -48,7 +48,7 @@ that fetches the newcomer's key three more, which makes about 0.6 s in all. **It
 
 Yes, with these gaps.
 
-- Backfilled history is not checked. It would take a request for each event from before the policy.
+- History that seems older than the policy is not checked. It would take a request for each event, and show the policy server what was never meant for it.
 - Each unsigned event that we are pushed costs the policy server a request. Only the quotas on pushed bytes bound those.
 - An event with two signatures is stored and sent with them as text, and is checked twice.
 - The events that the engine makes by itself, such as dummy events, go unsigned. Wade servers do not ask about a dummy event, but others do.

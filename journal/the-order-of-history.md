@@ -41,15 +41,44 @@ user's first scroll with the graph, 14 of 500 seeds had an event before its ance
 
 The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
 
+## No page before its order is known
+
+Five faults had one cause: a page was given while something that belonged in it was still to come. Each page used to look for signs in its own entries, so a sign that lay on the page before was missed.
+
+| what was to come | now |
+|---|---|
+| A side branch that has entered the frontier; a parent that our own store or the join's feed lacks; an event whose key is late | The gap is *unsettled* below some row, and no page goes further. It is settled once peers' answers have come down as far as the rows had, after 2,000 events at most, or when the rest is lost. This replaced the search for signs. |
+| The place of an old event that came as news | It is moved to just before the gap's oldest row, and again after each answer, until backfill reaches it. No page goes there. Before, a page that had it waited for up to 2,000 events, and was empty if that event came first. |
+| An event between two that we hold | The later arrival goes before the first row that lacks a parent and is both deeper and later. That was done only while a scroll would stop at that row. |
+| A branch that only the resident's heads lead to | The first scroll after a join asks for them, for half a second at most, unless another server has spoken since. So a busy room pays nothing. |
+| A backlog that takes over eight minutes | The eight minutes count from the last event in it that a witness signed. A member can make up ancestors without end, but not those. |
+
+For the old event we also weighed leaving it out of the page, but the token could not say later that it had been left out. Hiding it until backfill comes would have delayed by 30 s a message that only a slow clock made old.
+
+We guessed wrong twice about seed 502 of the random test, the one of 4,500 whose first scroll was out of order. Settling a gap at any peer's answer did not cure it, and nor did waiting until the answers had come down far enough, though that
+is needed for a long branch. Its late event had a row already, a hidden one, so it had never unsettled the gap.
+
+### Two findings from large runs
+
+**A first page skipped a message from just before the join,** in three of six joins among 1,750 plain peers. That run was not repeated. By reading, two things do that. One is a branch that only the resident's heads lead to. The other is a key
+that takes over 3 s, as many do on a newcomer that is asking for thousands: backfill passed its event at once. `a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come` plays that. A key that misses the second try too is still passed.
+
+**After a partition, a server that had joined during it lacked five messages for good,** and 1,200 came only by scrolling. We played it with three real servers and a scripted one, whose branch had 500 to 6,000 events dated before the join, 1,200 after it and
+shallower, and up to 2,000 deeper. Eight runs in which the resident had the branch lost nothing. With the resident down, and 40% of the branch pushed, 106 messages were in no sync and no scroll after five minutes.
+
+- Each old event that is pushed leads backfill to its parents, and the frontier silently dropped all beyond 500. Those now wait on disk.
+- `min_depth` kept `/get_missing_events` from giving anything below our join's depth. So the shallow part was walked by `/event`, a round trip for each, until it was bridged and left to backfill.
+
 ## What a first scroll cannot know
 
 A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page
-is wrong, and nothing in it shows that. So a page [waits where there is a sign](bugs/a-first-scroll-showed-an-old-event-before-it-was-placed.md), but for no more than 2,000 events, since anybody can cite an
-ancient one. A branch that nothing cites is likewise known only once a peer names it, which may be after the scroll.
+is wrong, and nothing in it shows that. That user sees each event once, and the next scroll has the right order.
 
-Nor can a long backlog be told from ancestors that a member makes up, until it ends. Either a member can stop all scrolling for good, or some backlog is passed. We wait for eight minutes.
+An event that is shallower than our join, and dated after it, is nearly always news from a server that lags, so it is not moved into the past. But its clock may be wrong. A page that has it
+[waits](bugs/a-first-scroll-showed-an-old-event-before-it-was-placed.md) until backfill has reached its depth, for no more than 2,000 events.
+
+A backlog that stands still looks like a parent that does not exist, and one with no witness's event like ancestors that a member makes up. Either a member can stop all scrolling for good, or some backlog is passed. We pass the first after 20 s, and the second after eight minutes.
 
 ## Whether it still stands
 
-Yes. In one of 1,000 of that test's rooms, which fork all the time and are joined several times, only scrolling showed that a row which the user had
-passed belonged further back. That user sees each event once, and the next scroll has the right order.
+Yes.

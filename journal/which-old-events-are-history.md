@@ -36,7 +36,7 @@ For the third we thought of trusting only depths below the lost event. But the s
 A join by a build from before these rules is treated like one with a lost ancestor, since it did not record which events are ancestors.
 
 In the fourth, the citing event says nothing of which parent came first, and no request asks a server what it has soft-failed. We could hide both, as we do on a side branch. But an active user's
-last words often cross their ban or kick, and a newcomer would lack what the members were shown (`it_is_no_history_at_our_first_join`).
+last words often cross their ban or kick, and a newcomer would lack what the members were shown (`a_banned_users_events_are_history_if_our_first_join_descends_from_them`).
 
 ## What failed
 
