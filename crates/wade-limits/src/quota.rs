@@ -4,7 +4,10 @@ use std::{borrow::Borrow, collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::meter::{Exceeded, Meter, RETRY_SOON};
+use crate::{
+    memory,
+    meter::{Exceeded, Meter, RETRY_SOON},
+};
 
 /// A share for each holder, and a total for all of them.
 ///
@@ -26,6 +29,11 @@ impl Quota {
         own <= self.each && all <= if own <= self.light { self.total } else { self.total / 2 }
     }
 
+    /// The same with a smaller share for each holder, though never less than a light one needs.
+    pub(crate) fn shrunk_to(self, percent: usize) -> Self {
+        Self { each: self.light.max(self.each.min(self.total / 2) * percent / 100), ..self }
+    }
+
     /// [`Self::allows`], with a refusal counted in the metrics.
     pub fn check(&self, own: usize, all: usize) -> Result<(), Exceeded> {
         if self.allows(own, all) { Ok(()) } else { Err(Exceeded::counted(self.name, RETRY_SOON)) }
@@ -35,13 +43,29 @@ impl Quota {
 /// How much of a [`Quota`] each holder has, for an owner that does its own bookkeeping.
 pub struct Usage<K> {
     quota: Quota,
+    shrinks_with_memory: bool,
     meter: Meter,
     by_holder: BTreeMap<K, usize>,
 }
 
 impl<K: Ord> Usage<K> {
     pub fn new(quota: Quota) -> Self {
-        Self { quota, meter: Meter::new(quota.name, quota.total), by_holder: BTreeMap::new() }
+        let meter = Meter::new(quota.name, quota.total);
+        Self { quota, shrinks_with_memory: false, meter, by_holder: BTreeMap::new() }
+    }
+
+    /// For a quota that shrinks as the process fills its budget of [`memory`].
+    pub fn in_memory(quota: Quota) -> Self {
+        Self { shrinks_with_memory: true, ..Self::new(quota) }
+    }
+
+    /// The quota as it is now.
+    pub fn quota(&self) -> Quota {
+        if self.shrinks_with_memory {
+            self.quota.shrunk_to(memory::percent_left())
+        } else {
+            self.quota
+        }
     }
 
     /// What `holder` has.
@@ -62,7 +86,7 @@ impl<K: Ord> Usage<K> {
     where
         K: Borrow<Q>,
     {
-        self.quota.check(self.of(holder) + amount, self.in_all() + amount)
+        self.quota().check(self.of(holder) + amount, self.in_all() + amount)
     }
 
     /// Charges without checking, since what was accepted before a restart must be counted too.
@@ -97,6 +121,11 @@ pub struct Claim<K: Ord> {
 impl<K: Clone + Ord> Claims<K> {
     pub fn new(quota: Quota) -> Self {
         Self(Arc::new(Usage::new(quota).into()))
+    }
+
+    /// See [`Usage::in_memory`].
+    pub fn in_memory(quota: Quota) -> Self {
+        Self(Arc::new(Usage::in_memory(quota).into()))
     }
 
     pub fn take(&self, holder: K, amount: usize) -> Result<Claim<K>, Exceeded> {

@@ -25,6 +25,7 @@ use ruma::{
         federation::authentication::ServerSignatures, path_builder::SinglePath,
     },
 };
+use serde::de::DeserializeOwned;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
 use wade_graph::{Identity, escaping::Rewriter};
@@ -35,6 +36,7 @@ use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},
     discovery::{DefaultPorts, Discovery},
+    dns::Search,
     own_answer::{self, LastAnswers},
     pool::{Length, Pool, Turn},
     x_matrix,
@@ -212,7 +214,7 @@ impl Transport {
         settings: Settings,
         ports: DefaultPorts,
     ) -> Result<Self, SetupError> {
-        let connector = Arc::new(Connector::new(&settings)?);
+        let connector = Arc::new(Connector::new(&settings, Search::Last)?);
         let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
         let (network, pool) = (settings.network, Pool::new());
         let arriving = Leases::new(members::ARRIVING_ANSWER_BYTES);
@@ -270,15 +272,22 @@ impl Transport {
         limits: Limits,
     ) -> Result<R::IncomingResponse, Error> {
         let (head, body) = self.send_raw(server, request, limits).await?.into_parts();
-        let size = body.len();
-        let parse = move || {
-            if has_too_many_items(&body) {
-                return Err(Error::bad_answer("its lists have too many items"));
-            }
-            R::IncomingResponse::try_from_http_response(Response::from_parts(head, &body[..]))
+        parse(body, |body| {
+            R::IncomingResponse::try_from_http_response(Response::from_parts(head, body))
                 .map_err(Error::bad_answer)
-        };
-        if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
+        })
+        .await
+    }
+
+    /// Parses the answer as `T`, where ruma's type would refuse all of it for one odd item.
+    pub async fn send_for<T: DeserializeOwned + Send + 'static>(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        limits: Limits,
+    ) -> Result<T, Error> {
+        let body = self.send_raw(server, request, limits).await?.into_body();
+        parse(body, |body| serde_json::from_slice(body).map_err(Error::bad_answer)).await
     }
 
     /// Sends `request` and leaves the JSON of a successful answer unparsed.
@@ -448,12 +457,16 @@ impl Transport {
         }
         // The status is worth having even if the body cannot be read.
         let answer = body::read(response, MAX_REFUSAL_BYTES, |_| {}).await;
-        if answer.is_ok() {
-            self.keep(turn, connection);
-        }
+        let is_read = answer.is_ok();
         let (head, body) = answer.unwrap_or_default().into_parts();
         let refusal = Refusal::new(status, &head.headers, body);
-        last_answers.note(server, Err(last_answers.judge(server, target.path(), refusal)))
+        let error = last_answers.judge(server, target.path(), refusal);
+        // The server may have moved away from this proxy, which only a new connection would show.
+        let may_have_moved = matches!(error, Error::Bare(_)) && status != 429;
+        if is_read && !may_have_moved {
+            self.keep(turn, connection);
+        }
+        last_answers.note(server, Err(error))
     }
 
     fn idle_connection(&self, turn: &Turn) -> Option<Connection> {
@@ -473,4 +486,16 @@ impl Transport {
             None => discovery.connect(server).await,
         }
     }
+}
+
+async fn parse<T: Send + 'static>(
+    body: Bytes,
+    parser: impl FnOnce(&[u8]) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let size = body.len();
+    let parse = move || match has_too_many_items(&body) {
+        true => Err(Error::bad_answer("its lists have too many items")),
+        false => parser(&body),
+    };
+    if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
 }

@@ -217,7 +217,7 @@ impl Driver {
         self.tasks.spawn(async move {
             let id = child.clone();
             let is_awaited = move |view: &View| -> wade_rooms::Result<_> {
-                Ok(!view.is_public()? && view.find(&id)?.is_some())
+                Ok(!view.is_open()? && view.find(&id)?.is_some())
             };
             if room.read(is_awaited).await.is_ok_and(|is_awaited| is_awaited) {
                 inquiry.ask_now(child).await;
@@ -334,8 +334,15 @@ impl Driver {
             match effect {
                 missing_events::Effect::Ask(request) => {
                     let source = self.peer_clients.source(&self.room, request.server.clone());
+                    let is_in_a_crowd = self.resync.is_some()
+                        && self.wants.len() >= missing_events::CROWD
+                        && matches!(&request.question, Question::Event(id, _)
+                            if self.wants.get(id).is_some_and(|it| it.needed_as == NeededAs::Auth));
                     self.tasks.spawn(async move {
-                        let answer = source.ask(request.question.clone()).await;
+                        let mut answer = source.ask(request.question.clone()).await;
+                        if is_in_a_crowd && let Ok(answer) = &mut answer {
+                            source.add_earlier_memberships(&mut answer.events).await;
+                        }
                         Done::Asked(request, answer)
                     });
                 }

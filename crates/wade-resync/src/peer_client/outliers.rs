@@ -7,15 +7,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use ruma::OwnedEventId;
+use tokio::time;
 use wade_graph::{Body, Verified};
 use wade_keys::Route;
 use wade_net::Limits;
-use wade_protocol::auth_events;
+use wade_protocol::{Extension, auth_events};
 use wade_rooms::{Arrival, View};
 
-use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
+use super::{Copies, PROMPT_PAGE, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL, pace::Pace};
 use crate::failure::{Failure, Result};
 
 const REQUESTS_AT_ONCE: usize = 8;
@@ -25,6 +26,9 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 const CHARGED_AT_ONCE: usize = 64;
 /// One server's key must not hold up a whole batch. Its events are then sought singly.
 const KEYS_OF_A_BATCH: Duration = Duration::from_millis(100);
+/// Beyond so many events, or after this long, a chain of memberships is left to the usual search.
+const MAX_FOLLOWED: usize = 8;
+const FOLLOWED_FOR: Duration = Duration::from_millis(700);
 
 impl PeerClient {
     /// Those of `ids` that the server gives us a good copy of.
@@ -39,17 +43,55 @@ impl PeerClient {
         ids: Vec<OwnedEventId>,
         timeout: Duration,
     ) -> Result<Duration> {
+        let events = self.fetch_auth_events(ids, timeout).await?;
+        let began = Instant::now();
+        if !events.is_empty() {
+            self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
+        }
+        Ok(began.elapsed())
+    }
+
+    /// Follows a member event back to one that the room can store, as far as that is quick. By way of
+    /// the room, each step would wait for a turn of its writer, and all later events with it.
+    pub(crate) async fn add_earlier_memberships(&self, events: &mut Vec<Verified>) {
+        let walk = async {
+            while events.len() < MAX_FOLLOWED {
+                let last = std::slice::from_ref(events.last()?);
+                let [cited] = self.missing_links(last).await.ok()?.1.try_into().ok()?;
+                let answer = self.ask(Question::Event(cited, Copies::Intact)).await;
+                events.push(answer.ok()?.events.pop()?);
+            }
+            Some(())
+        };
+        time::timeout(FOLLOWED_FOR, walk).await.ok();
+    }
+
+    async fn fetch_auth_events(
+        &self,
+        ids: Vec<OwnedEventId>,
+        timeout: Duration,
+    ) -> Result<Vec<Verified>> {
         let request = auth_events::Request::new(self.room.id().into(), ids);
         let limits = Limits { timeout, max_bytes: 2 * auth_events::MAX_ANSWER_BYTES as u64 };
         let pdus = self.send_within(request, limits).await?.pdus;
         let way = self.way_in().waiting_at_most(KEYS_OF_A_BATCH);
         let mut events = self.clients.verifier.sift(&way, &self.room, pdus).await?;
         events.retain(|event| event.body() == Body::Intact);
-        let began = Instant::now();
-        if !events.is_empty() {
-            self.room.receive(events, self.server.clone(), Arrival::Fetched).await?;
+        Ok(events)
+    }
+
+    /// [`Self::fetch`] for auth events, which a Wade server gives in one answer.
+    async fn fetch_cited(&self, mut ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
+        let mut events = Vec::new();
+        if ids.len() > REQUESTS_AT_ONCE
+            && self.clients.keys.shares(&self.server, Extension::AuthEvents)
+        {
+            let some = ids.iter().take(auth_events::MAX_ASKED).cloned().collect();
+            events = self.fetch_auth_events(some, PROMPT_PAGE).await.unwrap_or_default();
+            ids.retain(|id| events.iter().all(|event| event.id() != id));
         }
-        Ok(began.elapsed())
+        events.extend(self.fetch(ids).await?);
+        Ok(events)
     }
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.
@@ -60,7 +102,7 @@ impl PeerClient {
             if cited.is_empty() {
                 return Ok(());
             }
-            let more = self.fetch(cited).await?;
+            let more = self.fetch_cited(cited).await?;
             early = self.store_with(early, more).await?;
         }
         // One at a time, since a chain can be huge, and may be that of the others too.
@@ -158,16 +200,27 @@ impl PeerClient {
 
     /// A server that refuses one question may still answer the others. One that is silent will not.
     async fn ask_each(&self, questions: Vec<Question>) -> Result<Vec<Verified>> {
-        let answers = stream::iter(questions).map(|question| self.ask(question));
+        let pace = Pace::default();
+        let answers = stream::iter(questions).map(|question| pace.ask(self, question));
         let events = answers.buffer_unordered(REQUESTS_AT_ONCE).map(|answer| match answer {
-            Err(failure) if failure.refusal().is_some() => Ok(Vec::new()),
+            Err(failure) if failure.status().is_some_and(|status| status != 429) => Ok(Vec::new()),
             answer => answer.map(|answer| answer.events),
         });
         let (mut answers, mut all, mut bytes) = (pin!(events), Vec::new(), 0);
         // What is left out is asked for again if it is still needed.
         while bytes <= MAX_HELD_BYTES
-            && let Some(events) = answers.try_next().await?
+            && let Some(answer) = answers.next().await
         {
+            let events = match answer {
+                // What it gave before it grew too busy need not be asked for again.
+                Err(busy)
+                    if !all.is_empty()
+                        && busy.anybodys_refusal().is_some_and(|it| it.status == 429) =>
+                {
+                    break;
+                }
+                answer => answer?,
+            };
             bytes += events.iter().map(|event| event.size()).sum::<usize>();
             all.extend(events);
         }

@@ -171,9 +171,12 @@ fn an_event_with_lost_ancestors_is_passed_on_until_they_turn_up() {
     story.push(&limb);
     let owed_to = |story: &Story, server: &str| story.server.tips_for(server);
     story.server.restart();
-    assert_eq!(owed_to(&story, "early"), limb[1..]);
-    assert!(story.server.serves("early", &limb[0]));
     story.server.despair_of_states();
+    assert_eq!(owed_to(&story, "early"), limb[1..]);
+    assert!(
+        super::disclosure::is_given(&story.server, "early", &limb[0])
+            && story.server.serves("hub", &limb[0])
+    );
     assert_eq!(owed_to(&story, "late"), limb[1..], "they are no ancestors of its join");
 
     story.push(&[lost]);

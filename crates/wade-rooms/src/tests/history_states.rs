@@ -335,3 +335,14 @@ fn history_that_was_not_always_shared_needs_a_state_unless_full_state_shows_no_e
     assert_eq!(states_asked_for_long_after_an_opening(true, true), 1);
     assert_eq!(states_asked_for_long_after_an_opening(true, false), 1);
 }
+
+#[test]
+fn history_needs_a_state_if_we_hold_a_stricter_setting_that_lost() {
+    let (mut server, model, [secret, open]) = a_join_after_a_demoted_moderators_secret();
+    server.store_outliers(&model, model[&secret].before.values().cloned());
+
+    read_page(&mut server, &model, &[open.clone(), secret.clone()], &[]);
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&open) && !seen.contains(&secret));
+}

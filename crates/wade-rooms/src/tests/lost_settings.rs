@@ -109,7 +109,8 @@ fn a_room_that_has_lost_its_setting_gives_a_later_server_no_old_message_without_
     server.push(&model, &news);
 
     assert!(!server.serves("far", &secret));
-    assert!(server.serves("rogue", &secret) && server.serves("far", &news));
+    server.fetch_all(&model);
+    assert!(server.serves("far", &news) && !server.serves("far", &secret));
 }
 
 #[test]
@@ -125,10 +126,8 @@ fn it_gives_what_was_shared_once_it_knows_the_states() {
 
 /// All that we hold is as it would be if history had always been shared.
 #[test]
-#[should_panic(expected = "known issue: an older setting stands in for one that lost")]
-fn nor_does_one_that_is_left_with_an_older_setting() {
+fn a_room_that_is_left_with_an_older_setting_gives_no_old_message_without_its_state() {
     let (server, _, secret) = a_join_after_two_settings_have_lost(Some("shared"));
 
-    let is_served = server.serves("far", &secret);
-    assert!(!is_served, "known issue: an older setting stands in for one that lost");
+    assert!(!server.serves("far", &secret));
 }

@@ -95,7 +95,7 @@ impl View {
             };
             let Some(row) = row else { continue };
             let is_synced = row.display == Display::Live && row.log_index < scroll.synced_until;
-            if !is_synced || self.early_readers(row.event)?.is_some() {
+            if !is_synced || self.was_withheld(row.event)? {
                 shown.push((index, row));
             }
         }
@@ -148,6 +148,7 @@ impl View {
         };
         let setting = state.event(self, StateEventType::RoomHistoryVisibility)?;
         if setting.is_none_or(|it| may_be_secret_below(&it) == 0)
+            && self.status.restrictions.stricter_settings.is_empty()
             && self.status.seals.at(LogIndex::MIN).is_none()
         {
             return Ok(LogIndex::MIN);

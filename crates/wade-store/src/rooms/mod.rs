@@ -16,6 +16,7 @@ mod record;
 mod roots;
 mod sender_order;
 mod size;
+mod spool;
 mod transactions;
 
 use ruma::{OwnedRoomId, RoomId};
@@ -35,6 +36,7 @@ pub use self::{
     record::{AuthNumbers, PackedEvent, Summary},
     sender_order::{LastShown, SenderKey},
     size::RoomSize,
+    spool::{SpoolKey, SpoolShare, Spooled},
     transactions::ClientTransaction,
 };
 pub use crate::numbers::RoomNumber;

@@ -18,7 +18,7 @@ use wade_graph::{
     AuthEvents, Entry, Event, FullState, Graph, HistoryVisibility, Membership, Prefix, RoomState,
     Slot, State,
 };
-use wade_store::rooms::{EventMeta, Provenance};
+use wade_store::rooms::EventMeta;
 
 use super::{
     authorize::{BackfillAuth, BackfillVerdict},
@@ -162,7 +162,8 @@ impl Engine {
     }
 
     /// The depth below which history may not have been visible to every member, going by the state
-    /// at our join and by a `page`. Who may see an event then depends on the state before it.
+    /// at our join, a `page` and the stricter settings that we hold. Who may see an event then depends
+    /// on the state before it.
     pub(crate) fn visibility_varies_below(
         &mut self,
         auth: &mut BackfillAuth,
@@ -182,6 +183,16 @@ impl Engine {
             let is_original = self.cites_first_levels(&setting)?;
             below = below.max(may_be_secret_below(&setting));
             below = below.max(if is_original { 0 } else { forks_until });
+        }
+        // One that has lost leaves no trace in the state, and may be in an earlier page.
+        let held = self.restrictions.held().stricter_settings.clone();
+        for &setting in &held {
+            let setting = self.buffer.event(setting)?;
+            if !self.came_as_news(&setting, auth.participation())?
+                && self.authorize_backfilled(auth, &setting)? != BackfillVerdict::Bad
+            {
+                below = below.max(setting.depth_after(LONGEST_FORK));
+            }
         }
         Ok(below)
     }
@@ -284,24 +295,4 @@ pub(crate) fn may_be_secret_below(setting: &Event) -> u64 {
         _ if setting.depth() > CREATION_DEPTH => setting.depth_after(LONGEST_FORK),
         _ => 0,
     }
-}
-
-/// Whether `event` is a message whose state is only assumed, and may have a stricter setting than the one
-/// assumed, which is that at our join. It is then read only by those who are known to have been joined.
-pub(crate) fn may_predate_its_setting<G: Graph>(
-    graph: &G,
-    event: &Event,
-    meta: &EventMeta,
-) -> Result<bool, G::Error> {
-    let guess = meta.provisional.filter(|it| it.provenance == Provenance::Assumed);
-    let Some(guess) =
-        guess.filter(|_| event.state_key().is_none() && meta.under_full_state.is_none())
-    else {
-        return Ok(false);
-    };
-    let slot = Slot::of(StateEventType::RoomHistoryVisibility);
-    Ok(guess.auth_result.before.event(graph, slot)?.is_some_and(|setting| {
-        HistoryVisibility::set_by(&setting) != HistoryVisibility::Joined
-            && event.depth() < may_be_secret_below(&setting)
-    }))
 }
