@@ -81,9 +81,6 @@ fn so_it_is_on_the_first_scroll() {
 #[test]
 fn a_first_scroll_is_in_order_though_a_branch_is_found_after_its_ancestors() {
     assert!(first_scroll_is_in_order(502));
-    if std::env::var("SWEEP").is_ok() {
-        assert_eq!(Vec::from_iter((500..5000).filter(|&s| !first_scroll_is_in_order(s))), [0; 0]);
-    } //DBG
 }
 
 /// Our store has all the history but one message. Gives that, and its parent before it.

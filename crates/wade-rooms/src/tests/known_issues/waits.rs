@@ -5,9 +5,9 @@ use std::time::Duration;
 use ruma::server_name;
 
 use crate::{
-    Arrival, 
+    Arrival, Display,
     tests::{
-        latecomers::{MALLORY, ada_joins, room},
+        latecomers::MALLORY,
         model::{FOUNDER, message, topic},
         returns::under_full_state,
     },
@@ -71,4 +71,3 @@ fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_
         "known issue: endless ancestors hold up changes of state for minutes"
     );
 }
-
