@@ -12,4 +12,4 @@ And the rule seldom helped: a second user joins elsewhere than here only if an h
 **The test.** `a_member_gains_no_word_on_keys_by_having_a_second_user_join_through_it`.
 
 **The cost.** A keyless event that our only witness slipped into the state stays after a later join through an honest member.
-`a_later_resident_is_a_witness_against_what_the_first_one_made_up` is expected to fail.
+`a_later_resident_does_not_strike_out_a_keyless_event_of_our_only_witness` has the outcome.

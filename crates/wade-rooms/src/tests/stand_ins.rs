@@ -8,7 +8,8 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     cases::{Case, for_seeds},
-    model::{FOUNDER, Model, RECENT_VERSIONS, member, message, redacted_copy, topic},
+    latecomers::{MALLORY, ada_joins, room},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, redacted_copy, topic},
     random,
     server::Server,
 };
@@ -251,4 +252,53 @@ fn let_keys_come_late(case: &Case) {
 
     server.resync(&model);
     server.assert_agrees(&model);
+}
+
+#[test]
+fn every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (mut last, state) = (model.heads(), model.current());
+    let forged = [model.add(model.levels(MALLORY, json!({MALLORY: 100})))];
+    let (hash, slot) = (model[&forged[0]].event.hash(), model[&forged[0]].event.slot().unwrap());
+    server
+        .engine
+        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Witnessed)]);
+    for tool in ["awl", "file", "lathe", "saw"] {
+        last = vec![model.add_after(
+            draft(MALLORY, "org.example.tool", Some(tool), json!({})),
+            &last,
+            &forged,
+        )];
+        server.push(&model, &last[0]);
+    }
+    let now = |server: &Server| server.whole(&model, server.engine.status().state.known());
+    assert_eq!(now(&server).len(), state.len() + 4);
+    server.restart();
+
+    server.store_outliers(&model, forged.clone());
+
+    assert_eq!(now(&server), state);
+}
+
+/// The founder's server cannot be reached, so nothing tells these levels from its own.
+#[test]
+fn a_change_that_our_levels_allow_may_cite_an_unreachable_moderators_if_no_witness_can_tell() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    let made_up = [model.add(model.levels(FOUNDER, json!({MALLORY: 51})))];
+    let (hash, slot) = (model[&made_up[0]].event.hash(), model[&made_up[0]].event.slot().unwrap());
+    let change = model.add_after(topic(MALLORY, "Knitting"), &fork, &made_up);
+
+    server
+        .engine
+        .go_on_without(vec![(Listed { hash, slot, membership: None }, Credence::Plausible)]);
+    server.push(&model, &change);
+
+    assert!(
+        server.whole(&model, server.engine.status().state.known()).values().any(|id| *id == change)
+    );
 }

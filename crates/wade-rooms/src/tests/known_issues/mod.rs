@@ -5,7 +5,6 @@ mod costs;
 mod false_levels;
 mod old_parents;
 mod outlived_heads;
-mod privacy;
 mod state;
 mod timeline;
 mod waits;

@@ -457,6 +457,8 @@ async fn state(flaw: Flaw, route: Route) {
         });
     }
     lies.hold("/state_ids/");
+    // Its history has a rightly signed copy.
+    lies.hold("/backfill/");
     stage.hold_fetches();
     hub.gate.stop_holding("/send/");
     victim.user.join(room, resident.name()).await;
