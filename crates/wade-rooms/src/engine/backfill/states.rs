@@ -11,10 +11,13 @@ use std::{
 };
 
 use ruma::{
-    OwnedEventId,
+    OwnedEventId, ServerName,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{AuthEvents, Event, FullState, Graph, HistoryVisibility, RoomState, Slot, State};
+use wade_graph::{
+    AuthEvents, Entry, Event, FullState, Graph, HistoryVisibility, Membership, Prefix, RoomState,
+    Slot, State,
+};
 use wade_store::rooms::EventMeta;
 
 use super::{
@@ -34,6 +37,9 @@ const CREATION_DEPTH: u64 = 7;
 /// An event that is this many generations deeper than a change of visibility is taken to follow it.
 pub(crate) const LONGEST_FORK: u64 = 2000;
 
+/// A server with more invites, knocks and bans than this is taken to have had a member too.
+const MOST_MEMBER_EVENTS: usize = 256;
+
 /// A state, or else the event before which a peer must be asked for one.
 pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
 
@@ -50,8 +56,8 @@ impl Engine {
             |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
         let events = self.with_ancestors(page, is_derived)?;
         self.derive_states(auth, &events, |event, meta| {
-            let known = meta.state_before().and_then(RoomState::full);
-            known.or(*supplied.get(event.id())?)
+            let known = meta.state_for_reading().known().and_then(RoomState::full);
+            known.or_else(|| *supplied.get(event.id())?)
         })?;
         Ok(events)
     }
@@ -156,7 +162,8 @@ impl Engine {
     }
 
     /// The depth below which history may not have been visible to every member, going by the state
-    /// at our join and by a `page`. Who may see an event then depends on the state before it.
+    /// at our join, a `page` and the stricter settings that we hold. Who may see an event then depends
+    /// on the state before it.
     pub(crate) fn visibility_varies_below(
         &mut self,
         auth: &mut BackfillAuth,
@@ -177,7 +184,24 @@ impl Engine {
             below = below.max(may_be_secret_below(&setting));
             below = below.max(if is_original { 0 } else { forks_until });
         }
+        // One that has lost leaves no trace in the state, and may be in an earlier page.
+        let held = self.restrictions.held().stricter_settings.clone();
+        for &setting in &held {
+            let setting = self.buffer.event(setting)?;
+            if !self.came_as_news(&setting, auth.participation())?
+                && self.authorize_backfilled(auth, &setting)? != BackfillVerdict::Bad
+            {
+                below = below.max(setting.depth_after(LONGEST_FORK));
+            }
+        }
         Ok(below)
+    }
+
+    /// Whether full state shows that none of our users was joined before `participation`. A peer then gives us
+    /// whole only what was shared.
+    pub(crate) fn had_no_earlier_stay(&mut self, participation: u32) -> Result<bool> {
+        let at_join = self.state_at_start_of(participation)?;
+        Ok(participation == 1 && shows_no_stay(&self.buffer, at_join, &self.identity.server_name)?)
     }
 
     /// Whether history is closed to later members in one of the states that a peer has `supplied`.
@@ -202,6 +226,27 @@ impl Engine {
         let Some(levels) = cited.in_slot(slot) else { return Ok(true) };
         Ok(AuthEvents::load(&self.buffer, &levels.auth)?.in_slot(slot).is_none())
     }
+}
+
+/// Whether `state` is full, and shows that no user of `server` has ever been joined.
+pub(crate) fn shows_no_stay<G: Graph>(
+    graph: &G,
+    state: Option<RoomState>,
+    server: &ServerName,
+) -> Result<bool, G::Error> {
+    let Some(state) = state.and_then(RoomState::full) else { return Ok(false) };
+    let mut allowance = 0..MOST_MEMBER_EVENTS;
+    for entry in state.state().entries(graph, Prefix::server(server)) {
+        let Entry { slot, event, .. } = entry?;
+        let mut next = Some(graph.event(event)?);
+        while let Some(member) = next {
+            if member.membership() == Some(Membership::Join) || allowance.next().is_none() {
+                return Ok(false);
+            }
+            next = AuthEvents::load(graph, &member.auth)?.in_slot(slot).cloned();
+        }
+    }
+    Ok(true)
 }
 
 /// Where to ask next for a state that leads to the one before `event`, if the peer has denied the one

@@ -325,7 +325,6 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a late message keeps the newest from the first page")]
 async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
     let world = World::new();
     let ((hub, gate), newcomer, puppet) =
@@ -357,10 +356,7 @@ async fn a_first_page_has_the_newest_messages_though_an_old_one_came_later() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=10")).await.ok();
 
     assert!(page["end"].is_string());
-    assert!(
-        page["chunk"].to_string().contains("Newest"),
-        "known issue: a late message keeps the newest from the first page"
-    );
+    assert!(page["chunk"].to_string().contains("Newest"));
 }
 
 /// Each of the many members is a place to go on from, and no state is to be had at any of them.
@@ -407,4 +403,65 @@ async fn scrolling_forward_from_after_an_absence_does_not_wait_for_it() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=f&from={from}")).await.ok();
 
     assert_eq!(texts(&page["chunk"], "/content/body"), ["Next"]);
+}
+
+#[tokio::test]
+async fn a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come() {
+    let world = World::new();
+    let ((hub, gate), (slow, slow_gate), newcomer) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        world.wade()
+    );
+    let ((ada, room), sam, bob) =
+        tokio::join!(public_room(&hub), slow.user("sam"), newcomer.user("bob"));
+    sam.join(&room, hub.name()).await;
+    sam.sees(&room, &ada.say(&room, "One").await).await;
+    ada.sees(&room, &sam.say(&room, "Two").await).await;
+    ada.say(&room, "Three").await;
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    gate.hold("/state");
+    slow_gate.hold("/key/v2/server");
+    bob.join(&room, hub.name()).await;
+
+    let key_comes_for_the_second_try = async {
+        let pages = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+        eventually("a second try", async || (pages() > 1).then_some(())).await;
+        slow_gate.release();
+        std::future::pending().await
+    };
+    tokio::select! {
+        read = scroll_back(&bob, &room) => assert_eq!(read, ["One", "Two", "Three"]),
+        () = key_comes_for_the_second_try => {}
+    }
+}
+
+#[tokio::test]
+async fn a_branch_that_is_newer_than_our_join_and_yet_shallower_is_fetched_in_pages() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    puppet.serve_no_events();
+    let mut last = ada.say(&room, "Fork").await;
+    push(&puppet, &hub, &[pdu(&pen.message("Deep", &last))]).await.ok();
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    for first in [100, 150] {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("From the far side", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+
+    bob.sees(&room, &ada.set_topic(&room, "Together again").await).await;
+
+    let singly = gate.requests().iter().filter(|it| it.contains("/v1/event/")).count();
+    assert!(singly < 30, "{singly} events were fetched one by one");
+    let read = scroll_back(&bob, &room).await;
+    assert_eq!(read.iter().filter(|body| *body == "From the far side").count(), 100);
 }
