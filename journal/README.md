@@ -26,6 +26,7 @@ is the machine's load average.
 - [Which process may write](right-to-write.md)
 - [Expiry makes a server a later joiner](retention.md)
 - [After an old or empty disk](lost-disks.md)
+- [A resident is brought up to date before a rejoin](rejoining.md)
 - [A room is imported with Synapse's verdicts and states](importing-synapse.md)
 
 ## Rooms and partial state
@@ -70,6 +71,8 @@ is the machine's load average.
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Checking has an end](checking-has-an-end.md)
 - [Which states may decide who reads](told-states.md)
+- [An old room is taken as Synapse takes it](old-rooms.md)
+- [A witness decides what turns on stripped levels](stripped-levels.md)
 - [What a peer's state may change](what-a-peers-state-may-change.md)
 - [A copy without its content](redacted-copies.md)
 

@@ -69,7 +69,7 @@ use self::{
     },
 };
 pub use self::{
-    backfill::history::{Backfilled, Gap, History, Stop},
+    backfill::history::{Backfilled, Gap, Giver, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
@@ -79,7 +79,8 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below},
+        states::{LONGEST_FORK, may_be_secret_below, shows_no_stay},
+        unsettled::{Unsettled, unsettled_field},
     },
     buffer::{Demand, stored_counts},
     copying::Copier,
@@ -369,6 +370,8 @@ impl Engine {
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
             guesses: self.supplied.guesses.clone(),
+            forgone: Arc::clone(&self.supplied.forgone),
+            has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),
             awaits_witnesses: self.supplied.awaits_witnesses() && !self.join.is_partial(),
             to_backfill: self.to_backfill(),
             forgeries: self.forgeries.clone(),
