@@ -46,3 +46,35 @@ The room now gets nothing from afar for half a second, and for five seconds afte
 | with that wait | 8.8 s | 529 µs | 202 MiB | 0.49 s |
 
 These are single runs, with data on tmpfs, on three cores of a busy machine.
+
+**Counting the room as behind after every page.** That puts off the search for missing parents, which is right while they are being pushed. We then cut off 40 of the 200
+origins for 40 s from the return. Their events were fetched only in the pauses, and in half a minute the timeline gained 9 s on the room. Now a page counts only if most of it
+went into the graph, or queues are still coming. The same run was level after 36 s, in 178 MiB, before those origins were back.
+
+## Pulls
+
+These were changed together, and not measured apart.
+
+- A pull goes on while it flows, though the wait for a peer's heads has ended. Witnesses have the first turns. A source that others have overtaken finds our place anew.
+- A server remembers where each other server's latest event is in its log. So it can tell one that has restarted that a gap of any length has nothing of its own.
+  In `away-mixed-120` sends were free after 1.5 s, where they had waited 17 s. A plain peer cannot tell, so among those they wait until the room is level, for 30 s at most.
+
+## What it costs
+
+Without link-time optimization, with data on disk and a modelled `fsync` of 1 ms. Up to five runs shared three cores, on a machine that the test suites kept full, so the times are upper bounds.
+Every run kept every promise that it tried.
+
+| | missed | seeds | level after, s | µs for each event | peak MiB | slowest answer, s |
+|---|---|---|---|---|---|---|
+| `falls-behind`, cut to 30 s | 9,000 | 39031, 39032 | 7.5, 9.6 | 629, 703 | 164, 165 | 0.5, 0.7 |
+| `away-plain-120` | 36,000 | 39121 to 39123 | 20, 28, 27 | 410, 499, 529 | 180, 180, 172 | 1.1, 1.2, 0.7 |
+| `away-plain-360` | 108,000 | 39361 to 39363 | 36, 66, 70 | 444, 498, 536 | 187, 188, 182 | 0.8, 1.0, 1.1 |
+| `away-mixed-120` | 36,000 | 39221 to 39223 | 28, 51, 24 | 632, 801, 670 | 179, 190, 178 | 1.0, 1.3, 1.1 |
+| `away-among-plain-peers` | 36,000 | 39001 | 18 | 491 | 186 | 0.7 |
+| `away-beside-wade-peers` | 30,000 | 39002 | 38 | 720 | 183 | **3.8** |
+
+An event of the shortest gap costs 1.35 times one of the longest on average, and 1.58 times between the extreme runs. The start and its 200 connections are spread over fewer events.
+The answer that took 3.8 s was not traced.
+
+The floor is an event that is pulled in order, at about 150 µs on quiet cores. Here it is also written to the spool and parsed a second time. In the run of 8.8 s above,
+the spool was emptied at 4,500 events a second and 300 µs each, a client's sync included, and the first five seconds went in waiting for the origins to try again.
