@@ -117,3 +117,4 @@ is the machine's load average.
 - [The simulator](the-simulator.md)
 - [What the simulator counts as a failure](simulator-sweeps.md)
 - [Checking from outside](checking-from-outside.md)
+- [The known wrong answers, and what became of each](the-wrong-answers.md)
