@@ -1,7 +1,7 @@
 //! States and verdicts that differ from those of the other servers.
 
 use crate::tests::{
-    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
     model::topic,
 };
 
