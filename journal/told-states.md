@@ -26,7 +26,7 @@ from just before the guess. Against the present one, the guard would defend what
 The ruling as first written, "unknown is inherited until a witness tells a descendant's state", has three holes. Each was found by reasoning, before any run.
 
 - **It never ends in a busy room.** By the time that the answer comes, the descendant has unknown siblings, and the next merge is unknown again. So an unknown state records the row of its latest guess, and each event
-  inherits the row up to which guesses are *settled*. Once the witnesses have been heard, whatever descends from all the heads of that moment is settled, and so are its merges with stragglers.
+  inherits the row up to which guesses are *settled*. Once the witnesses have been heard, whatever descends from all the heads of that moment is settled, and so are its merges with stragglers. Nobody may ever cite a soft-failed head, so its parents stand in for it.
 - **Nobody can tell the state behind an invented parent,** and a founder's server has no witness at all. One such event would close a private room to every later member. So guesses are settled also if the witnesses cannot tell, or
   all stay silent for two minutes. That is safe against the lies that we know: an event that descends from all our heads truly follows every join that we held. It is not safe against a ban or a stricter setting that lies in the gap
   and that no witness knows of. The events between the guess and those heads stay unknown.

@@ -214,3 +214,23 @@ fn even_the_residents_guess_at_an_old_state_does_not_escape_the_guard() {
     assert_eq!(view.edits_to_believe(&old, lie, None).unwrap(), None);
     assert!(!view.is_word_of_a_witness(&old, None).unwrap());
 }
+
+#[test]
+fn a_soft_failed_head_that_nobody_cites_does_not_keep_a_guess_from_ending() {
+    let (mut server, mut model, [across, answer]) = a_gap_told_by("far");
+    let before_the_gap =
+        model[&model[&across].event.prev_events()[0]].event.prev_events()[0].clone();
+    let fork = model.add_after(message(FOUNDER, "Quiet, please"), &[before_the_gap, answer], &[]);
+    let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+    levels.content.insert("events_default".into(), ruma::Int::from(60).into());
+    let mute = [model.add_after(levels, std::slice::from_ref(&fork), &[])];
+    let hidden = model.add_after(message(MALLORY, "But"), std::slice::from_ref(&fork), &[]);
+    [&fork, &mute[0], &hidden].iter().for_each(|id| server.push(&model, id));
+    assert_eq!(server.engine.status().heads.len(), 2);
+
+    server.settle_guesses();
+    let next = model.add_after(message(FOUNDER, "Better"), &mute, &[]);
+    server.push(&model, &next);
+
+    assert_eq!(server.known_before(&model, &next).as_ref(), Some(&model[&next].before));
+}

@@ -4,19 +4,21 @@
 //! an event that descends from all of them truly follows every change that we held by then, whatever
 //! the guess claimed. Without that, one invented parent would close a room to all later members.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use wade_graph::{Event, EventIndex, Graph, State};
-use wade_store::rooms::{FullGround, LogIndex};
+use wade_store::rooms::{Display, FullGround, LogIndex};
 
 use crate::{
     Result,
     ancestry::{Descent, descends},
-    engine::Engine,
+    engine::{Engine, is_dummy, receive::authorize::AuthMode},
 };
 
 /// The list is saved whole. No witness is asked about one that has made way.
 const MAX_GUESSES: usize = 256;
+const MAX_HIDDEN_ANCESTORS: usize = 256;
+const RECENT_ROWS: u64 = 512;
 
 impl Engine {
     /// Keeps the list up to date with the ground that `event` gets at `row`.
@@ -63,11 +65,32 @@ impl Engine {
             }
         }
         self.supplied.guesses.settled_until = Some(until);
-        self.supplied.guesses.settled_heads = heads.into();
+        self.supplied.guesses.settled_heads = self.without_hidden(heads)?.into();
         if until < self.log.end() {
             self.reauthorize_from(until);
         }
         Ok(())
+    }
+
+    /// No peer may ever cite a head that is soft-failed, so its ancestors stand in for it.
+    fn without_hidden(&mut self, heads: &[EventIndex]) -> Result<Vec<EventIndex>> {
+        let (mut shown, mut rest) = (Vec::new(), VecDeque::from_iter(heads.iter().copied()));
+        for _ in 0..heads.len() + MAX_HIDDEN_ANCESTORS {
+            let Some(index) = rest.pop_front() else { break };
+            let event = self.buffer.event(index)?;
+            let is_hidden = self.row_of(index)?.is_some_and(|row| row.display == Display::Hidden);
+            if is_hidden && !is_dummy(&event) && self.parents(AuthMode::Full, &event)?.is_some() {
+                for parent in event.prev_events() {
+                    rest.extend(self.buffer.find(parent)?);
+                }
+            } else if heads.contains(&index)
+                // The way back to an old one is too long to walk, and the room has long built on it.
+                || self.buffer.meta(index)?.log_index.is_some_and(|row| self.log.end().0 - row.0 < RECENT_ROWS)
+            {
+                shown.push(index);
+            }
+        }
+        Ok(shown.into_iter().chain(rest).collect())
     }
 
     /// The row up to which guesses are settled, if that covers the one from `since` and `event`
