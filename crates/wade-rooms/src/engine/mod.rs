@@ -69,7 +69,7 @@ use self::{
     },
 };
 pub use self::{
-    backfill::history::{Backfilled, Gap, History, Stop},
+    backfill::history::{Backfilled, Gap, Giver, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
@@ -79,7 +79,8 @@ pub(crate) use self::{
     backfill::{
         excerpts::{Excerpted, excerpted_field},
         history::gap_field,
-        states::{LONGEST_FORK, may_be_secret_below},
+        states::{LONGEST_FORK, may_be_secret_below, shows_no_stay},
+        unsettled::{Unsettled, unsettled_field},
     },
     buffer::{Demand, stored_counts},
     copying::Copier,

@@ -59,6 +59,10 @@ impl BackfillAuth<'_> {
         self.states.get(&event)?.as_ref().ok().copied()
     }
 
+    pub(super) fn participation(&self) -> u32 {
+        self.floor.participation()
+    }
+
     /// What a verdict on `event` is worth.
     pub(super) fn finding(&self, event: &Event, is_allowed: bool) -> Finding {
         match self.state_before(event.index) {

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use ruma::server_name;
-use serde_json::json;
 
 use crate::{
-    Arrival, Display, History,
+    Arrival, Display,
     tests::{
-        latecomers::{ADA, MALLORY, ada_joins, room},
-        model::{FOUNDER, draft, message, topic},
-        returns::{leaves, returns, under_full_state},
+        latecomers::MALLORY,
+        model::{FOUNDER, message, topic},
+        returns::under_full_state,
     },
 };
 
@@ -70,28 +69,5 @@ fn a_moderator_that_serves_ancestors_without_end_holds_up_a_change_of_state_for_
     assert!(
         server.engine.status().boundary_events.contains_key(&change),
         "known issue: endless ancestors hold up changes of state for minutes"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: history does not go on from a state that we know")]
-fn no_state_is_asked_for_where_history_follows_an_earlier_stay() {
-    let mut model = room();
-    let setting = json!({"history_visibility": "invited"});
-    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), setting));
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    leaves(&mut server, &mut model, ADA);
-    let heard = ["One", "Two", "Three"].map(|body| model.add(message(FOUNDER, body)));
-    returns(&mut server, &mut model, &heard[2..]);
-    server.resync(&model);
-    server.store_outliers(&model, heard.to_vec());
-
-    let history = History { events: heard.to_vec(), ..History::default() };
-    let page = server.engine.backfill(2, &history).unwrap();
-
-    assert!(
-        page.needs_state.is_none(),
-        "known issue: history does not go on from a state that we know"
     );
 }
