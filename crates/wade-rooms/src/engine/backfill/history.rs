@@ -126,7 +126,11 @@ pub(crate) struct Gaps {
     pub(super) waiting: WaitingBranches,
 }
 
-type GapRecords = (Saved<Gap>, Saved<LevelsInForce>, Saved<Option<Unsettled>>);
+struct GapRecords {
+    gap: Saved<Gap>,
+    levels: Saved<LevelsInForce>,
+    unsettled: Saved<Option<Unsettled>>,
+}
 
 impl Gaps {
     pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
@@ -136,18 +140,18 @@ impl Gaps {
     }
 
     pub(super) fn frontiers(&self) -> BTreeSet<EventHash> {
-        let ids = self.each.values().flat_map(|(gap, ..)| &gap.frontier);
+        let ids = self.each.values().flat_map(|GapRecords { gap, .. }| &gap.frontier);
         ids.filter_map(|id| EventHash::of(id)).collect()
     }
 
     fn get(&mut self, cache: &ReadCache, participation: u32) -> Result<&mut GapRecords> {
         Ok(match self.each.entry(participation) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert((
-                Saved::load(cache, &gap_field(participation))?,
-                Saved::load(cache, &format!("levels in gap {participation}"))?,
-                Saved::load(cache, &unsettled_field(participation))?,
-            )),
+            Entry::Vacant(new) => new.insert(GapRecords {
+                gap: Saved::load(cache, &gap_field(participation))?,
+                levels: Saved::load(cache, &format!("levels in gap {participation}"))?,
+                unsettled: Saved::load(cache, &unsettled_field(participation))?,
+            }),
         })
     }
 }
@@ -155,7 +159,7 @@ impl Gaps {
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.waiting.save(cache, batch);
-        for (gap, levels, unsettled) in self.each.values_mut() {
+        for GapRecords { gap, levels, unsettled } in self.each.values_mut() {
             unsettled.save(cache, batch);
             gap.save(cache, batch);
             levels.save(cache, batch);
@@ -178,7 +182,7 @@ impl Engine {
                 ancestry.add(parent);
             }
         }
-        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         levels.reach(&frontier, in_force);
         **gap = Gap { frontier, oldest, ancestry, previous, ..Gap::default() };
         self.begin_tracing_ancestry(participation);
@@ -189,7 +193,8 @@ impl Engine {
     /// when a user scrolls back to them.
     pub(crate) fn replace_frontier(&mut self, missing: &[OwnedEventId]) -> Result<()> {
         let missing = &missing[missing.len().saturating_sub(FRONTIER_LIMIT)..];
-        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, self.log.participation())?;
+        let GapRecords { gap, levels, .. } =
+            self.gaps.get(&self.buffer.cache, self.log.participation())?;
         (gap.frontier, gap.ancestry) = (missing.to_vec(), Ancestry::including(missing));
         levels.keep_only(missing);
         Ok(())
@@ -197,12 +202,12 @@ impl Engine {
 
     /// Its oldest row, and how many events its frontier has.
     pub(super) fn extent_of_gap(&mut self, participation: u32) -> Result<(LogIndex, usize)> {
-        let (gap, ..) = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         Ok((gap.oldest, gap.frontier.len()))
     }
 
     pub(super) fn gap(&mut self, participation: u32) -> Result<Gap> {
-        Ok(self.gaps.get(&self.buffer.cache, participation)?.0.clone())
+        Ok(self.gaps.get(&self.buffer.cache, participation)?.gap.clone())
     }
 
     pub(super) fn add_to_frontier(
@@ -211,7 +216,7 @@ impl Engine {
         ids: &[OwnedEventId],
         in_force: Levels,
     ) -> Result<()> {
-        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         let (oldest, mut added) = (gap.oldest, Vec::new());
         for id in ids {
             if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
@@ -230,12 +235,12 @@ impl Engine {
         &mut self,
         participation: u32,
     ) -> Result<&mut Saved<Option<Unsettled>>> {
-        Ok(&mut self.gaps.get(&self.buffer.cache, participation)?.2)
+        Ok(&mut self.gaps.get(&self.buffer.cache, participation)?.unsettled)
     }
 
     /// Has backfill go on from `ids`, which a lost event has cut off from our join.
     pub(super) fn resume_at(&mut self, participation: u32, ids: &[OwnedEventId]) -> Result<()> {
-        let (gap, ..) = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         ids.iter().for_each(|id| _ = gap.ancestry.add(id));
         let in_force = self.levels_in(self.current.state())?;
         self.add_to_frontier(participation, ids, in_force)
@@ -243,13 +248,13 @@ impl Engine {
 
     /// Has history fetched back to the previous participation, or for [`MOST_UNASKED`] events.
     pub(crate) fn request_recent_history(&mut self) -> Result<()> {
-        self.gaps.get(&self.buffer.cache, self.log.participation())?.0.ancestry.want_all();
+        self.gaps.get(&self.buffer.cache, self.log.participation())?.gap.ancestry.want_all();
         Ok(())
     }
 
     /// See [`crate::Status::to_backfill`].
     pub(crate) fn to_backfill(&self) -> Vec<u32> {
-        let needs_more = |(&participation, (gap, ..)): (&u32, &GapRecords)| {
+        let needs_more = |(&participation, GapRecords { gap, .. }): (&u32, &GapRecords)| {
             let is_owed = !self.horizon.closes_gap(participation)
                 && gap.is_shallow()
                 && gap.ancestry.needs_more(&gap.frontier);
@@ -278,7 +283,7 @@ impl Engine {
         let mut page = self.read_page(participation, history)?;
         let with_id = |event: &Arc<Event>| (event.id().to_owned(), event.clone());
         let mut events: HashMap<_, _> = page.events.iter().map(with_id).collect();
-        let (gap, levels, _) = self.gaps.get(&self.buffer.cache, participation)?;
+        let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let earlier_pages = gap.oldest..LogIndex::start_of(participation);
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
@@ -390,7 +395,7 @@ impl Engine {
         }
         let is_whole = gap.frontier.is_empty() && outcome.added > 0;
         let saved = self.gaps.get(&self.buffer.cache, participation)?;
-        (*saved.0, *saved.1) = (gap, levels);
+        (*saved.gap, *saved.levels) = (gap, levels);
         self.resume_branches()?;
         self.hand_backlog_to_backfill(participation)?;
         // The end of a resync does the same.
@@ -454,7 +459,9 @@ impl Engine {
     /// How far back the gap before `participation` has been filled. A deeper event cannot be added
     /// there any more, since it would come before its ancestors.
     pub(super) fn depth_reached(&mut self, participation: u32) -> Result<u64> {
-        let Some(oldest) = self.gaps.each.get(&participation).map(|(gap, ..)| gap.oldest) else {
+        let Some(oldest) =
+            self.gaps.each.get(&participation).map(|GapRecords { gap, .. }| gap.oldest)
+        else {
             return Ok(0);
         };
         self.depth_at(oldest)
