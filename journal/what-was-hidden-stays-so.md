@@ -25,6 +25,9 @@ proves forged. The test comes before the verdict is reconciled, or a wrongly rej
 
 **A redaction that was applied under full state stays (W9).** We [had held](bugs/a-redaction-that-crosses-a-demotion-splits-servers.md) that reading the order of arrival was itself the bug. It is the price:
 after a true race one server has the content and another has not, as with Synapse. The walk over crossed redactions stays, since a demotion that loses must still bring one into force.
+This contradicts the outside case `a-redaction-that-crosses-a-demotion-splits-servers`, which demands that both servers agree, and now fails. They can agree only if the redactor's server undoes
+what it applied, which the ruling forbids, or if the other applies a redaction that cites parents from before the demotion, which would let any former moderator erase the room's past.
+`a_redaction_that_crosses_its_senders_demotion_is_void_unless_full_state_has_applied_it` holds both orders of arrival to the outcome that we chose.
 
 **No answer brings out a soft-failed message after our return (W108).** During a stay none did. An accomplice's join is such an answer, and cannot be told from an honest member's.
 Answers still count for an event that was only [held back](which-old-events-are-history.md) as old. Its new row no longer says which it was, so that takes a set of flags.
