@@ -60,14 +60,21 @@ is needed for a long branch. Its late event had a row already, a hidden one, so 
 
 ### Two findings from large runs
 
-**A first page skipped a message from just before the join,** in three of six joins among 1,750 plain peers. That run was not repeated. By reading, two things do that. One is a branch that only the resident's heads lead to. The other is a key
-that takes over 3 s, as many do on a newcomer that is asking for thousands: backfill passed its event at once. `a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come` plays that. A key that misses the second try too is still passed.
+**A first page skipped a message from just before the join,** in three of six joins among 1,750 plain peers and a Wade server with a thin uplink. That run was not repeated, so its cause is not known. Three ways to skip one are now closed:
+
+- The message is on a branch that only the resident's heads lead to (`a_first_scroll_lacks_a_side_branch`).
+- By reading, a full page that saw a missing parent was given all the same if backfill then failed, or took over 10 s.
+- By reading, its key takes over 3 s. We took that for the likeliest, but could not make the old build skip one: it passed `a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come`,
+  with long pages and with pages of one event. So that test is only a guard. A key that misses the second try too is still passed.
 
 **After a partition, a server that had joined during it lacked five messages for good,** and 1,200 came only by scrolling. We played it with three real servers and a scripted one, whose branch had 500 to 6,000 events dated before the join, 1,200 after it and
-shallower, and up to 2,000 deeper. Eight runs in which the resident had the branch lost nothing. With the resident down, and 40% of the branch pushed, 106 messages were in no sync and no scroll after five minutes.
+shallower, and up to 2,000 deeper. Eight runs in which the resident could get the branch lost nothing. With the resident down, and 40% of the branch pushed, 106 messages were in no scroll after five minutes.
+They lay where the branch passes the join's date, and not its depth, so the five may have had another cause.
 
 - Each old event that is pushed leads backfill to its parents, and the frontier silently dropped all beyond 500. Those now wait on disk.
 - `min_depth` kept `/get_missing_events` from giving anything below our join's depth. So the shallow part was walked by `/event`, a round trip for each, until it was bridged and left to backfill.
+
+With both mended, the same run had every message after 197 s, for most of which its scroll waited for the dead resident. Where only the last event was pushed, the syncs lacked 301 of the 1,200 before, and none afterwards. Each was run once.
 
 ## What a first scroll cannot know
 

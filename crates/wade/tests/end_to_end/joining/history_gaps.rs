@@ -406,7 +406,7 @@ async fn scrolling_forward_from_after_an_absence_does_not_wait_for_it() {
 }
 
 #[tokio::test]
-async fn a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come() {
+async fn a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come() {
     let world = World::new();
     let ((hub, gate), (slow, slow_gate), newcomer) = tokio::join!(
         world.gated(Speaks::PlainMatrix),
@@ -430,8 +430,18 @@ async fn a_first_page_does_not_skip_a_message_whose_key_is_slow_to_come() {
         slow_gate.release();
         std::future::pending().await
     };
+    let one_at_a_time = async {
+        let (mut read, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(token) = from {
+            let page =
+                bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
+            read.extend(texts(&page["chunk"], "/content/body"));
+            from = page["end"].as_str().map(escape);
+        }
+        read
+    };
     tokio::select! {
-        read = scroll_back(&bob, &room) => assert_eq!(read, ["One", "Two", "Three"]),
+        read = one_at_a_time => assert_eq!(read, ["Three", "Two", "One"]),
         () = key_comes_for_the_second_try => {}
     }
 }
