@@ -227,9 +227,11 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     assert_refuses(&mut import(&early, &community), "stop Synapse");
     let mut wade = community.stop(&world);
     is_unused(&cluster, &url).await;
-    cluster.sql(&url, "UPDATE schema_version SET version = version + 100").unwrap();
+    cluster.sql(&url, "CREATE TABLE real_version AS TABLE schema_version; UPDATE schema_version SET version = 194").unwrap();
     assert_refuses(&mut import(&wade, &community), "has schema version 194");
-    cluster.sql(&url, "UPDATE schema_version SET version = version - 100").unwrap();
+    cluster
+        .sql(&url, "UPDATE schema_version SET version = (SELECT version FROM real_version)")
+        .unwrap();
     let topic = format!("type = 'm.room.topic' AND room_id = '{shared}'");
     let set_key =
         |key| format!("UPDATE current_state_events SET state_key = '{key}' WHERE {topic}");
