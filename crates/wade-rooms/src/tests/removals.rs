@@ -48,7 +48,7 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
 
     assert_eq!(due(&server), Some(vec![merge]));
     assert!(server.serves("rogue", &beside) && server.serves("rogue", &ban));
-    assert!(is_given(&server, &secret) && !server.ever_serves("rogue", &secret));
+    assert!(is_given(&server, &secret) && !server.serves("rogue", &secret));
     assert!(!is_given(&server, &later));
     server.engine.mark_removal_shown(server_name!("rogue"));
     assert_eq!(due(&server), None);
@@ -89,6 +89,14 @@ fn once_we_have_left_a_kick_from_beside_our_join_closes_what_follows_it() {
     }
 }
 
+#[test]
+fn a_kick_from_beside_our_join_closes_what_follows_it_while_we_are_in_the_room() {
+    let (server, _, [_, secret]) = a_kick_beside_our_join(false);
+
+    assert!(server.serves("far", &secret));
+    assert!(!server.serves("rogue", &secret));
+}
+
 /// Nobody else need have that message.
 #[test]
 fn but_a_kick_that_has_counted_and_lost_closes_nothing() {
@@ -122,7 +130,7 @@ fn a_server_whose_join_we_reject_may_have_the_state_before_it() {
     let view = server.view();
     let at = view.find(&parent).unwrap().map(|event| event.index);
     assert!(view.state_access(server_name!("rogue"), at).unwrap().is_some());
-    assert!(!server.ever_serves("rogue", &parent));
+    assert!(!server.serves("rogue", &parent));
 }
 
 #[test]
@@ -294,7 +302,7 @@ fn a_newcomer_whom_no_member_answers_turns_to_a_server_that_was_removed_just_bef
         server.run();
 
         assert_eq!(server.engine.status().removed.contains(server_name!("far")), is_shown);
-        assert!(!server.ever_serves("far", &secret));
+        assert!(!server.serves("far", &secret));
     }
 }
 

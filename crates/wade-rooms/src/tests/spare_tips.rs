@@ -18,6 +18,7 @@ fn every_branch_that_a_lost_event_has_cut_off_is_passed_on() {
     }
 
     survivors.iter().for_each(|id| server.push(&model, id));
+    server.despair_of_states();
 
     let tips = server.tips_for("hub");
     assert!(survivors.iter().all(|id| tips.contains(id)));

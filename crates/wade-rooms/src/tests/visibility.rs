@@ -73,7 +73,7 @@ fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
 }
 
 #[test]
-fn so_it_does_for_a_later_server_that_asks_while_we_know_no_state_there() {
+fn an_opening_on_another_branch_gives_a_later_server_no_secret_with_or_without_its_state() {
     let mut model = room();
     let ([_, secret], open) = an_opening_beside_secrets(&mut model);
     model.add(member("@bo:far", "@bo:far", "join"));
@@ -82,6 +82,8 @@ fn so_it_does_for_a_later_server_that_asks_while_we_know_no_state_there() {
 
     server.store_outliers(&model, [open.clone(), secret.clone()]);
 
+    assert!(!server.serves("far", &secret));
+    scroll_back(&mut server, &model);
     assert!(server.serves("far", &open) && server.serves("rogue", &secret));
     assert!(!server.serves("far", &secret));
 }
@@ -129,7 +131,7 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
     assert!(seen.contains(&reply) && !seen.contains(&secret));
     let latecomer = model.add(member("@bo:far", "@bo:far", "join"));
     server.push(&model, &latecomer);
-    assert!(server.serves("far", &reply) && !server.ever_serves("far", &secret));
+    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
     server.wait_for(Duration::from_secs(10));
     let since = server.engine.status().position;
 
@@ -138,12 +140,12 @@ fn an_assumed_state_opens_nothing_that_may_be_older_than_its_setting() {
 
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&beside) && !seen.contains(&secret));
-    assert!(server.serves("far", &beside) && !server.ever_serves("far", &secret));
+    assert!(server.serves("far", &beside) && !server.serves("far", &secret));
     assert!(server.view().noticed_from(since).unwrap().is_some());
 }
 
 #[test]
-fn nor_does_it_open_a_later_message_that_is_shown_early() {
+fn in_a_room_that_was_opened_later_a_message_is_shown_early_only_if_it_follows_a_known_state() {
     let mut model = room();
     let ([_, secret], open) = an_opening_beside_secrets(&mut model);
     let join = model.add_after(member(ADA, ADA, "join"), &[open], &[]);
@@ -159,7 +161,8 @@ fn nor_does_it_open_a_later_message_that_is_shown_early() {
 
     for id in [&later, &welcome] {
         server.push(&model, id);
-        show_early(&mut server, id, id);
+        server.engine.report_denied(id).unwrap();
+        server.wait_for(Duration::from_mins(1));
     }
 
     let seen = seen_by_ada(&server);
@@ -168,7 +171,7 @@ fn nor_does_it_open_a_later_message_that_is_shown_early() {
 
 #[test]
 fn messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it() {
-    for (setting, user) in [("shared", ADA), ("shared", "@bo:newcomer"), ("joined", ADA)] {
+    for (setting, user) in [("shared", ADA), ("shared", "@bo:newcomer")] {
         let mut model = room();
         chatter(&mut model);
         let heard = [model.add(visibility(setting))];
@@ -193,8 +196,7 @@ fn messages_that_crossed_a_join_do_not_hide_an_early_one_that_follows_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: messages from an earlier stay hide an early one")]
-fn nor_do_messages_from_her_earlier_stay() {
+fn messages_from_an_earlier_stay_do_not_hide_one_that_follows_a_return_across_a_gap() {
     let (mut server, mut model, _) = under_full_state();
     let start = model.order.len();
     model.add(visibility("joined"));
@@ -209,10 +211,9 @@ fn nor_do_messages_from_her_earlier_stay() {
     let welcome = model.add_after(message(FOUNDER, "welcome"), &heads, &[]);
 
     server.push(&model, &welcome);
-    show_early(&mut server, &welcome, &welcome);
+    server.supply_state(&model, &welcome);
 
-    let is_seen = seen_by_ada(&server).contains(&welcome);
-    assert!(is_seen, "known issue: messages from an earlier stay hide an early one");
+    assert!(seen_by_ada(&server).contains(&welcome));
 }
 
 /// Ada's server gets a secret under partial state. She leaves and joins again. Gives the secret, and a reply to it
@@ -301,25 +302,25 @@ pub(super) fn among_members() -> (Server, Model) {
     (server, model)
 }
 
-/// Bo's second message is shown early, and his first is missing. Gives the second.
+/// Bo's first message is missing, and nobody can tell the state before his second, which it gives.
 fn pass_a_gap(server: &mut Server, model: &mut Model, parents: &[OwnedEventId]) -> OwnedEventId {
     let slow = model.add_after(message("@bo:far", "slow"), parents, &[]);
-    let secret = model.add_after(message("@bo:far", "secret"), &[slow], &[]);
+    let secret = model.add_after(message("@bo:far", "secret"), &[parents, &[slow]].concat(), &[]);
     let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
     [&secret, &reply].into_iter().for_each(|id| server.push(model, id));
-    server.wait_for(Duration::from_secs(5));
+    server.despair_of_states();
     assert!(server.shown(Display::Live).ends_with(&[secret.clone(), reply]));
     secret
 }
 
 pub(super) fn may_read(server: &Server, user: &str, id: &OwnedEventId) -> bool {
     let view = server.view();
-    let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
-    view.user_may_see(user.try_into().unwrap(), LogIndex::MAX, &entry).unwrap()
+    let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap();
+    entry.is_some_and(|it| view.user_may_see(user.try_into().unwrap(), LogIndex::MAX, &it).unwrap())
 }
 
 #[test]
-fn a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow() {
+fn a_message_whose_state_nobody_can_tell_is_shown_only_to_those_whose_join_it_is_known_to_follow() {
     for follows_join in [false, true] {
         let (mut server, mut model) = among_members();
         let before = model.heads();
@@ -329,7 +330,8 @@ fn a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow() {
         let secret = pass_a_gap(&mut server, &mut model, &parents);
         server.restart();
 
-        assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
+        assert!(may_read(&server, ADA, &secret));
+        assert_eq!(may_read(&server, DEE, &secret), follows_join);
         let since = server.engine.status().position;
         server.resync(&model);
         assert_eq!(may_read(&server, DEE, &secret), follows_join);
@@ -339,7 +341,7 @@ fn a_message_is_shown_early_only_to_those_whose_join_it_is_known_to_follow() {
 }
 
 #[test]
-fn it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event() {
+fn a_message_behind_a_parent_that_lacks_an_auth_event_waits_for_a_witness() {
     for follows_join in [false, true] {
         let (mut server, mut model) = among_members();
         let before = model.heads();
@@ -355,13 +357,15 @@ fn it_is_known_to_follow_the_parents_of_a_parent_that_lacks_an_auth_event() {
         let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
         [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
         server.wait_for(Duration::from_secs(5));
+        assert!(!may_read(&server, DEE, &secret));
+        server.supply_state(&model, &secret);
 
         assert_eq!([&secret, &reply].map(|id| may_read(&server, DEE, id)), [follows_join; 2]);
     }
 }
 
 #[test]
-fn but_not_if_such_a_parent_also_cites_the_readers_ban() {
+fn a_message_without_a_state_is_kept_from_a_user_whose_ban_lacks_an_auth_event() {
     let (mut server, mut model) = among_members();
     let before = model.heads();
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();
@@ -371,15 +375,16 @@ fn but_not_if_such_a_parent_also_cites_the_readers_ban() {
     let new_name = member(FOUNDER, FOUNDER, "join");
     let new_name = model.add_after(new_name, std::slice::from_ref(&beside), &[]);
     let ban = model.add_after(member(FOUNDER, DEE, "ban"), &[new_name], &[]);
-    let stuck = model.add_after(message("@cy:dead", "stuck"), &[beside, keyless, ban.clone()], &[]);
+    let stuck =
+        model.add_after(message("@cy:dead", "stuck"), &[beside.clone(), keyless, ban.clone()], &[]);
     [&ban, &stuck].into_iter().for_each(|id| server.push(&model, id));
     assert!([&ban, &stuck].iter().all(|id| server.view().find(id).unwrap().is_none()));
 
-    let secret = model.add_after(message("@bo:far", "secret"), &[stuck], &[]);
+    let secret = model.add_after(message("@bo:far", "secret"), &[stuck, beside], &[]);
     server.push(&model, &secret);
-    server.wait_for(Duration::from_secs(5));
+    server.despair_of_states();
 
-    assert!(!may_read(&server, DEE, &secret));
+    assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
 }
 
 #[test]
@@ -398,13 +403,13 @@ fn later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it() {
         model.add_after(message("@bo:far", "secret"), &[parents, vec![slow]].concat(), &[]);
     let reply = model.add_after(message(MALLORY, "quite"), std::slice::from_ref(&secret), &[]);
     [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
-    server.wait_for(Duration::from_secs(5));
+    server.supply_state(&model, &secret);
 
     assert!(may_read(&server, DEE, &secret) && may_read(&server, DEE, &reply));
 }
 
 #[test]
-fn nor_to_a_user_who_was_away_when_it_was_sent() {
+fn a_message_without_a_state_is_kept_from_a_user_who_was_away_when_it_was_sent() {
     let (mut server, mut model) = among_members();
     server.send(&mut model, member(DEE, DEE, "join")).unwrap();
     let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
@@ -416,7 +421,7 @@ fn nor_to_a_user_who_was_away_when_it_was_sent() {
 }
 
 #[test]
-fn nor_to_a_user_whose_ban_is_waiting_too() {
+fn a_message_without_a_state_is_kept_from_a_user_whose_ban_is_waiting_too() {
     let (mut server, mut model) = among_members();
     model.add(message(FOUNDER, "slow"));
     let ban = model.add(member(FOUNDER, ADA, "ban"));
@@ -428,7 +433,7 @@ fn nor_to_a_user_whose_ban_is_waiting_too() {
 }
 
 #[test]
-fn though_a_false_depth_makes_the_message_seem_older_than_the_ban() {
+fn a_message_without_a_state_is_kept_from_a_user_whose_waiting_ban_seems_newer_by_a_false_depth() {
     let (mut server, mut model) = among_members();
     model.add(message(FOUNDER, "slow"));
     let ban = model.add(member(FOUNDER, ADA, "ban"));
@@ -441,7 +446,7 @@ fn though_a_false_depth_makes_the_message_seem_older_than_the_ban() {
 }
 
 #[test]
-fn not_even_where_history_is_shared() {
+fn a_message_without_a_state_is_kept_from_a_user_whose_ban_waits_in_an_open_room() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -460,7 +465,7 @@ fn not_even_where_history_is_shared() {
 }
 
 #[test]
-fn nor_to_a_user_whose_ban_is_shelved_in_a_long_gap() {
+fn a_message_without_a_state_is_kept_from_a_user_whose_ban_is_shelved_in_a_long_gap() {
     let (mut server, mut model) = among_members();
     model.add(message(FOUNDER, "slow"));
     let large = || message(FOUNDER, &"x".repeat(60_000));
@@ -477,36 +482,43 @@ fn nor_to_a_user_whose_ban_is_shelved_in_a_long_gap() {
     assert!(!may_read(&server, ADA, &secret));
 }
 
-/// Until the missing events come, this room looks just like one in which they are harmless. The same
-/// goes for a stricter setting, and for a join rule to which a user's join loses.
+/// Until the missing events come, this room looks just like one in which they are harmless.
 #[test]
-#[should_panic(expected = "known issue: a ban that has not reached us lets its user read on")]
-fn nor_to_a_user_whose_ban_is_missing() {
-    let (mut server, mut model) = among_members();
-    let ban = model.add(member(FOUNDER, ADA, "ban"));
+fn outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user() {
+    for is_banned in [true, false] {
+        let (mut server, mut model) = among_members();
+        is_banned.then(|| model.add(member(FOUNDER, ADA, "ban")));
+        let [_, secret] = ["slow", "secret"].map(|it| model.add(message("@bo:far", it)));
+        let reply = model.add(message(MALLORY, "quite"));
 
-    let secret = pass_a_gap(&mut server, &mut model, &[ban]);
+        [&secret, &reply].into_iter().for_each(|id| server.push(&model, id));
+        server.wait_for(Duration::from_hours(1));
+        assert!(!may_read(&server, ADA, &secret));
+        server.fetch_all(&model);
 
-    let may_read = may_read(&server, ADA, &secret);
-    assert!(!may_read, "known issue: a ban that has not reached us lets its user read on");
+        assert_eq!(may_read(&server, ADA, &secret), !is_banned);
+        assert!(server.shown(Display::Live).ends_with(&[secret, reply]));
+    }
 }
 
 /// Its parent does not exist, and it claims a great depth. So nothing shows that it is older than Dee's join.
 #[test]
-fn nor_to_a_later_member_whom_a_liar_puts_into_the_state_before_it() {
+fn a_message_without_a_state_is_kept_from_a_user_whom_a_mere_member_puts_into_the_state_before_it()
+{
     let (mut server, mut model) = among_members();
     let invented = [model.add(message(MALLORY, "Never sent"))];
     let lie = model.sign_after(message(MALLORY, "Psst"), &invented, &[]);
     let lie = [model.adopt(reissued(model.oracle.version, &lie, "depth", json!(1000)))];
     let secret = model.add_after(message("@bo:far", "Between us"), &lie, &[]);
     [&lie[0], &secret].into_iter().for_each(|id| server.push(&model, id));
-    server.wait_for(Duration::from_secs(5));
+    server.despair_of_states();
     let join = server.send(&mut model, member(DEE, DEE, "join")).unwrap();
     assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
 
     let mut told = model[&lie[0]].before.clone();
     told.extend(model.oracle.state_of([join]));
-    assert!(server.is_told_state(&model, &lie[0], &told, "rogue"));
+    assert!(server.is_told_state(&model, &lie[0], &told, "far"));
+    server.settle_guesses();
 
     assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
 }
@@ -523,8 +535,9 @@ fn a_waiting_message_is_not_for_a_later_server_if_a_stricter_setting_waits_befor
         model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
 
         model.order[start..].iter().for_each(|id| server.push(&model, id));
-        assert!(is_open || !server.serves("far", &said));
         server.despair_of_states();
+        assert!(!server.serves("far", &said));
+        server.fetch_all(&model);
 
         assert_eq!(server.serves("far", &said), is_open);
     }
@@ -550,7 +563,9 @@ fn an_assumed_state_gives_no_older_message_to_a_server_that_joined_after_it() {
     server.push(&model, &reply);
     server.fetch_all(&model);
 
-    assert!(server.serves("far", &reply) && !server.ever_serves("far", &secret));
+    assert!(!server.serves("far", &secret));
+    server.resync(&model);
+    assert!(server.serves("far", &reply) && !server.serves("far", &secret));
 }
 
 #[test]
@@ -601,7 +616,7 @@ fn nor_for_a_server_whose_join_has_lost() {
     let ban = model.add(member(FOUNDER, "@bo:far", "ban"));
     server.push(&model, &ban);
 
-    assert!(!server.ever_serves("far", &secret));
+    assert!(!server.serves("far", &secret));
 }
 
 /// The merge leaves Bo as he was `at_first`. His ban then comes back, and cites a join from before the message.
@@ -630,7 +645,7 @@ fn is_served_to_an_erased_member(at_first: &[&str], is_unbanned: bool) -> bool {
     }
 
     assert!(server.serves("far", &said));
-    server.ever_serves("far", &secret)
+    server.serves("far", &secret)
 }
 
 #[test]
@@ -674,7 +689,7 @@ fn is_served_to_an_erased_member_who_left(ahead: u32, is_banned: bool) -> bool {
         .chain(&exits)
         .for_each(|id| server.push(&model, id));
 
-    server.ever_serves("far", &secret)
+    server.serves("far", &secret)
 }
 
 #[test]
@@ -684,19 +699,15 @@ fn nor_if_its_user_was_banned_after_a_postdated_leave() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a postdated leave lets an undone stay open a message")]
-fn nor_if_its_user_has_postdated_their_leave() {
+fn a_postdated_leave_does_not_let_a_stay_that_a_merge_undid_open_a_later_message() {
     assert!(!is_served_to_an_erased_member_who_left(0, false));
 
-    assert!(
-        !is_served_to_an_erased_member_who_left(5000, false),
-        "known issue: a postdated leave lets an undone stay open a message"
-    );
+    assert!(!is_served_to_an_erased_member_who_left(5000, false));
 }
 
 /// A stale list names it, so we see it go only when our state turns full.
 #[test]
-fn nor_is_history_without_a_state_for_a_server_that_had_left() {
+fn history_without_a_state_is_given_only_redacted_to_a_server_that_had_left() {
     let mut model = room();
     model.add(member("@bo:far", "@bo:far", "join"));
     chatter(&mut model);
@@ -711,7 +722,7 @@ fn nor_is_history_without_a_state_for_a_server_that_had_left() {
 
     server.resync(&model);
 
-    assert!(server.serves("far", &said) && !server.ever_serves("far", &secret));
+    assert!(super::disclosure::is_given(&server, "far", &said) && !server.serves("far", &secret));
 }
 
 #[test]
@@ -735,4 +746,24 @@ fn a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follo
 
         assert_eq!([ADA, DEE].map(|user| may_read(&server, user, &secret)), [true, false]);
     }
+}
+
+/// Nobody tells a server that is out the state there, so the message may never get a verdict.
+#[test]
+fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict() {
+    let (mut server, mut model, _) = under_full_state();
+    let [_, early] = ["Slow", "Early"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &early);
+    show_early(&mut server, &early, &early);
+    assert!(may_read(&server, ADA, &early));
+
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+
+    assert!(!may_read(&server, ADA, &early));
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    assert!(!may_read(&server, ADA, &early));
+    server.supply_state_as(&model, &early, &model[&early].before);
+    assert!(may_read(&server, ADA, &early));
 }

@@ -3,12 +3,9 @@
 
 mod costs;
 mod false_levels;
-mod loss;
 mod old_parents;
 mod outlived_heads;
 mod privacy;
 mod state;
 mod timeline;
 mod waits;
-
-use super::history_states::visibility;
