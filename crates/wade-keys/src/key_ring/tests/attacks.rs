@@ -261,3 +261,15 @@ fn endorsing(moderator: &Identity, offer: &RawValue) -> Router {
         .route("/_matrix/key/v2/query", axum::routing::post(async || Json(endorsed)))
         .fallback(async || Json(answer))
 }
+
+#[test]
+fn a_mistyped_old_key_does_not_hide_the_current_one() {
+    let alice = identity("alice", "1", 1);
+    let mut fields = json!(document(&alice));
+    fields["old_verify_keys"]["ed25519:old"] = json!({ "key": "no Base64!", "expired_ts": "then" });
+    let signed = countersign(&serde_json::value::to_raw_value(&fields).unwrap(), &alice).unwrap();
+
+    let keys = Document::check(&signed, Timestamp::now()).unwrap().keys;
+
+    assert_eq!(Vec::from_iter(keys.into_iter().map(|key| key.id)), ["ed25519:1"]);
+}

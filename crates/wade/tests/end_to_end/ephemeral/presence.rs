@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
 
-use super::Scene;
-use crate::harness::{User, World};
+use super::{Scene, send_edu};
+use crate::harness::{Puppet, User, World};
 
 fn presence_of<'s>(sync: &'s Value, user: &User) -> &'s Value {
     let mut events = sync["presence"]["events"].as_array().into_iter().flatten();
@@ -37,4 +37,19 @@ async fn by_default_everybody_is_offline() {
     ada.put(&path, json!({ "presence": "online" })).await.ok();
     assert_eq!(ada.get(&path).await.ok(), json!({ "presence": "offline" }));
     assert!(ada.sync(None).await["presence"].is_null());
+}
+
+#[tokio::test]
+async fn a_malformed_or_foreign_update_hides_no_other_in_its_edu() {
+    let Scene { world, hub, room, ada, _other, .. } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    let update = |user: &str| json!({ "user_id": user, "presence": "online", "last_active_ago": 0, "status_msg": "Here" });
+
+    let updates = json!([{ "user_id": 7 }, update(&ada.id), update(peer.user().as_str())]);
+    send_edu(&peer, &hub, "m.presence", json!({ "push": updates })).await;
+
+    let status = async |user: &str| ada.get(&format!("/presence/{user}/status")).await.ok();
+    assert_eq!(status(peer.user().as_str()).await["status_msg"], "Here");
+    assert_eq!(status(&ada.id).await["status_msg"], Value::Null);
 }
