@@ -122,3 +122,22 @@ fn a_later_kick_undoes_a_change_in_the_gap_that_is_seen_to_have_crossed_our_head
         scene.state() == scene.model.current() && !scene.state().values().any(|id| *id == change)
     );
 }
+
+/// The change is shallower than the kick, as an ancestor of that would be.
+#[test]
+fn a_change_that_may_precede_its_senders_kick_stays_if_the_kicks_parent_is_lost() {
+    let (mut server, mut model, _) = under_full_state();
+    mallory_gets(75, &mut server, &mut model);
+    let lost = [model.add(message(MALLORY, "Lost"))];
+    let change = server.send(&mut model, topic(ADA, "Knitting")).unwrap();
+    let reply = model.add_after(message(FOUNDER, "Fine"), std::slice::from_ref(&change), &[]);
+    server.push(&model, &reply);
+    let kick = model.add_after(member(MALLORY, ADA, "leave"), &lost, &[]);
+
+    assert!(model[&change].event.depth() < model[&kick].event.depth());
+
+    let state = obeys(&mut server, &model, &kick);
+
+    assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
+    assert!(state.contains(&change));
+}

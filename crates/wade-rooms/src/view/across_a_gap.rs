@@ -4,9 +4,9 @@
 //! tell us the state before it. So that state is never taken as it is told. What it adds is replayed
 //! onto our own state, and what it omits removes nothing.
 
-use ruma::{ServerName, api::Direction};
+use ruma::{ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
 use wade_graph::{
-    AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, State, cites, filled, resolve,
+    AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, filled, resolve,
     without_forbidden,
 };
 use wade_store::rooms::{Display, EventMeta, LogIndex};
@@ -24,19 +24,23 @@ const MAX_SEARCHED: usize = 256;
 
 impl View {
     /// The edits that make `told`, which is the word of `source` on the state before `event`, into a
-    /// state that we may build on. `None` if that takes another server's word.
+    /// state that we may build on. `None` if that takes another server's word. A peer's guess is nobody's word.
     pub(crate) fn edits_to_believe(
         &self,
         event: &Event,
         told: State,
-        source: &ServerName,
+        source: Option<&ServerName>,
     ) -> Result<Option<Edits>> {
         let is_at_join = self.is_at_join(event)? && !self.has_events_since_join(told)?;
         let ours = self.state_to_guard(event)?;
-        let is_vouched = (is_at_join || ours.is_none()) && self.vouches_for_the_past(source)?;
-        let is_final =
-            || Ok::<_, Error>(self.is_resident(source) || self.is_outranked_by_none(source)?);
-        if self.is_in_resync(event) || is_vouched && (ours.is_none() || is_final()?) {
+        let voucher = match source.filter(|_| is_at_join || ours.is_none()) {
+            Some(source) if self.vouches_for_the_past(source)? => Some(source),
+            _ => None,
+        };
+        let is_final = |it| {
+            Ok::<_, Error>(ours.is_none() || self.is_resident(it) || self.is_outranked_by_none(it)?)
+        };
+        if self.is_in_resync(event) || voucher.map_or(Ok(false), is_final)? {
             return Ok(Some(Edits::new()));
         }
         let Some(ours) = ours else { return Ok(None) };
@@ -54,7 +58,7 @@ impl View {
             }
         }
         let mut theirs = told.edited(scratch, too_new)?;
-        let is_witness = self.is_present_witness(source)?;
+        let is_witness = source.map_or(Ok(false), |it| self.is_present_witness(it))?;
         if !is_witness {
             theirs = self.without_losers(scratch, theirs, ours)?;
         }
@@ -74,7 +78,7 @@ impl View {
         let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
             (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
-        if is_vouched {
+        if let Some(source) = voucher {
             let merged = resolve(scratch, version, &[ours, told])?.write(scratch)?;
             let mut at_stake = safe.diff(scratch, merged, Prefix::ALL)?;
             at_stake.extend(theirs.diff(scratch, told, Prefix::ALL)?);
@@ -90,12 +94,45 @@ impl View {
             // Our state says nothing of what was allowed before our join.
             return Ok(None);
         }
-        let believed = if is_harmless { theirs } else { safe };
+        let mut believed = if is_harmless { theirs } else { safe };
+        if let Some(source) = source.filter(|_| is_witness)
+            && let Some(levels) = self.winner_among_redacted_levels(event, told, source)?
+        {
+            believed = believed.edited(scratch, Edits::from([(levels.slot, Some(levels))]))?;
+        }
         if self.would_come_back(scratch, event, believed, ours)? {
             return Ok(None);
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// The power levels in `told`, if a parent of `event` has them, and we have those of some parent
+    /// only as a redacted copy. We cannot tell which win, and no server is heard in its own cause.
+    fn winner_among_redacted_levels(
+        &self,
+        event: &Event,
+        told: State,
+        source: &ServerName,
+    ) -> Result<Option<Entry>> {
+        let slot = Slot::of(RoomPowerLevels);
+        let (mut winner, mut has_redacted) = (None, false);
+        for parent in self.states_of_parents(event, |meta, _| meta.state_after())? {
+            let Some(levels) = parent.event(self, slot)? else { continue };
+            has_redacted |= !self.has_intact(levels.id())?;
+            if told.get(self, slot)? == levels.entry()
+                && (levels.sender().server_name() != source || self.is_outranked_by_none(source)?)
+            {
+                winner = levels.entry();
+            }
+        }
+        let derived = self.meta(event.index)?.under_full_state.map(|it| it.before.get(self, slot));
+        Ok(match (winner, derived.transpose()?.flatten()) {
+            (Some(winner), Some(ours)) if has_redacted && !cites(self, ours, winner)? => {
+                Some(winner)
+            }
+            _ => None,
+        })
     }
 
     /// Our own state, which a word on the state before `event` must not harm. If that word replaces a guess,
@@ -128,8 +165,13 @@ impl View {
 
     /// Whether what `source` says of the state before `event` may decide who reads. The state at our
     /// join does whoever gave it, since the witnesses have had their say on it.
-    pub(crate) fn is_word_of_a_witness(&self, event: &Event, source: &ServerName) -> Result<bool> {
-        Ok(self.is_in_resync(event) || self.is_present_witness(source)?)
+    pub(crate) fn is_word_of_a_witness(
+        &self,
+        event: &Event,
+        source: Option<&ServerName>,
+    ) -> Result<bool> {
+        Ok(self.is_in_resync(event)
+            || source.map_or(Ok(false), |it| self.is_present_witness(it))?)
     }
 
     /// Whether `server` is a witness, and has not left the room since our join.
