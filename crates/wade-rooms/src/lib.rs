@@ -76,7 +76,7 @@ pub use self::{
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Credence, Gap, History, JoinTemplate, KeySearch,
+        Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
         MemberBatch, Members, Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},

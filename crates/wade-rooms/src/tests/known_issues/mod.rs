@@ -2,9 +2,5 @@
 //! Once it passes, move it among the ordinary tests and delete its line in the docs.
 
 mod costs;
-mod false_levels;
-mod old_parents;
-mod outlived_heads;
 mod state;
-mod timeline;
 mod waits;
