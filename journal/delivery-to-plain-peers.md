@@ -216,3 +216,17 @@ the cores.
 
 Yes, but with a room's witnesses as its only delegates. The figures are from before that, from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
 once there are too few detours (15), and one's key holds up another's message.
+
+## A gap that was not the delegates'
+
+In one run among 1,750 plain peers, with one Wade member on a thin uplink, newcomers' last messages had not reached 40 to 73 peers after 210 s. Our guess was that the slow delegate had reported
+deliveries that failed, and that the spot checks were too slow to find them. That was wrong. We counted, for each message, the peers that lacked it. These are single runs of three newcomers, on three busy cores.
+
+| | changes of membership a second | peers that lacked the newest message |
+|---|---|---|
+| `0def56d0`, through the Wade resident | 1 | 17 of 1,749 after 110 s. All had it once the state was full. |
+| `0def56d0`, through a plain resident | 4 | about 100 of 1,679 after 160 s |
+| the same, once [a leave no longer cut a server off](who-reads.md) | 4 | about 35 after 160 s, and 44 after 210 s |
+
+The number followed the churn. A server seemed to be out once the only member that the partial state had of it was gone. Each of the last 44 still had members, and had had one banned.
+Until full state, such a server cannot be told from one whose last user was banned, which must get nothing.

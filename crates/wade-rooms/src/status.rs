@@ -22,6 +22,10 @@ use crate::{
     spare_tips::SpareTips,
 };
 
+/// For how many participations the ends are kept. It is more if the last that had full state is older,
+/// since any client can be brought to that one.
+pub(crate) const RECENT_ENDS: usize = 64;
+
 /// Events, each with the server that supplied the state before it.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
 

@@ -124,13 +124,21 @@ impl<'w> Plan<'w> {
         let Window { ask, start, .. } = self.window;
         let (followed, ends) =
             (start.followed(), &self.view.recent_ends_for(&ask.session.user_id)?);
+        let may_have_any = followed.is_some_and(|it| self.view.has_forgotten_ends_before(it));
         if self.end.is_partial() {
             // Its members are brought to the end of the participation that it followed. That is
             // what they are corrected against when the new one has full state.
-            let is_its_end =
-                |end: &&Mark| end.log_end.participation() == at_since.log_end.participation();
-            if let (Some(start), Some(end)) = (followed, ends.iter().find(is_its_end)) {
+            // If that end is no longer kept, a later one with full state stands in for it.
+            let its_own = at_since.log_end.participation();
+            let will_do = |end: &&Mark| match end.state.is_partial() {
+                true => end.log_end.participation() == its_own && !may_have_any,
+                false => end.log_end.participation() >= its_own,
+            };
+            if let (Some(start), Some(end)) = (followed, ends.iter().find(will_do)) {
                 self.correct_members(start, end.state)?;
+                if may_have_any {
+                    self.renew_members(end.state)?;
+                }
             }
         } else if at_since.state.is_partial() && !ask.is_lazy() {
             // The room was held back from it, and it is now sent all the state.
@@ -143,6 +151,19 @@ impl<'w> Plan<'w> {
             for &had in [&start].into_iter().chain(ends) {
                 self.correct_members(had, self.end)?;
             }
+            if may_have_any {
+                self.renew_members(self.end)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends every member of the `full` state to a lazy client of which we cannot tell what it has.
+    fn renew_members(&mut self, full: RoomState) -> Result<()> {
+        for entry in full.known().entries(self.view, Prefix::MEMBERS) {
+            let entry = entry?;
+            let at_end = self.end.known().get(self.view, entry.slot)?;
+            self.replace(entry.slot, None, at_end.or(Some(entry)));
         }
         Ok(())
     }

@@ -61,6 +61,16 @@ impl View {
         Ok(ends)
     }
 
+    /// Whether a lazy client at `mark` may have members from a participation whose end is no longer kept.
+    pub fn has_forgotten_ends_before(&self, mark: Mark) -> bool {
+        let ends = &self.status.recent_ends;
+        mark.state.is_partial()
+            && mark.log_end.participation() > 1
+            && ends.len() >= crate::status::RECENT_ENDS
+            && ends.iter().any(|end| !end.state.is_partial())
+            && ends.iter().all(|end| end.state.is_partial() || end.log_end >= mark.log_end)
+    }
+
     /// Whether history visibility would show `user` an event that was sent at `mark`.
     pub fn user_may_see_state_at(
         &self,

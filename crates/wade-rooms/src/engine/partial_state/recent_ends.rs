@@ -7,9 +7,7 @@
 use serde::{Deserialize, Serialize};
 use wade_store::rooms::Mark;
 
-use crate::engine::Engine;
-
-const MOST_KEPT: usize = 64;
+use crate::{engine::Engine, status::RECENT_ENDS};
 
 /// The oldest first. The numbers are not used, and keep their place in the records of older versions.
 #[derive(Default, Serialize, Deserialize)]
@@ -27,7 +25,8 @@ impl Engine {
         if self.heads.indexes().next().is_some() {
             let (mark, ends) = (self.mark(), &mut self.recent_ends.0);
             ends.push((mark, 0));
-            ends.drain(..ends.len().saturating_sub(MOST_KEPT));
+            let last_full = ends.iter().rposition(|(end, _)| !end.state.is_partial());
+            ends.drain(..ends.len().saturating_sub(RECENT_ENDS).min(last_full.unwrap_or(0)));
         }
     }
 }

@@ -198,3 +198,50 @@ async fn assert_clients_add_up_after_an_absence_until(depth: u64) {
 
     assert_all_catch_up(&mut followers).await;
 }
+
+#[tokio::test]
+async fn lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member() {
+    let Scene { world: _world, hub, gate, newcomer: _running, room, ada, cat, bob, .. } =
+        Scene::new(600).await;
+    let rejoin = async |missed: usize| {
+        bob.leave(&room).await;
+        has_membership(&ada, &room, &bob, "leave").await;
+        for _ in 0..missed {
+            ada.say(&room, "Meanwhile").await;
+        }
+        bob.join(&room, hub.name()).await;
+    };
+    gate.release();
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    bob.sees(&room, &cat.say(&room, "Hello").await).await;
+    let mut followers = Vec::new();
+    for _ in 0..3 {
+        followers.push(Follower::lazy(&bob.on_another_device().await, &room).limit(1));
+    }
+    sync_all(&mut followers).await;
+    // The first falls asleep under full state, and the others under partial state.
+    gate.hold("/state");
+    rejoin(30).await;
+    for follower in &mut followers[1..] {
+        assert_eq!(follower.sync().await[PARTIAL], true);
+    }
+    gate.release();
+    cat.leave(&room).await;
+    for _ in 0..70 {
+        bob.state(&room).await;
+        rejoin(0).await;
+    }
+    bob.state(&room).await;
+
+    // The last wakes under full state, and the others under partial state.
+    gate.hold("/state");
+    rejoin(30).await;
+    for follower in &mut followers[..2] {
+        assert_eq!(follower.sync().await[PARTIAL], true);
+    }
+    gate.release();
+    bob.state(&room).await;
+
+    assert_all_catch_up(&mut followers).await;
+}
