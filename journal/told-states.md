@@ -32,6 +32,9 @@ The ruling as first written, "unknown is inherited until a witness tells a desce
   and that no witness knows of. The events between the guess and those heads stay unknown.
 - **A witness that took a member's word would pass it on as its own.** A Wade server now says which of its states are guesses. Synapse cannot, so a member that deceives a Synapse witness deceives us.
 
+The simulator found a fourth, in one of 120 seeds. A hostile resident invented a parent for its own message, and told a later state there. It was a witness, and was now asked within a second, so a later user
+read that message. An author must have had its event's parents. If it denies one, its word on that state counts as a guess. With an accomplice as the author, a lying witness still succeeds.
+
 **What a member gains by a settled guess.** Nothing that our own graph holds: the guard keeps every entry of our state. But it can leave out a ban, kick or stricter setting that lies wholly in a true gap, if no witness that answers knows of it.
 Messages after the settlement are then read as if that change had not been made, until the gap is filled or a witness tells. That is how they would be read had the gap's branch never reached us. A witness that is
 silent while another answers is awaited for one round only, since nearly every large room has a dead one. So here a timer does change the answer, against the ruling's first wording.

@@ -188,9 +188,12 @@ impl StateRequest {
             Ok::<_, Failure>(SuppliedState { before: event, state, source })
         };
         let checked = stream::iter(states).map(check).buffer_unordered(CHECKED_AT_ONCE);
-        let is_guess = |it: &SuppliedState| accounts.get(&it.before).is_some_and(|it| it.is_guess);
-        let (guessed, firm) =
-            checked.try_collect::<Vec<_>>().await?.into_iter().partition(is_guess);
+        let (mut guessed, mut firm) = (Vec::new(), Vec::new());
+        for told in checked.try_collect::<Vec<_>>().await? {
+            let is_guess = accounts.get(&told.before).is_some_and(|it| it.is_guess)
+                || !self.is_first && self.peer.withholds_a_parent_of(&told.before).await?;
+            if is_guess { &mut guessed } else { &mut firm }.push(told);
+        }
         let mut refused = self.room.supply_states(firm).await?;
         refused.extend(self.room.supply_guessed_states(guessed).await?);
         Ok(refused)

@@ -213,7 +213,9 @@ impl Inquiry {
                     state
                 }
             };
-            if let Some(state) = state {
+            if let Some(state) = state
+                && !witness.withholds_a_parent_of(event).await?
+            {
                 let (before, source) = (event.clone(), witness.server.clone());
                 self.room.supply_states(vec![SuppliedState { before, state, source }]).await?;
             }

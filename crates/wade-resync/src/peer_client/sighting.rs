@@ -4,6 +4,7 @@ use http::StatusCode;
 use ruma::{EventId, OwnedServerName, api::federation::event::get_event};
 use wade_graph::{Unverified, Verified};
 use wade_keys::{Refused, Route, verify::parse};
+use wade_rooms::View;
 
 use super::PeerClient;
 use crate::failure::Failure;
@@ -27,6 +28,26 @@ impl Sighting {
 }
 
 impl PeerClient {
+    /// Whether this witness has made `event`, and denies a parent of it that we lack. It must have had
+    /// that parent, so its word on the state there is worth no more than a guess.
+    pub(crate) async fn withholds_a_parent_of(&self, event: &EventId) -> wade_rooms::Result<bool> {
+        let (id, server) = (event.to_owned(), self.server.clone());
+        let missing = move |view: &View| -> wade_rooms::Result<_> {
+            let own = view.find(&id)?.filter(|event| event.author() == Some(&server));
+            let parents = own.iter().flat_map(|event| event.prev_events());
+            let missing = Vec::from_iter(
+                parents.filter(|&it| view.status().missing.contains_key(it)).cloned(),
+            );
+            Ok(if missing.is_empty() || view.is_witness(&server)? { missing } else { Vec::new() })
+        };
+        for parent in self.room.read(missing).await? {
+            if matches!(self.sighting(&parent).await, Sighting::Denied | Sighting::Useless) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub async fn sighting(&self, id: &EventId) -> Sighting {
         let pdu = match self.send(get_event::v1::Request::new(id.to_owned())).await {
             Ok(answer) => answer.pdu,

@@ -12,7 +12,7 @@ use wade_protocol::{
 use super::{attacker::invented_id, planted_keys::invented_for};
 use crate::{
     harness::{Puppet, Server, Speaks, World, eventually},
-    joining::{Pen, converge, pdu, public_room, push},
+    joining::{Pen, converge, pdu, promote, public_room, push},
 };
 
 /// Whether `server` says that its state before `event` is a guess. `None` while it has none.
@@ -25,12 +25,18 @@ async fn is_guessed(asker: &Puppet, server: &Server, room: &str, event: &str) ->
     answer["states"].get(0).map(|_| answer["guessed"] == json!([event]))
 }
 
-#[tokio::test]
-async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes_on() {
-    let world = World::new();
+/// Routes that answer every request for a state with the IDs that were last sent.
+fn telling_a_state() -> (watch::Sender<Vec<String>>, Router) {
     let (listed, list) = watch::channel(Vec::<String>::new());
     let state_ids = async move || Json(json!({ "pdu_ids": *list.borrow(), "auth_chain_ids": [] }));
     let routes = Router::new().route("/_matrix/federation/v1/state_ids/{room}", get(state_ids));
+    (listed, routes)
+}
+
+#[tokio::test]
+async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes_on() {
+    let world = World::new();
+    let (listed, routes) = telling_a_state();
     let (hub, newcomer, author, teller) = tokio::join!(
         world.wade(),
         world.wade(),
@@ -102,4 +108,23 @@ async fn a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness
     bob.say(&room, "Still here").await;
 
     assert_eq!(bob.state(&room).await, before);
+}
+
+#[tokio::test]
+async fn a_witness_that_withholds_the_parent_of_its_own_event_can_only_guess_the_state_there() {
+    let world = World::new();
+    let (listed, routes) = telling_a_state();
+    let (hub, author) = tokio::join!(world.wade(), Puppet::serving(&world, routes));
+    let (ada, room) = public_room(&hub).await;
+    let setting = json!({ "history_visibility": "joined" });
+    ada.set_state(&room, "m.room.history_visibility", setting).await;
+    promote(&ada, &room, author.user().as_str()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    listed.send_replace(ada.state(&room).await.into_values().collect());
+
+    let bait = pen.message("Psst", &invented_id());
+    push(&author, &hub, &[pdu(&bait)]).await.ok();
+
+    let answer = async || is_guessed(&author, &hub, &room, bait.id().as_str()).await;
+    assert!(eventually("it takes the author's word", answer).await);
 }
