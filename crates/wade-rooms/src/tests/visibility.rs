@@ -815,3 +815,20 @@ fn in_a_private_room_with_shared_history_only_a_lone_newcomer_reads_past_a_missi
         assert_eq!(may_read(&server, ADA, &said), is_alone && is_partial);
     }
 }
+
+#[test]
+fn a_room_that_had_a_stricter_setting_is_not_open_even_in_a_database_that_did_not_list_it() {
+    let (mut server, mut model, _) = under_full_state();
+    assert!(server.view().is_open().unwrap());
+    for id in ["joined", "shared"].map(|it| model.add(visibility(it))) {
+        server.push(&model, &id);
+    }
+    assert!(!server.view().is_open().unwrap());
+    let (cache, mut batch) = (server.engine.cache(), wade_store::Batch::default());
+    batch.remove_room_field(cache.number, "restrictions");
+    cache.store.commit_blocking(batch).unwrap();
+
+    server.restart();
+
+    assert!(!server.view().is_open().unwrap());
+}

@@ -1,8 +1,9 @@
 //! Keeping the list of [restrictions](crate::restrictions) as events come and get their verdicts.
 
+use ruma::events::StateEventType;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu};
-use wade_store::{Batch, rooms::Verdict};
+use wade_store::{Batch, StreamPosition, rooms::Verdict};
 
 use crate::{
     Result,
@@ -44,7 +45,24 @@ impl HeldRestrictions {
             let event = cache.event(index)?;
             Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event));
         }
-        Ok(Self { list, saved, last_checked: None })
+        let mut held = Self { list, saved, last_checked: None };
+        if held.list.stricter_settings.is_empty() {
+            held.note_replaced_settings(cache)?;
+        }
+        Ok(held)
+    }
+
+    /// An older database has no list, so the settings are followed back from the present one.
+    fn note_replaced_settings(&mut self, cache: &ReadCache) -> Result<()> {
+        let mut state =
+            cache.store.mark(cache.number, StreamPosition(u64::MAX))?.map(|it| it.1.state);
+        for _ in 0..MOST_EXAMINED {
+            let setting = state.map(|it| it.event(cache, StateEventType::RoomHistoryVisibility));
+            let Some(setting) = setting.transpose()?.flatten() else { break };
+            self.note_stored(&setting);
+            state = cache.store.meta(cache.number, setting.index)?.state_before();
+        }
+        Ok(())
     }
 
     pub(crate) fn held(&self) -> &Restrictions {
