@@ -28,14 +28,15 @@ use wade_graph::{Identity, Pdu};
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_resync::{
+    cross_check::CrossChecks,
     failure::{Failure, RemoteError},
     peer_client::PeerClients,
 };
-use wade_rooms::{MembershipRecord, RoomLocks, Rooms};
+use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
 use wade_store::Store;
 
 pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
-use self::{backfill::RecentFailures, stuck_gaps::StuckGaps, told_states::ToldStates};
+use self::{backfill::Recent, stuck_gaps::StuckGaps, told_states::ToldStates};
 
 pub(crate) use self::join::is_contested;
 
@@ -46,6 +47,7 @@ pub struct Remote {
     store: Store,
     rooms: Rooms,
     peer_clients: PeerClients,
+    cross_checks: CrossChecks,
     joins: Joins,
     /// Two residents may differ on a room's version, and only one of them must bring us in. A
     /// rejection takes its turn among them.
@@ -55,11 +57,13 @@ pub struct Remote {
     stuck: StuckGaps,
     told: ToldStates,
     /// The servers that gave no answer.
-    silent: RecentFailures<OwnedServerName>,
+    silent: Recent<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
-    unfillable: RecentFailures<OwnedRoomId>,
+    unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
-    denied: RecentFailures<(OwnedRoomId, OwnedEventId)>,
+    denied: Recent<(OwnedRoomId, OwnedEventId)>,
+    /// The participations for whose first scroll the resident has been asked for its heads.
+    asked_for_heads: Recent<(OwnedRoomId, u32)>,
     rejoin_after: Duration,
 }
 
@@ -69,16 +73,18 @@ impl Remote {
         store: Store,
         rooms: Rooms,
         peer_clients: PeerClients,
+        cross_checks: CrossChecks,
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
         let backfills = RoomLocks::default();
-        let (silent, unfillable) = (RecentFailures::new(), RecentFailures::new());
+        let (silent, unfillable) = (Recent::new(), Recent::new());
         Self {
             identity,
             store,
             rooms,
             peer_clients,
+            cross_checks,
             joins,
             entries: RoomLocks::default(),
             refusals: join::Refusals::new(),
@@ -87,7 +93,8 @@ impl Remote {
             told: ToldStates::new(),
             silent,
             unfillable,
-            denied: RecentFailures::new(),
+            asked_for_heads: Recent::new(),
+            denied: Recent::new(),
             rejoin_after,
         }
     }
@@ -104,6 +111,12 @@ impl Remote {
     ) -> Result<Option<MembershipRecord>, Failure> {
         let (room, user) = (room.to_owned(), user.to_owned());
         Ok(self.store.read(move |store| store.membership(&user, &room)).await?)
+    }
+
+    /// Has the witnesses asked about the state at our join as soon as that is full.
+    pub async fn hear_witnesses(&self, room: &Room) {
+        room.full_state().await;
+        self.cross_checks.hear_witnesses(room).await;
     }
 
     /// The room that another server's alias names, and servers to join it through.
