@@ -316,8 +316,10 @@ impl Round {
     /// Pushes what the peer lacks of `stretch`, parents first.
     async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
         // What is withheld until the witnesses are heard must be looked at again.
-        let (mut outcome, mut has_taken_all) =
-            (Outcome::Level, !self.room.status().awaits_witnesses);
+        let withholds = |view: &View| -> Result<_> {
+            Ok(view.status().awaits_witnesses || view.has_unsettled_guess()?)
+        };
+        let (mut outcome, mut has_taken_all) = (Outcome::Level, !self.room.read(withholds).await?);
         let acknowledged = LogIndex::MIN..stretch.start;
         for _ in 0..MAX_PAGES {
             let Missed { events, end, has_more } = self.missed(heads, stretch.clone()).await?;
