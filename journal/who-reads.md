@@ -48,6 +48,18 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
 - **A message whose auth event is lost can never have a state.** To give nothing would keep it on one server for good. It is given redacted.
 - **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch may be passed over.
 
+## Measurements
+
+One run each, on three cores that were fully busy. The room is `lone-join`'s with 240 servers, made restricted, and the user is invited.
+
+| time to speak | before | ruling 16, passing slow states | and the lone newcomer |
+|---|---|---|---|
+| through a plain resident | 2.26 s | 4.05 s | 2.35 s |
+| through a Wade resident | | | 1.68 s |
+
+The simulator passed 100 ordinary seeds, and 60 with `visibility,liar,quarrel`. With `visibility,join-rules,invented-parents,deaths` it failed 11 of 912000..912060, where the earlier server failed 5.
+Five of the 11 were leaks, against two before. In each of the five the reader had joined through the hostile server, which was thereby a witness to the state behind its own invented parent.
+
 ## What it lets through
 
 - In an open room a user reads on past a ban or a first stricter setting that has not reached us. So does a lone newcomer under partial state, where all history is shared, if a peer still sends us the message.
