@@ -46,6 +46,7 @@ Whole lists are rationed, since any member can cause a guess: in a large room tw
 - **The loser of a race beside its winner (W68 to W70).** The old defence asked whether a correction would revive something that our present state forbids. It refused true corrections, and so was off before version 12.
   Now the two events' own branches are resolved, when the state is told and again when either arrives. A first version looked only at members' states, and W68 still failed: the losing promotion had made the liar a witness.
   A second ran in every re-authorization too. A known parent put the loser back, and the two took turns for ever; the random test of gaps and lies hung on it. It now runs once for each event.
+  A third resolved the branches of all differing entries together, ancestors included, which drops what a since demoted user had sent. It now takes pairs, and only those of which neither descends from the other.
 - **A state that omits its own parent's (W56, W57).** It is filled from every parent whose state is known, also one from beside our join, and also under partial state.
 - **Levels from before our join (W209)** are taken to follow those entries of the state at our join that are both shallower and earlier. That is a guess from claims, and it can only keep an entry.
 - **Keyless levels in an unreachable moderator's name (W82)** no longer get a stand-in if a plain witness denies them, since it rejects what cites them. A Wade witness's denial says nothing: it stores no keyless event, true or not.

@@ -8,8 +8,9 @@ use super::{
     latecomers::MALLORY,
     model::{FOUNDER, RECENT_VERSIONS, draft, member, message},
     oracle::WholeState,
-    stale_states::{BO, Scene},
+    stale_states::{BO, SPAMMER, Scene},
 };
+use crate::scratch::Scratch;
 
 /// Bo promotes Mallory while the founder bans him. We have the promotion, and a message of Mallory's
 /// whose parent is withheld.
@@ -150,4 +151,28 @@ fn a_witnesses_word_takes_out_what_a_members_word_has_brought_in() {
     scene.server.ask_a_witness(&scene.model);
 
     assert!(scene.state() == truth);
+}
+
+#[test]
+fn a_change_is_no_loser_to_the_demotion_that_follows_it_though_a_member_adds_an_older_entry() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+        let stale = scene.hears(member(MALLORY, MALLORY, "join"));
+        let ban = scene.hears(member(BO, SPAMMER, "ban"));
+        scene.hears(scene.model.levels(FOUNDER, json!({})));
+        let told = scene.state();
+        scene.hears(member(MALLORY, MALLORY, "join"));
+        let Scene { server, model } = &mut scene;
+        let (told, ours) = (server.make_state(model, &told), server.engine.status().state.known());
+        server.run();
+
+        let view = server.view();
+        let scratch = &mut Scratch::over(server.engine.cache());
+        let kept = view.without_losers(scratch, told, ours).unwrap();
+
+        assert!(
+            [stale, ban].iter().all(|id| server.whole(model, told).values().any(|it| it == id))
+        );
+        assert_eq!(kept, told, "{version:?}");
+    }
 }

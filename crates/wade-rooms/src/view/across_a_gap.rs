@@ -150,16 +150,21 @@ impl View {
     }
 
     /// `state`, less the losers of the races that its additions to `other` had a part in.
-    pub(super) fn without_losers(
+    pub(crate) fn without_losers(
         &self,
         scratch: &mut Scratch<'_>,
         state: State,
         other: State,
     ) -> Result<State> {
         let added = other.diff(scratch, state, Prefix::ALL)?.into_iter().filter_map(|it| it.new);
-        let edits = without_losers(scratch, self.version(), state, added, |_, event| {
-            Ok(known_state_after(&self.meta(event)?, self.row_of_join()))
-        })?;
+        let edits = without_losers(
+            scratch,
+            self.version(),
+            state,
+            added,
+            |_, event| Ok(known_state_after(&self.meta(event)?, self.row_of_join())),
+            |_, one, other| crate::ancestry::descends(self, one, other),
+        )?;
         state.edited(scratch, edits)
     }
 

@@ -61,6 +61,7 @@ impl Engine {
                     supplied,
                     [entry],
                     |buffer, it| Ok(known_state_after(&buffer.meta(it)?, join)),
+                    |buffer, one, other| crate::ancestry::descends(buffer, one, other),
                 )?;
                 let levels = Slot::of(RoomPowerLevels);
                 if edits.keys().any(|&slot| slot == levels || meta.grounds.told.is_none())
