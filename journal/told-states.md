@@ -51,3 +51,8 @@ Whole lists are rationed, since any member can cause a guess: in a large room tw
 - **Levels from before our join (W209)** are taken to follow those entries of the state at our join that are both shallower and earlier. That is a guess from claims, and it can only keep an entry.
 - **Keyless levels in an unreachable moderator's name (W82)** no longer get a stand-in if a plain witness denies them, since it rejects what cites them. A Wade witness's denial says nothing: it stores no keyless event, true or not.
 - **A stale state (W67)** is not cured without a witness. A true fork from before a ban, and a feigned one, differ only in the withheld parent.
+
+## What is left
+
+With the twists `visibility` and `invented-parents`, 2 of 30 seeds end with servers that differ in one entry. In both, the hostile server is the resident, and the honest ones hold different states at its event and cannot prove each other wrong.
+The likely cause is that each guards a told state with its own state of that moment. It has not been traced further.
