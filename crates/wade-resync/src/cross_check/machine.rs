@@ -292,7 +292,10 @@ impl Machine {
             });
             let events = Vec::from_iter([first].into_iter().chain(others));
             for (_, case) in self.cases.iter_mut().filter(|(event, _)| events.contains(event)) {
-                if !witness.has_digests && case.heard.len() + 1 >= PANEL {
+                if !witness.has_digests
+                    && case.heard.len() + 1 >= PANEL
+                    && case.panel(candidates).len() <= 1
+                {
                     case.since = now;
                 }
             }
@@ -321,31 +324,49 @@ impl Case {
         apart.len() >= TO_CONFIRM && self.correctors.is_empty() && !self.is_unresolved
     }
 
-    fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+    /// Those in `role` that have not been asked in this round.
+    fn fresh<'a>(
+        &self,
+        candidates: &'a [Candidate],
+        role: Role,
+    ) -> impl Iterator<Item = &'a Candidate> {
         let strangers_failed = self.failed.iter().filter(|f| f.role != Role::Vouched).count();
-        let fresh = |role| {
-            let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
-            candidates.iter().filter(move |Candidate { server, role: its, .. }| {
-                let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
-                has_turn && *its == role && self.source.as_ref() != Some(server) && !is_asked
-            })
+        let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
+        candidates.iter().filter(move |Candidate { server, role: its, .. }| {
+            let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
+            has_turn && *its == role && self.source.as_ref() != Some(server) && !is_asked
+        })
+    }
+
+    fn count_heard(&self, role: Role) -> usize {
+        self.heard.iter().filter(|heard| heard.role == role).count()
+    }
+
+    /// Who is left of the [`PANEL`]. Every further Wade witness is heard with it, and takes nobody's seat.
+    fn panel<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+        let may_sit = |it: &&Candidate| {
+            it.role == Role::Vouched
+                && self.source.as_ref() != Some(&it.server)
+                && self.failed.iter().all(|failed| failed.server != it.server)
         };
-        let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
-        let vouched = VOUCHED_ON_PANEL.saturating_sub(heard(Role::Vouched));
-        let mut panel = Vec::from_iter(fresh(Role::Vouched).take(vouched));
-        let seats =
-            PANEL.saturating_sub(VOUCHED_ON_PANEL - vouched + heard(Role::Sender) + panel.len());
-        panel.extend(fresh(Role::Sender).take(seats));
-        panel.extend(fresh(Role::Vouched).skip(vouched).filter(|it| it.has_digests));
-        if panel.is_empty() {
-            let seats = MAX_SENDERS.saturating_sub(heard(Role::Sender));
+        let seated = Vec::from_iter(candidates.iter().filter(may_sit).take(VOUCHED_ON_PANEL));
+        let witnesses = self.fresh(candidates, Role::Vouched);
+        let witnesses = witnesses.filter(|it| it.has_digests || seated.contains(it));
+        let seats = PANEL.saturating_sub(seated.len() + self.count_heard(Role::Sender));
+        witnesses.chain(self.fresh(candidates, Role::Sender).take(seats)).collect()
+    }
+
+    fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+        let (mut next, fresh) = (self.panel(candidates), |role| self.fresh(candidates, role));
+        if next.is_empty() {
+            let seats = MAX_SENDERS.saturating_sub(self.count_heard(Role::Sender));
             let senders = fresh(Role::Sender).filter(|it| !it.is_costly).take(seats);
-            panel.extend(fresh(Role::Vouched).chain(senders));
+            next.extend(fresh(Role::Vouched).chain(senders));
         }
-        if panel.is_empty() && self.heard.is_empty() {
-            panel.extend(fresh(Role::Listed).take(1));
+        if next.is_empty() && self.heard.is_empty() {
+            next.extend(fresh(Role::Listed).take(1));
         }
-        panel
+        next
     }
 
     /// One that has failed may be the honest one, so it has about an hour to do better. So have
