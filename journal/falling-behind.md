@@ -105,3 +105,18 @@ only 600 a second though the cores were full. That is not traced. The rest of wh
   came after 23 s.
 - A user who has come and gone more than four times within the lag makes a merge resolve the whole conflict.
 - A send waits for the writer's whole turn, which on a starved server can be seconds.
+
+## Overload, with the spool
+
+It still fails (W154). These were changed, and none was measured alone:
+
+- A stream's copies are remembered for 56,000 events or more, and a later one is found in the store before its signature is checked.
+- A neighbour's log is not listed if we have its heads by the time of its turn.
+- A read of the store that ends starts the next, where a semaphore needed two threads to wake first.
+
+**Having a neighbour find our place anew, in place of listing its log, failed.** With 40 servers on six cores such traces were 11% of all CPU, and some answers took 15 s.
+Witnesses were asked first, and they are the busiest servers. Neighbours list their logs again.
+
+One run followed, of sixty servers on six cores of a full machine, with the surge scaled to 698 a second (seed 39401). We stopped it, without a verdict, five minutes after the surge.
+One server had taken 621 MiB, and sends were still being retried: the busiest server had refused 66,000 attempts and dropped 22,000. With an equal share of the cores it has
+a fifth of all sends, and our guess is that their retries then keep it down. To shed those before they cost a read is the next thing to try.
