@@ -110,9 +110,27 @@ impl Spool {
             return room.receive_transaction(events, origin.clone()).await;
         }
         let feeder = self.feeder(room);
-        let is_for_later = deadline.is_some() && feeder.is_room_slow()
-            || are_far_ahead(room, &feeder, &events).await?;
-        if is_for_later && self.put(room, events.clone(), origin).await? {
+        let (ready, far_ahead) = split(room, &feeder, events).await?;
+        let mut too_old = Vec::new();
+        if !ready.is_empty() {
+            too_old = self.give_now(room, ready, origin, deadline).await?;
+        }
+        if !far_ahead.is_empty() && !self.put(room, far_ahead.clone(), origin).await? {
+            too_old.extend(room.receive_transaction(far_ahead, origin.clone()).await?);
+        }
+        Ok(too_old)
+    }
+
+    async fn give_now(
+        &self,
+        room: &Room,
+        events: Vec<Verified>,
+        origin: &OwnedServerName,
+        deadline: Option<Instant>,
+    ) -> Result<Vec<OwnedEventId>> {
+        let feeder = self.feeder(room);
+        let would_be_late = deadline.is_some() && feeder.is_room_slow();
+        if would_be_late && self.put(room, events.clone(), origin).await? {
             return Ok(Vec::new());
         }
         let (copy, copies, from) = (room.clone(), events.clone(), origin.clone());
@@ -184,24 +202,39 @@ fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) ->
     !events.iter().any(|event| room.needs_at_once(event)) && is_member(&room.watch().borrow())
 }
 
-/// Whether `events` lack a parent, and reach too far past the heads for it to be on its way.
-async fn are_far_ahead(room: &Room, feeder: &Arc<Feeder>, events: &[Verified]) -> Result<bool> {
+/// If `events` reach too far past the heads for their parents to be on the way, splits off those that lack one.
+async fn split(
+    room: &Room,
+    feeder: &Arc<Feeder>,
+    events: Vec<Verified>,
+) -> Result<(Vec<Verified>, Vec<Verified>)> {
     let last = events.iter().map(|event| place(event)).max().unwrap_or(0);
     // So a room that keeps up reads its heads only once in many generations.
     if last <= feeder.known_reach() {
-        return Ok(false);
+        return Ok((events, Vec::new()));
     }
-    let (feeder, events) = (feeder.clone(), events.to_vec());
-    room.read(move |view| Ok(last > feeder.reach(view)? && lack_a_parent(view, &events)?)).await
+    let feeder = feeder.clone();
+    let sort = move |view: &View| {
+        let (mut ready, mut far_ahead) = (Vec::new(), Vec::new());
+        let are_near = last <= feeder.reach(view)?;
+        for event in events {
+            match are_near || has_its_parents(view, &event, &ready)? {
+                true => ready.push(event),
+                false => far_ahead.push(event),
+            }
+        }
+        Ok((ready, far_ahead))
+    };
+    room.read(sort).await
 }
 
-fn lack_a_parent(view: &View, events: &[Verified]) -> Result<bool> {
-    for parent in events.iter().flat_map(|it| it.prev_events()).filter_map(|id| EventHash::of(id)) {
-        if events.iter().all(|event| event.hash() != parent) && !view.is_in_graph(parent)? {
-            return Ok(true);
+fn has_its_parents(view: &View, event: &Pdu, earlier: &[Verified]) -> Result<bool> {
+    for parent in event.prev_events().iter().filter_map(|id| EventHash::of(id)) {
+        if earlier.iter().all(|it| it.hash() != parent) && !view.is_in_graph(parent)? {
+            return Ok(false);
         }
     }
-    Ok(false)
+    Ok(true)
 }
 
 /// The last place that is near the room's heads.

@@ -1,5 +1,6 @@
 //! Moving events from the spool into the room.
 
+use wade_limits::memory;
 use wade_store::rooms::Spooled;
 
 use super::intake::Arrival;
@@ -11,6 +12,11 @@ impl Engine {
         match self.receive(vec![spooled.event.clone()], &spooled.origin, Arrival::Pushed) {
             Err(Error::Busy) => return Ok(false),
             outcome => outcome?,
+        }
+        // An event is charged for what it lacks only when it is looked at, so a page can overrun a quota
+        // that has shrunk. Otherwise that is left to the writer, which lets our users' sends go between.
+        if memory::is_short() {
+            self.advance(spooled.event.id())?;
         }
         let room = self.cache().number;
         self.buffer.batch.unspool(room, spooled.key);

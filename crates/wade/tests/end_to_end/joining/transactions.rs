@@ -103,7 +103,8 @@ async fn a_server_that_floods_a_room_is_told_to_wait_and_holds_up_nobody_else() 
         tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
     let (ada, room) = public_room(&hub).await;
     let side_room = ada.create_public_room().await;
-    let flooding = Pen::of(&flooder, &hub, &ada, &room).await;
+    // Near the heads. What is far ahead has the larger quota of the spool first.
+    let flooding = Pen::of(&flooder, &hub, &ada, &room).await.at_depth(100);
     let elsewhere = Pen::of(&flooder, &hub, &ada, &side_room).await;
     let honest = Pen::of(&other, &hub, &ada, &room).await;
 
