@@ -43,10 +43,10 @@ pub(crate) fn test() -> Result<()> {
     let on_sqlite = || suites.commands(|name| name == END_TO_END);
     side_by_side::run(vec![
         Stage { name: "unit-tests", share: 3, commands: small },
-        Stage { name: "simulator", share: 9, commands: suites.commands(|name| name == SEEDS)? },
-        with_servers("sqlite", 4, on_sqlite()?, NO_ATTACKS)?,
-        with_servers("sqlite-attacks", 4, on_sqlite()?, ATTACKS)?,
-        with_servers("postgres", 4, vec![postgres::tests()?], NO_ATTACKS)?,
+        Stage { name: "simulator", share: 5, commands: suites.commands(|name| name == SEEDS)? },
+        with_servers("sqlite", 5, on_sqlite()?, NO_ATTACKS)?,
+        with_servers("sqlite-attacks", 3, on_sqlite()?, ATTACKS)?,
+        with_servers("postgres", 8, vec![postgres::tests()?], NO_ATTACKS)?,
         with_servers("postgres-attacks", 4, vec![postgres::tests()?], ATTACKS)?,
         with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
     ])?;
@@ -71,7 +71,7 @@ fn is_unit_test(suite: &str) -> bool {
     ![END_TO_END, SEEDS].contains(&suite)
 }
 
-/// These tests mostly wait for their servers, so as many run at once as if they had every core.
+/// These tests mostly wait for their servers, so more run at once than their stage has cores.
 fn with_servers(
     name: &'static str,
     share: usize,
@@ -79,7 +79,7 @@ fn with_servers(
     filter: &[&str],
 ) -> Result<Stage> {
     for command in &mut commands {
-        command.args(filter).env("RUST_TEST_THREADS", cores()?.len().to_string());
+        command.args(filter).env("RUST_TEST_THREADS", cores()?.len().min(MANY_CORES).to_string());
     }
     Ok(Stage { name, share, commands })
 }
