@@ -55,7 +55,8 @@ async fn and_to_a_server_that_only_seemed_to_be_out() {
     [hub, wade, plain].iter().for_each(|member| member.gate.hold("/state"));
     newcomer.user.join(room, hub.name()).await;
     converge(&plain.user, &hub.user, room).await;
-    bob.leave(room).await;
+    hub.user.act(room, "kick", &bob).await.ok();
+    converge(&plain.user, &hub.user, room).await;
     let leave = plain.user.state(room).await[&("m.room.member".into(), bob.id.to_string())].clone();
     newcomer.gets(room, &leave).await;
     hub.gets(room, &leave).await;
@@ -264,6 +265,8 @@ async fn a_message_whose_parent_was_lost_with_its_server_reaches_everybody_all_t
 
     push(&origin, &hub.server, &[pdu(&survivor)]).await.ok();
 
+    // No message is passed on until its parent, and then its state, have each been denied for a minute.
+    hub.server.logs("the state before it is still unknown").await;
     for member in [wade, plain] {
         let ask = || origin.ask(member.name(), get_event::v1::Request::new(survivor.id().into()));
         eventually("it is held", async || (ask().await.status == 200).then_some(())).await;

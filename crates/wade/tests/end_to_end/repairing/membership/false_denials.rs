@@ -32,6 +32,17 @@ async fn is_denied(resident: &Member, home: &Member, room: &str, times: usize) {
     eventually("the join is denied", is_over).await;
 }
 
+/// The `resident` could as well kick our user, so it gains nothing if they leave.
+async fn leaves_and_does_not_join_again(resident: &Member, home: &Member) {
+    let has_left = async || {
+        let rooms = home.user.get("/joined_rooms").await.ok();
+        (rooms["joined_rooms"] == json!([])).then_some(())
+    };
+    eventually("the user has left", has_left).await;
+    let requests = resident.gate.requests();
+    assert_eq!(requests.iter().filter(|it| it.contains("/send_join/")).count(), 1);
+}
+
 #[tokio::test]
 async fn a_resident_cannot_make_our_user_leave_while_a_later_member_counts_the_join() {
     let world = World::new();
@@ -79,7 +90,7 @@ async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
 
     resident.gate.forbid(&["/state_ids/"]);
 
-    is_denied(&resident, &home, &room, 20).await;
+    leaves_and_does_not_join_again(&resident, &home).await;
 }
 
 #[tokio::test]
@@ -101,7 +112,7 @@ async fn nor_can_it_by_saying_that_we_are_out() {
     home.server.crash_and_restart().await;
 
     home.server.logs("nobody has our join in their graph").await;
-    is_denied(&resident, &home, &room, 5).await;
+    leaves_and_does_not_join_again(&resident, &home).await;
 }
 
 /// Under this join rule nobody is given a template, not even a member.

@@ -137,6 +137,8 @@ async fn so_do_more_branches_with_lost_parents_than_the_list_of_tips_has_room_fo
 
     push(&member, &hub.server, &Vec::from_iter(survivors.iter().map(pdu))).await.ok();
 
+    // No message is passed on until its parent, and then its state, have each been denied for a minute.
+    hub.server.logs("the state before it is still unknown").await;
     for event in survivors {
         let ask = || member.ask(other.name(), get_event::v1::Request::new(event.id().into()));
         eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;

@@ -26,7 +26,7 @@ async def story(world):
         answer = await politely(lambda: asker.request(home, "POST", f"/v1/get_missing_events/{escape(room)}", wish, 100))
         return len(answer.body.get("events", ())) == 20
 
-    need(await until(ask, 30), "the messages are not served")
+    need(await until(ask, 240, 2), "the messages are not served, even once nobody can tell their state")
     before = home.cpu()
     for _ in range(10):
         need(await ask(), "the messages are no longer served")
