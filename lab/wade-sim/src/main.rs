@@ -31,13 +31,12 @@ use tokio::runtime;
 use crate::{
     kernel::Process,
     outcome::Outcome,
-    story::{Sabotage, Twist, Twists},
+    story::{Sabotage, Twists},
 };
 
 /// A server that spins never lets time pass, so only real time can stop it.
-const CPU_SECONDS_PER_SEED: u64 = 20;
-/// The same for a seed with hundreds of events, or hours of calls to the dead, in an unoptimized build.
-const CPU_SECONDS_PER_LONG_SEED: u64 = 120;
+/// An honest seed with hours of searching can take a minute in an unoptimized build.
+const CPU_SECONDS_PER_SEED: u64 = 240;
 
 /// Runs whole Wade servers on virtual time, under faults drawn from a seed.
 #[derive(Parser)]
@@ -80,10 +79,7 @@ fn main() -> Result<ExitCode> {
 
 fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCode> {
     let twists = twists.of_seed(arguments.seeds.start);
-    let is_long = [Twist::Flood, Twist::OldParents, Twist::Deaths, Twist::LargeRoom]
-        .iter()
-        .any(|it| twists.contains(it));
-    let limit = Some(if is_long { CPU_SECONDS_PER_LONG_SEED } else { CPU_SECONDS_PER_SEED });
+    let limit = Some(CPU_SECONDS_PER_SEED);
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit })?;
     kernel::start(arguments.seeds.start);
     log::start(arguments.log.as_deref().map(str::parse).transpose()?);
