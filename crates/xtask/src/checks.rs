@@ -15,6 +15,9 @@ const CLIPPY: &str = "clippy --locked --workspace --all-targets -- --deny warnin
 /// Attacks take turns, and would hold up the other tests' threads while they wait.
 const ATTACKS: &[&str] = &["security::"];
 const NO_ATTACKS: &[&str] = &["--skip", ATTACKS[0]];
+/// About half of the attacks.
+const FLOODS: &[&str] = &["security::floods::", "security::unauthenticated::"];
+const OTHER_ATTACKS: &[&str] = &[ATTACKS[0], "--skip", FLOODS[0], "--skip", FLOODS[1]];
 
 pub(crate) fn quick() -> Result<()> {
     prepare()?;
@@ -40,14 +43,20 @@ pub(crate) fn test() -> Result<()> {
     })?;
     let mut small = suites.commands(is_unit_test)?;
     small.push(cargo("test --locked --workspace --doc"));
+    let on_postgres = || postgres::tests().map(|command| vec![command]);
     let on_sqlite = || suites.commands(|name| name == END_TO_END);
     side_by_side::run(vec![
-        Stage { name: "unit-tests", share: 3, commands: small },
-        Stage { name: "simulator", share: 5, commands: suites.commands(|name| name == SEEDS)? },
-        with_servers("sqlite", 5, on_sqlite()?, NO_ATTACKS)?,
-        with_servers("sqlite-attacks", 3, on_sqlite()?, ATTACKS)?,
-        with_servers("postgres", 8, vec![postgres::tests()?], NO_ATTACKS)?,
-        with_servers("postgres-attacks", 4, vec![postgres::tests()?], ATTACKS)?,
+        Stage { name: "unit-tests", share: 5, commands: small },
+        Stage { name: "simulator", share: 10, commands: suites.commands(|name| name == SEEDS)? },
+        with_servers("sqlite", 7, on_sqlite()?, NO_ATTACKS)?,
+        with_servers("postgres", 10, on_postgres()?, NO_ATTACKS)?,
+    ])?;
+    // These hold honest users' waits to seconds, so they need cores to spare.
+    side_by_side::run(vec![
+        with_servers("sqlite-floods", 3, on_sqlite()?, FLOODS)?,
+        with_servers("sqlite-attacks", 3, on_sqlite()?, OTHER_ATTACKS)?,
+        with_servers("postgres-floods", 3, on_postgres()?, FLOODS)?,
+        with_servers("postgres-attacks", 3, on_postgres()?, OTHER_ATTACKS)?,
         with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
     ])?;
     run(&mut lab::scenario("smoke")?)
