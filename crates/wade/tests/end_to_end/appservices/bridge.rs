@@ -109,6 +109,11 @@ impl Bridge {
         eventually("a transaction fails", async || (failures() > before).then_some(())).await;
     }
 
+    /// Synapse changes the events' ages whenever it repeats a transaction.
+    pub(crate) fn forget_altered_transactions(&self) {
+        self.record.lock().unwrap().altered.clear();
+    }
+
     pub(crate) fn transactions(&self) -> Vec<Value> {
         let record = self.record.lock().unwrap();
         assert_eq!(record.altered, [""; 0], "a transaction must never change");

@@ -227,6 +227,7 @@ async fn a_synapse_on_postgresql_is_imported_across_a_kill_and_its_tokens_go_on_
     assert_refuses(&mut import(&early, &community), "stop Synapse");
     let mut wade = community.stop(&world);
     is_unused(&cluster, &url).await;
+    community.bridge.forget_altered_transactions();
     cluster.sql(&url, "CREATE TABLE real_version AS TABLE schema_version; UPDATE schema_version SET version = 194").unwrap();
     assert_refuses(&mut import(&wade, &community), "has schema version 194");
     cluster

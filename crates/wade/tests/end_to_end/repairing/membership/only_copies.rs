@@ -130,15 +130,15 @@ async fn so_do_more_branches_with_lost_parents_than_the_list_of_tips_has_room_fo
     let welcome = hub.user.say(room, "Welcome").await;
     other.gets(room, &welcome).await;
     let pen = pen.at_depth(100);
-    let survivors =
-        Vec::from_iter((0..36).map(|n| {
-            pen.message("Saved", pen.message(&format!("Lost {n}"), &welcome).id().as_str())
-        }));
+    let survivors = Vec::from_iter((0..36).map(|n| {
+        // A message would be passed on only after minutes, once nobody can tell its state.
+        let lost = pen.message(&format!("Lost {n}"), &welcome);
+        let name = json!({ "membership": "join", "displayname": "Saved" });
+        pen.merge("m.room.member", Some(member.user().as_str()), name, &[lost.id().as_str()])
+    }));
 
     push(&member, &hub.server, &Vec::from_iter(survivors.iter().map(pdu))).await.ok();
 
-    // No message is passed on until its parent, and then its state, have each been denied for a minute.
-    hub.server.logs("the state before it is still unknown").await;
     for event in survivors {
         let ask = || member.ask(other.name(), get_event::v1::Request::new(event.id().into()));
         eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
