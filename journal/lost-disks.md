@@ -174,6 +174,14 @@ So a key from another program gives no sign. For the devices we rejected a diges
 
 A clock that has gone back by over a day cannot be made up for, since peers bound a date by our key's validity. A change of state that would lose by its date is now refused with 503 (W61), unless the levels have changed since, or the room has no other server.
 
+## Two reports that did not recur
+
+In one run of `chaos` a server that had joined again after an empty disk held 2,980 messages and did not show them. That is about every message since its join (80 s at 37.5 a second), and the lab pages back only until a page has no event of the run.
+So one empty first page would give just that figure, as in `a_first_page_has_the_newest_messages_though_an_old_one_came_later`. That is an inference. We ran two small scenarios against `0def56d0`, with empty disks during partitions:
+10 founders for 80 s (seeds 41104, 2 and 3), and 7 founders for 100 s and 5,000 events, with the disks lost late (seeds 4 to 7). `saved` was kept in all seven.
+
+A returning user's sync once lacked two messages after an empty disk (W115). One run of the audit's `lost-disks`, seed 4200, did not show that.
+
 ## Whether it still stands
 
 Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no
