@@ -81,8 +81,10 @@ impl Engine {
         let is_guess = meta.grounds.told.is_none();
         let (event, mut states) = (self.buffer.event(child)?, Vec::new());
         for parent in event.prev_events() {
-            if let Some((_, meta)) = self.buffer.find_meta(parent)?
+            if let Some((parent, meta)) = self.buffer.find_meta(parent)?
                 && let Some(AuthResult { after, .. }) = meta.under_full_state
+                // The child may belong to a made-up participation, whose members must not learn that state.
+                && !self.has_sealed_state(parent)?
                 && (is_guess || meta.has_known_full_state())
                 && (own_state_after(&meta, self.row_of_join()).is_some()
                     || meta.has_known_full_state() && !self.is_boundary_event(&event)
