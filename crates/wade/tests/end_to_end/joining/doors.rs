@@ -179,7 +179,7 @@ async fn a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come() 
     converge(&bob, &ada, &room).await;
     bob.leave(&room).await;
     has_membership(&ada, &room, &bob, "leave").await;
-    // The ban does not cite this invite, so the room is listed again when the graph brings it.
+    // The ban does not cite this invite, and must outlast it all the same when the graph brings it.
     let earlier = json!({ "user_id": bob.id, "reason": "Come back" });
     ada.post(&format!("/rooms/{room}/invite"), earlier).await.ok();
     ada.act(&room, "invite", &bob).await.ok();
@@ -188,10 +188,17 @@ async fn a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come() 
     ada.act(&room, "ban", &bob).await.ok();
     following.until(|sync| timeline(sync)[0]["content"]["membership"] == "ban").await;
 
+    let since = bob.token_now().await;
     let pushed = peer.is_pushed(|pdu| pdu["content"]["membership"] == "ban").await;
     push(&peer, &home, &pushed).await.ok();
 
-    following.until(|sync| timeline(sync) == json!([])).await;
+    let ban = &ada.state(&room).await[&("m.room.member".to_owned(), bob.id.clone())];
+    home.logs(&format!("added an event to the graph id={ban}")).await;
+    // The room's writer answers this only after the commit that has the ban.
+    push(&peer, &home, &pushed).await.ok();
+    let sync = bob.get(&format!("/sync?since={since}")).await.ok();
+    assert!(!timeline(&sync).to_string().contains(ban), "{sync}");
+    assert!(sync["rooms"]["invite"].get(&room).is_none(), "{sync}");
 }
 
 #[tokio::test]
