@@ -227,7 +227,7 @@ impl Remote {
         };
         let attempt = || self.handshake(wish, &servers, &make, &send, &conclude);
         match attempt().await {
-            // Another user's join has overtaken this one.
+            // Another user's join has overtaken this one, or a peer's copy has overtaken the answer.
             Err(Failure::Room(Error::PartialState)) => attempt().await?,
             outcome => outcome?,
         }
@@ -291,7 +291,7 @@ impl Remote {
             prefetch,
         } = sent;
         let blame = |failure| match failure {
-            Failure::Room(Error::Store(_)) => failure,
+            Failure::Room(Error::Store(_) | Error::PartialState) => failure,
             Failure::Room(error) => Failure::bad_answer(&resident, error),
             _ => failure,
         };

@@ -34,7 +34,8 @@ impl Room {
     }
 
     /// Begins a participation in the room. If one of our users is in it already, the join is instead
-    /// received like any event, and may still be pending when this returns.
+    /// received like any event, and may still be pending when this returns. Fails with
+    /// [`Error::PartialState`] if the join has come by another way and does not count, and must be made again.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
         let JoinAnswer { join, resident, via, state, members, asked } = answer;
         let state = StateIds::Whole(state.into_iter().collect()).into();

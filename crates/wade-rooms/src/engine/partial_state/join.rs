@@ -159,7 +159,8 @@ impl Engine {
         self.check_at(mode, &join, &auth, state)??;
         let join = self.store_outlier(join)?;
         if self.buffer.meta(join.index)?.log_index.is_some() {
-            return Err(Error::invalid("that join has been made before"));
+            // A peer has brought it before the answer, and a participation must begin with a new row.
+            return Err(Error::PartialState);
         }
 
         self.conclude_removals()?;
