@@ -15,7 +15,7 @@ Mending them case by case had not lowered the rate at which new ones were found.
 | H, what comes back | [What was hidden stays so](what-was-hidden-stays-so.md) |
 | X | each its own |
 
-Of the 101, 84 are fixed, 2 have become limits, 8 are partly open, and 7 are open or could not be reproduced.
+Of the 101, 84 are fixed, 2 have become limits, 9 are partly open, and 6 are open or could not be reproduced.
 A row became a limit only after a reader who had not written the code confirmed two histories that look the same. That was refused for W7, W76, W77, W105 and W107,
 where more work or more patience would tell the histories apart. P1 to P12 are the [design's grounds](../docs/design.md#what-no-server-can-do).
 
@@ -105,14 +105,14 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | **Open** |  |
 | W173 | B | Beyond 16,384 changes of state, stand-ins for keyless auth events stay though the key has come. | Fixed | `every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full` |
 | W175 | B | In a large or deep room, one server's word on a boundary state or on history goes unchecked. | Fixed for a member's word; a witness's is P4 | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
-| W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | **Open** |  |
+| W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | Fixed | `lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member` |
 | W177 | C | A returning user's events do not follow their last ones if that stay was never full and every peer denies the state. | Fixed | `a_return_follows_the_messages_of_a_participation_that_never_turned_full` |
 | W180 | X | A confirmation by single sign-on needs no fresh login if `prompt=login` is taken out of the link. | Fixed, if the provider tells `auth_time` | `a_confirmation_takes_a_fresh_login` |
 | W181 | X | Previews fetch from any public port, and their delay shows whether a link was previewed. | Fixed | `a_client_for_web_sites_dials_other_ports_only_at_listed_addresses` |
 | W187 | X | A policy server is not asked about history, so a scroll shows what it would hide. | Fixed | `history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy` |
 | W190 | X | Three moderators of another room can push out a dead witness's signature on a key. | Fixed | `moderators_of_another_room_do_not_push_out_a_witnesses_signature` |
 | W195 | A | With `--strict`, a removed server's disk has a later message of shared history, from a giver that lacked the removal or still listed it. | Fixed by the rule of W22 and W25; the simulator now checks it by default |  |
-| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | Fixed | `the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow` |
+| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | **Partly open**: it has recurred once in the audit, after a loss that was only suspected | `the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow` |
 | W204 | X | A client that was shown an invented user's receipt under partial state keeps it. | Limit: an omitted member's receipt looks the same, and Complement demands that one | `receipts_of_invented_users_are_gone_once_the_state_is_full` |
 | W205 | D | If the clock went back, a rejected invite is taken for a user's last event. | Fixed | `a_rejected_invite_does_not_pass_for_a_users_last_event_though_our_clock_went_back` |
 | W206 | G | A user's first event after an empty disk is dated by the clock alone, and can lose to their last. | Fixed | `a_join_after_an_empty_disk_outlasts_a_leave_from_before_our_clock_went_back` |
