@@ -49,3 +49,32 @@ All on six cores of a busy machine, with data on tmpfs and the newcomer under `p
 - **The writer keeps its memo**, for eight allowances of reads. It is dropped after a resolution that ran out, or each further attempt would get
   further, until a costly merge ran on the writer.
 - **The resync yields for 5 s**, by when the user has spoken. Packing a snapshot still yields for a minute, since a resident has joins to answer.
+
+## Among plain peers it is not enough
+
+`late-surprise` (seed 53001, the same busy cores) has nobody to ask for batches. With the batches and the writer's changes, one newcomer was killed at 1 GiB
+after about 190 s. Profiles showed three costs that had nothing to do with the resync:
+
+| | share of its CPU | now |
+|---|---|---|
+| The record of our user's message was read from disk twice for each of 2,400 destinations. | 33% at first | It is read once for the message. |
+| Each fetched answer sorted all fetched events, to find some to shelve. | 70% at the end | That is done once a turn. |
+| Each gap notice counted as a withdrawal, so unread messages were counted afresh from the join. | 25% after three minutes | Not changed. |
+
+Without the first two it held 516 MiB when the state began to come, and 827 MiB two minutes later, with 112,000 of 400,000 events stored. Memory also grew
+by about 4 MiB a second during the refusal, and we have not found out where. It had 5,500 sockets, so idle outgoing connections are now parked
+without hyper's buffers. That has not been measured by itself.
+
+## A slower machine
+
+A trial build also kept the unread counts at a gap notice, and the memo after a resolution that ran out. Neither change is in the product. With it, seeds 55001 to 55003 ran on a machine of 32 cores where 736b8f4 took 122 s for `one-core-join`, twice its usual time. Data was on disk.
+I ran `raid` and `late-surprise` on other cores beside the new build, and nothing beside the old. That was a mistake: the virtual cores then waited for the host's,
+and the two cannot be compared. Under that load the new build took 191 s and 483 MiB, and was heard after 5.9 s. The other two seeds were stopped
+after 175 s of load, before it had ended. `raid` had not ended its load after 415 s, and a newcomer in `late-surprise` was killed. No run reached a verdict.
+
+## How far the floor is
+
+In the run of 46 s, the resync's own threads had 31% of the core, and storing and committing about 23%. So some 25 s are the state itself, as it is checked
+today. The other 21 s are live traffic and keys, and grow with the time taken. A core that is half as fast therefore takes far more than twice as long.
+
+In one short raid on an intermediate build (seed 52001), the invited newcomer held 118 honest messages and did not show them. That breaks `saved`, and is not traced.

@@ -24,12 +24,13 @@ async def story(world):
     async def ask():
         wish = {"earliest_events": [last], "latest_events": [member.last], "limit": 20}
         answer = await politely(lambda: asker.request(home, "POST", f"/v1/get_missing_events/{escape(room)}", wish, 100))
-        return len(answer.body.get("events", ())) == 20
+        # Their state is unknown, so no message may be given. Each must still be judged.
+        return answer.status == 200 and all(it["type"] != "m.room.message" for it in answer.body["events"])
 
-    need(await until(ask, 240, 2), "the messages are not served, even once nobody can tell their state")
+    need(await until(ask, 30), "the messages are not withheld")
     before = home.cpu()
     for _ in range(10):
-        need(await ask(), "the messages are no longer served")
+        need(await ask(), "the messages are no longer withheld")
     cost = home.cpu() - before
     print(f"{cost:.2f} s of CPU")
     expect(cost < 1.5, "each message costs as much as reading all the ACLs")
