@@ -1,9 +1,6 @@
 //! A resident that lies about the state is found out by another server (ruling 9).
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicUsize, Ordering::SeqCst},
-};
+use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
 use ruma::api::federation::backfill::get_backfill::v1 as backfill;
@@ -490,23 +487,26 @@ async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     for _ in 0..12 {
         ada.say(room, "Meanwhile").await;
     }
-    // Her server is asked about the fork first, and garbles that answer, so the hub tells both.
-    let asked = Arc::new(AtomicUsize::new(0));
+    // Her server garbles its answers until the fork is merged, so the hub tells both states.
+    let asked = Arc::new(Mutex::new(None::<usize>));
     let count = asked.clone();
-    witness.falsify("/state_ids/", move |answer| {
-        if count.fetch_add(1, SeqCst) == 0 {
-            *answer = json!({});
-        }
+    witness.falsify("/state_ids/", move |answer| match &mut *count.lock().unwrap() {
+        Some(count) => *count += 1,
+        None => *answer = json!({}),
     });
     bob.join(room, hub.name()).await;
     liar.release();
     witness.release();
     ada.sees(room, &remark).await;
-    bob.sees(room, &ada.say(room, "All together now").await).await;
+    let merge = ada.say(room, "All together now").await;
+    bob.sees(room, &merge).await;
+    newcomer.logs(&format!("added an event to the graph id={merge}")).await;
+    bob.state(room).await;
+    *asked.lock().unwrap() = Some(0);
 
     newcomer.logs(CHECKED).await;
     converge(bob, ada, room).await;
-    asked.load(SeqCst) - 1
+    asked.lock().unwrap().unwrap()
 }
 
 #[derive(PartialEq, Eq)]
