@@ -45,20 +45,21 @@ pub(crate) fn test() -> Result<()> {
     small.push(cargo("test --locked --workspace --doc"));
     let on_postgres = || postgres::tests().map(|command| vec![command]);
     let on_sqlite = || suites.commands(|name| name == END_TO_END);
-    side_by_side::run(vec![
+    let first_round = side_by_side::run(vec![
         Stage { name: "unit-tests", share: 5, commands: small },
         Stage { name: "simulator", share: 10, commands: suites.commands(|name| name == SEEDS)? },
         with_servers("sqlite", 7, on_sqlite()?, NO_ATTACKS)?,
         with_servers("postgres", 10, on_postgres()?, NO_ATTACKS)?,
-    ])?;
+    ]);
     // These hold honest users' waits to seconds, so they need cores to spare.
-    side_by_side::run(vec![
+    let second_round = side_by_side::run(vec![
         with_servers("sqlite-floods", 3, on_sqlite()?, FLOODS)?,
         with_servers("sqlite-attacks", 3, on_sqlite()?, OTHER_ATTACKS)?,
         with_servers("postgres-floods", 3, on_postgres()?, FLOODS)?,
         with_servers("postgres-attacks", 3, on_postgres()?, OTHER_ATTACKS)?,
         with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
-    ])?;
+    ]);
+    first_round.and(second_round)?;
     run(&mut lab::scenario("smoke")?)
 }
 
