@@ -27,6 +27,20 @@ the bounds of 1,000 members.
 
 The check of 741327 was wrong: a repeated setting is answered with the old event's ID. Each setting now has a field of its own, so it is always a new event.
 
+## After rulings 16 to 25
+
+| seeds | server of 0def56d0 | with the rulings |
+|---|---|---|
+| the usual 300 | 3 fail, all by the order at the greatest depth | 2 fail. Another 17 meet a limit: 15 an unnamed copy, 1 a lost key and 1 a false witness. |
+| 912000 to 912059, `--twists visibility,join-rules,invented-parents,deaths` | 5 fail | 11 failed, 5 by leaks. An author's word on the state behind a parent that it withholds has since become a guess, and these were not run again. |
+| 30 with `--twists visibility,invented-parents` | none breaks `converge` | 2 do (112 and 127). They are not traced, and are probably a regression. |
+
+Of the two usual seeds, 15 has a server that holds a message but knows no state for it, and so does not serve it. Ruling 16 demands that, and the check was left as it is.
+In 296 a newcomer sends its user's message to a server whose only known user has left. That rule closed a gap in delivery of about 65 servers in 1,679, and this leak is its price.
+No large sweep has been run.
+
+Twelve of the 300 once ended at the limit of 20 s of CPU. We replayed four, and none was spinning: lost parents are sought for the whole virtual hour. There is now one limit, of 240 s.
+
 ## Earlier sweeps
 
 At `e710f4e0`, 39 of 16,300 seeds from 740000 failed, nine of them with leaks. Those with a * also fail at `12ef8530`. The causes come from logs and code, and "probably" marks a mere sign in the log.
