@@ -89,10 +89,15 @@ async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_back
         let ada = server.user("ada").await;
         let room = ada.create_public_room().await;
         let padding = "-".repeat(padding);
+        // The room's settings are read at the start too, so the message must not share their page.
+        let fill_pages = async || {
+            for _ in 0..20 {
+                ada.say(&room, &"-".repeat(2000)).await;
+            }
+        };
+        fill_pages().await;
         let event = ada.say(&room, &format!("{padding}Pay 100{padding}")).await;
-        for _ in 0..20 {
-            ada.say(&room, &"-".repeat(2000)).await;
-        }
+        fill_pages().await;
         bury(&ada, &room).await;
         flip_a_bit(&compact(&world, &mut server));
 
