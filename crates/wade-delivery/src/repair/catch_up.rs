@@ -199,7 +199,7 @@ impl CatchUp {
             let asked = Instant::now();
             let answer = tokio::select! {
                 biased;
-                answer = ask_for_heads(&round) => answer,
+                answer = ask_for_heads(&round, time >= TIME_TO_ANSWER) => answer,
                 () = until_given_up(&round, time, silent.contains(&round.peer)) => None,
             };
             // A connection can run out of time a little before the question does.
@@ -272,15 +272,18 @@ impl CatchUp {
     }
 }
 
-/// Asks again for as long as the peer itself says that it cannot answer just now.
-async fn ask_for_heads(round: &Round) -> Option<heads::Response> {
+/// A room that `is_behind` asks again while the peer itself says that it cannot answer just now.
+/// Others do not, or a peer that always fails would hold up every start.
+async fn ask_for_heads(round: &Round, is_behind: bool) -> Option<heads::Response> {
     let may_pass = |failure: &Failure| {
         failure.status().is_some_and(|it| matches!(it.as_u16(), 401 | 429 | 500..))
     };
     let mut attempts = 0;
     loop {
         match round.heads_after_restart().await {
-            Err(failure) if may_pass(&failure) => time::sleep(RETRIES.nth(attempts)).await,
+            Err(failure) if is_behind && may_pass(&failure) => {
+                time::sleep(RETRIES.nth(attempts)).await
+            }
             answer => return answer.ok(),
         }
         attempts += 1;
