@@ -197,11 +197,10 @@ impl CatchUp {
             let time = if silent.contains(&peer) { timeout } else { time_to_answer };
             let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
             let asked = Instant::now();
-            let answer = tokio::select! {
-                biased;
-                answer = ask_for_heads(&round, time >= TIME_TO_ANSWER) => answer,
-                () = until_given_up(&round, time, silent.contains(&round.peer)) => None,
-            };
+            let answer = time::timeout(time, ask_for_heads(&round, time >= TIME_TO_ANSWER))
+                .await
+                .ok()
+                .flatten();
             // A connection can run out of time a little before the question does.
             (round, answer, asked.elapsed() > time / 2)
         };
@@ -288,18 +287,6 @@ async fn ask_for_heads(round: &Round, is_behind: bool) -> Option<heads::Response
         }
         attempts += 1;
     }
-}
-
-/// Waits for `time`. But a peer that proves to be in reach has [`TIME_TO_ANSWER`], unless it has had
-/// that before: it is only slow, and may hold what we have lost.
-async fn until_given_up(round: &Round, time: Duration, was_silent: bool) {
-    let asked = Instant::now();
-    time::sleep(time / 2).await;
-    let peer = round.source(&round.peer);
-    let is_slow = time < TIME_TO_ANSWER
-        && !was_silent
-        && time::timeout(time / 2, peer.is_up(time)).await == Ok(true);
-    time::sleep_until(asked + if is_slow { TIME_TO_ANSWER } else { time }).await;
 }
 
 /// Whether the latest of our lost events that has come back is in the graph, if any has.

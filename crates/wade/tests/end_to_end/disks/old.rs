@@ -168,25 +168,3 @@ async fn a_server_that_signed_on_an_old_disk_with_nobody_to_ask_mends_its_fork_a
     history.sort();
     assert_eq!(history, ["Four", "One", "Three", "Two"]);
 }
-
-#[tokio::test]
-async fn the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow() {
-    let world = World::new();
-    let ((hub, gate), mut home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
-    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
-    let room = ada.create_public_room().await;
-    bob.join(&room, hub.name()).await;
-    bob.state(&room).await;
-    let copy = copy_disk(&world, &mut home).await;
-    ada.sees(&room, &bob.say(&room, "One").await).await;
-    gate.hold("/make_join/");
-    go_back_to(&copy, home.set("federation.catch_up_wait_ms", 3000)).await;
-
-    let answer_late = async {
-        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-        gate.release();
-    };
-    tokio::join!(bob.say(&room, "Two"), answer_late);
-
-    assert_eq!(bob.history(&room).await, ["One", "Two"]);
-}
