@@ -162,7 +162,7 @@ Eight defects shared one cause: we assumed what a disk had lost. Two of them ove
 |---|---|---|
 | W116 | A server without a database is new. | Wade makes a key only for a database, and marks the folder until that exists. An unmarked key of our making beside no database is a lost disk, and counts as a restore. |
 | W118 | A peer whose answer failed has nothing of ours. | Its own 401, 429 or 5xx is asked again while its time lasts. |
-| W202 | A peer that has not named its heads in 1.5 s is out of reach. | Halfway it is asked for `/version`. If it answers that, it has 10 s. |
+| W202 | A peer that has not named its heads in 1.5 s is out of reach. | Not changed. We asked it for `/version` halfway, and gave it 10 s if it answered. In `smoke` and `wild-short` every founder then waited the whole 10 s, on a request that we did not trace, so that was taken out. |
 | W117 | An event of ours that is shallower than our join is an ancestor of it. | While the room catches up it is fetched, and cited by [the rule for rejoins](rejoining.md#citing-only-heads). |
 | W206 | Our clock is ahead of all that we have signed. | The resident's answer has the member event that our join replaces. If that is ours and later, the join is signed once more. |
 | W88 | An event dated within 3 s of our clock is new. | It is new if it descends from one that a client has sent here since the loss. That also lets a slow clock's news into timelines (W90). |

@@ -15,7 +15,7 @@ Mending them case by case had not lowered the rate at which new ones were found.
 | H, what comes back | [What was hidden stays so](what-was-hidden-stays-so.md) |
 | X | each its own |
 
-Of the 101, 84 are fixed, 2 have become limits, 9 are partly open, and 6 are open or could not be reproduced.
+Of the 101, 84 are fixed, 2 have become limits, 8 are partly open, and 7 are open or could not be reproduced.
 A row became a limit only after a reader who had not written the code confirmed two histories that look the same. That was refused for W7, W76, W77, W105 and W107,
 where more work or more patience would tell the histories apart. P1 to P12 are the [design's grounds](../docs/design.md#what-no-server-can-do).
 
@@ -112,7 +112,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W187 | X | A policy server is not asked about history, so a scroll shows what it would hide. | Fixed | `history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy` |
 | W190 | X | Three moderators of another room can push out a dead witness's signature on a key. | Fixed | `moderators_of_another_room_do_not_push_out_a_witnesses_signature` |
 | W195 | A | With `--strict`, a removed server's disk has a later message of shared history, from a giver that lacked the removal or still listed it. | Fixed by the rule of W22 and W25; the simulator now checks it by default |  |
-| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | **Partly open**: it has recurred once in the audit, after a loss that was only suspected | `the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow` |
+| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | **Open**: ten seconds for a slow peer held up every start in the lab, and were taken out again |  |
 | W204 | X | A client that was shown an invented user's receipt under partial state keeps it. | Limit: an omitted member's receipt looks the same, and Complement demands that one | `receipts_of_invented_users_are_gone_once_the_state_is_full` |
 | W205 | D | If the clock went back, a rejected invite is taken for a user's last event. | Fixed | `a_rejected_invite_does_not_pass_for_a_users_last_event_though_our_clock_went_back` |
 | W206 | G | A user's first event after an empty disk is dated by the clock alone, and can lose to their last. | Fixed | `a_join_after_an_empty_disk_outlasts_a_leave_from_before_our_clock_went_back` |
