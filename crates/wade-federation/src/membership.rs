@@ -9,6 +9,7 @@ mod join;
 mod knock;
 mod leave;
 mod lost;
+mod lost_settings;
 mod membership_at_peer;
 mod omitted;
 mod state_sieve;
@@ -64,6 +65,8 @@ pub struct Remote {
     denied: Recent<(OwnedRoomId, OwnedEventId)>,
     /// The participations for whose first scroll the resident has been asked for its heads.
     asked_for_heads: Recent<(OwnedRoomId, u32)>,
+    /// The residents that know of no earlier server with our name.
+    know_only_us: Recent<OwnedServerName>,
     rejoin_after: Duration,
 }
 
@@ -95,6 +98,7 @@ impl Remote {
             unfillable,
             asked_for_heads: Recent::new(),
             denied: Recent::new(),
+            know_only_us: Recent::new(),
             rejoin_after,
         }
     }

@@ -19,7 +19,7 @@ use wade_tasks::{joined, spawn};
 use super::{Remote, stuck_gaps::Place, told_states::learn_state};
 
 /// How long a user waits. The work goes on for the next request to find.
-const DEADLINE: Duration = Duration::from_secs(10);
+pub(super) const DEADLINE: Duration = Duration::from_secs(10);
 /// How long a server has for a page, though the next is asked long before.
 const SLOW_PAGE: Duration = Duration::from_mins(1);
 
@@ -86,6 +86,8 @@ pub enum Backfill {
 /// What became of a gap's frontier.
 enum Frontier {
     Moved,
+    /// See [`Remote::learn_of_earlier_stays`].
+    AwaitsFullState,
     Stuck {
         has_any_answered: bool,
         /// But for those that have been given up, or that could only repeat what we were given.
@@ -101,14 +103,6 @@ pub(super) enum Purpose {
     /// To extend the history before this participation.
     Gap(u32),
     Excerpt,
-}
-
-/// Who gave us the content of a page that a server has answered with.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FirstGiver {
-    ThisServer,
-    /// It may yet tell the states, so it is no answer if this server does not know them.
-    Another,
 }
 
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
@@ -235,15 +229,13 @@ impl Remote {
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
-                    let giver =
-                        match servers.iter().any(|it| *it != source.server && is_awaited(it)) {
-                            true => FirstGiver::Another,
-                            false => FirstGiver::ThisServer,
-                        };
-                    let outcome = async {
-                        self.fill_from(&source, Purpose::Gap(participation), page?, giver).await
+                    let outcome =
+                        async { self.fill_from(&source, Purpose::Gap(participation), page?).await }
+                            .await;
+                    // No server is at fault, and none could do better.
+                    if matches!(outcome, Err(Failure::Room(wade_rooms::Error::PartialState))) {
+                        return Ok(Frontier::AwaitsFullState);
                     }
-                    .await;
                     if has_page && let Err(failure) = &outcome {
                         self.silent.note(failure);
                         self.stuck.record_unchecked_page(room.id(), &source.server, began);
@@ -275,12 +267,15 @@ impl Remote {
             // A server's answer comes first, since it also says which events it has rejected.
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
                 && !mem::replace(&mut has_tried_store, true)
-                && let Some(events) = room.backfill_from_store(participation).await?
             {
-                drop(asking);
-                let store = self.peer_clients.source(room, room.status().us);
-                self.fetch_content(&store, events, &servers).await?;
-                return Ok(Frontier::Moved);
+                if self.learn_of_earlier_stays(room).await.is_err() {
+                    return Ok(Frontier::AwaitsFullState);
+                } else if let Some(events) = room.backfill_from_store(participation).await? {
+                    drop(asking);
+                    let store = self.peer_clients.source(room, room.status().us);
+                    self.fetch_content(&store, events, &servers).await?;
+                    return Ok(Frontier::Moved);
+                }
             }
         }
         unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
@@ -298,7 +293,6 @@ impl Remote {
         source: &PeerClient,
         purpose: Purpose,
         mut history: History,
-        giver: FirstGiver,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let participation = match purpose {
@@ -307,13 +301,7 @@ impl Remote {
         };
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
-        // Under partial state a small room's resident is asked only what Synapse would ask (ruling 10).
-        let mut branches = Vec::new();
-        if !is_short || !room.status().state.is_partial() {
-            let page = history.events.clone();
-            branches = room.read(move |view| view.branches_to_check(participation, &page)).await?;
-        }
-        history.avoids_estimates = is_short || !branches.is_empty();
+        history.avoids_estimates = true;
         loop {
             let outcome = match purpose {
                 Purpose::Gap(_) => room.backfill(participation, history.clone()).await?,
@@ -339,14 +327,7 @@ impl Remote {
                 }
             }
             if stop == Stop::Ancestors {
-                for event in mem::take(&mut branches) {
-                    match self.told.strict_state_before(source, &event, participation).await {
-                        Ok(state) => history.states.extend(state.map(|it| (event, Some(it)))),
-                        // A server that does not know the state has given us nothing on the strength of it.
-                        Err(failure) if is_denial(&failure) && giver == FirstGiver::ThisServer => {}
-                        Err(failure) => return Err(failure),
-                    }
-                }
+                self.look_for_lost_settings(source, participation, &mut history).await?;
                 history.avoids_estimates = false;
                 continue;
             }

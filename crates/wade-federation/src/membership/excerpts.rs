@@ -19,7 +19,7 @@ use wade_tasks::{joined, spawn};
 
 use super::{
     Backfill, Remote,
-    backfill::{FirstGiver, Purpose, SERVERS_TO_TRY, is_denial, starting_points},
+    backfill::{Purpose, SERVERS_TO_TRY, is_denial, starting_points},
 };
 
 /// After this long the next server is asked too.
@@ -240,8 +240,7 @@ impl Remote {
                 let work = async {
                     let page = source.fetch_excerpt(from, limit, PROMPT_PAGE).await?;
                     let History { unusable, .. } = page.clone();
-                    let judged =
-                        self.fill_from(&source, Purpose::Excerpt, page, FirstGiver::ThisServer);
+                    let judged = self.fill_from(&source, Purpose::Excerpt, page);
                     Ok((judged.await?.is_some() || !unusable.is_empty()).then_some(unusable))
                 };
                 (work.await, source.server)

@@ -103,6 +103,16 @@ impl KeyRing {
         servers.chunks(SERVERS_PER_QUERY).map(query).collect()
     }
 
+    /// Whether `witness` knows our present key, and no other in our name. It keeps the keys that it has
+    /// checked events with, so it then holds no event of an earlier server that had this name.
+    pub async fn knows_only_our_present_key(&self, witness: &ServerName) -> bool {
+        let us = &self.0.identity;
+        let query = Request::new([(us.server_name.clone(), BTreeMap::new())].into());
+        let documents = self.0.queries.clone().put(witness.to_owned(), query).await;
+        let mut keys = documents.into_iter().flatten().flat_map(|it| it.keys).peekable();
+        keys.peek().is_some() && keys.all(|it| it.key.as_bytes() == us.verify_key().as_bytes())
+    }
+
     /// What `witness` alone says of the servers in `needs`. Nothing is remembered of it.
     /// `None` if it has not answered.
     pub(crate) async fn keys_known_to(

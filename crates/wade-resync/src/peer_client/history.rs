@@ -8,7 +8,7 @@ use std::{
 use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
-use wade_graph::{FullState, HistoryVisibility, Pdu, RoomState, Verified};
+use wade_graph::{Body, FullState, HistoryVisibility, Pdu, RoomState, Verified};
 use wade_keys::{
     Route,
     verify::{parse, usable},
@@ -95,10 +95,12 @@ impl PeerClient {
         let link = move |json: Box<_>| {
             let event = usable(parse(version, &id, &json))?;
             let link = (event.id().to_owned(), event.prev_events().to_vec());
-            Some((link, is_wanted(event.claimed()).then_some(json)))
+            let is_bare = event.body() == Body::Redacted && event.claimed().state_key().is_none();
+            let bare = is_bare.then(|| event.id().to_owned());
+            Some((link, bare, is_wanted(event.claimed()).then_some(json)))
         };
-        let (links, wanted): (Vec<_>, Vec<_>) =
-            verifier.map(events, link).await.into_iter().flatten().unzip();
+        let (links, bare, wanted): (Vec<_>, Vec<_>, Vec<_>) =
+            verifier.map(events, link).await.into_iter().flatten().collect();
         let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
         let verified = source.sift_history(wanted.into_iter().flatten().collect()).await?;
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
@@ -110,7 +112,8 @@ impl PeerClient {
         join_all(news.map(|copy| self.recover_content_later(copy))).await;
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
-        Ok(History { events: ids, disowned, unusable, ..History::default() })
+        let withheld = room.read(|view| held_whole(view, bare.into_iter().flatten())).await?;
+        Ok(History { events: ids, disowned, withheld, unusable, ..History::default() })
     }
 
     /// The server's word on the state before `event`, if that closes history to later members.
@@ -151,6 +154,13 @@ fn unusable_ancestors(
         }
     }
     Ok(found)
+}
+
+fn held_whole(
+    view: &View,
+    events: impl Iterator<Item = OwnedEventId>,
+) -> wade_rooms::Result<Vec<OwnedEventId>> {
+    events.filter_map(|id| view.has_intact(&id).map(|is| is.then_some(id)).transpose()).collect()
 }
 
 /// Those of `events` that are held without proof, and that the state at our join does not rest on.

@@ -5,7 +5,7 @@ use wade_graph::{EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, History, KeySearch, Result,
+    Arrival, Authenticity, Backfilled, Giver, History, KeySearch, Result,
     engine::{Demand, Engine},
     writer::Urgency,
 };
@@ -126,7 +126,11 @@ impl Room {
         &self,
         participation: u32,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        let history = self.writer.call(move |engine| engine.stored_history(participation)).await?;
+        let mut history =
+            self.writer.call(move |engine| engine.stored_history(participation)).await?;
+        let page = history.events.clone();
+        let was_attended = self.read(move |view| view.was_attended(participation, &page)).await?;
+        history.giver = Giver::Store { was_attended };
         let outcome = self.backfill(participation, history.clone()).await?;
         Ok((outcome.added > 0).then_some(history.events))
     }

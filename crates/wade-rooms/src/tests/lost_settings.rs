@@ -69,16 +69,6 @@ fn in_a_large_room_states_are_asked_for_only_where_we_had_a_user() {
     assert!(is_checked(&server, &during) && !is_checked(&server, &before));
 }
 
-/// To ask for every page would cost a large room's resync as much again, several times over.
-#[test]
-#[should_panic(expected = "known issue: a partial state hides where a setting may have lost")]
-fn so_they_are_if_the_partial_state_omits_that_user() {
-    let (server, _, [_, during]) = a_join_after_dees_stay();
-
-    let is_checked = is_checked(&server, &during);
-    assert!(is_checked, "known issue: a partial state hides where a setting may have lost");
-}
-
 /// Mallory closes history, and opens it again while she is demoted. Both her settings lose in the merge,
 /// which leaves the room with that of the founder if it crossed them, and otherwise with none.
 /// Bo and Ada then join. Gives Ada's server, and what was said while history was closed.

@@ -31,10 +31,9 @@ impl View {
         participation: u32,
         page: &[OwnedEventId],
     ) -> Result<Vec<OwnedEventId>> {
-        let (ids, mut starts, mut depths) = (HashSet::<_>::from_iter(page), Vec::new(), Vec::new());
+        let (ids, mut starts) = (HashSet::<_>::from_iter(page), Vec::new());
         for id in page {
             let Some(event) = self.find(id)? else { continue };
-            depths.push(event.depth());
             if !event.prev_events().iter().all(|parent| ids.contains(parent))
                 && self.meta(event.index)?.under_full_state.is_none()
             {
@@ -44,9 +43,29 @@ impl View {
         let now = self.status.state;
         let listed = starts.len() * now.known().tally(self, Prefix::ALL)?.entries as usize;
         let is_cheap = !now.is_partial() && listed <= CHEAP_LISTS;
-        let stays = self.stays_before(participation)?;
-        let was_attended = stays.iter().any(|stay| depths.iter().any(|it| stay.contains(it)));
-        Ok(if is_cheap || was_attended { starts } else { Vec::new() })
+        Ok(if is_cheap || self.was_attended(participation, page)? { starts } else { Vec::new() })
+    }
+
+    /// Whether one of our users may have been joined at some event of a `page` from before `participation`.
+    pub fn was_attended(&self, participation: u32, page: &[OwnedEventId]) -> Result<bool> {
+        // An invite alone is no stay, and a peer's own check then suffices (ruling 16, who reads).
+        let stays = self.stays_before(participation, &[Membership::Join])?;
+        for id in page.iter().take_while(|_| !stays.is_empty()) {
+            if let Some(event) = self.find(id)?
+                && stays.iter().any(|stay| stay.contains(&event.depth()))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether this database has had every event that was signed in the room with its key.
+    pub fn has_an_unbroken_record(&self) -> Result<bool> {
+        let store = self.store();
+        Ok(store.time_since_restore()?.is_none()
+            && store.import()?.is_none()
+            && store.purge_of(self.id())?.is_none())
     }
 
     /// Who may tell the states for a page that `giver` has given us. A mere member's word opens nothing
@@ -91,19 +110,27 @@ impl View {
         })
     }
 
-    /// The depths at which a branch may have had one of our users before `participation`.
-    fn stays_before(&self, participation: u32) -> Result<Vec<Range<u64>>> {
+    /// The depths at which a branch may have had one of our users before `participation`, with one of `memberships`.
+    fn stays_before(
+        &self,
+        participation: u32,
+        memberships: &[Membership],
+    ) -> Result<Vec<Range<u64>>> {
         // A partial state may omit those whom an earlier participation knew.
         let earlier = LogIndex::MIN..LogIndex::floor_of(participation);
         let last = self.store().log(self.number(), earlier, Backward, Display::Hidden, 1)?.pop();
-        let states = [self.state_at_start_of(participation)?, last.map(|row| row.state)];
+        let first = self.state_at_start_of(participation)?;
+        // That of a participation which has ended stays partial, so the present one stands in.
+        let stays_partial = first.is_some_and(|it| it.is_partial())
+            && participation < self.status.log_end.participation();
+        let states = [first, last.map(|row| row.state), stays_partial.then_some(self.status.state)];
         let mut stays = Vec::new();
         for state in states.into_iter().flatten() {
             let ours = state.known().entries(self, Prefix::server(&self.status.us));
             for (nth, entry) in ours.take(MAX_USERS + 1).enumerate() {
                 stays.push(match nth {
                     MAX_USERS => 0..u64::MAX,
-                    _ => self.stay_until(self.event(entry?.event)?)?,
+                    _ => self.stay_until(self.event(entry?.event)?, memberships)?,
                 });
             }
         }
@@ -111,15 +138,15 @@ impl View {
     }
 
     /// From a user's first member event to well beyond their `last`, if they are out by that.
-    fn stay_until(&self, last: Arc<Event>) -> Result<Range<u64>> {
+    fn stay_until(&self, last: Arc<Event>, memberships: &[Membership]) -> Result<Range<u64>> {
         let end = match last.membership() {
             Some(Membership::Join | Membership::Invite) => u64::MAX,
             _ => last.depth_after(LONGEST_FORK),
         };
         let line = self.member_line(last, MAX_PROFILE_CHANGES)?;
         let first = line.last().filter(|_| line.len() < MAX_PROFILE_CHANGES);
-        // An invite alone is no stay, and a peer's own check then suffices (ruling 16, who reads).
-        if first.is_some() && line.iter().all(|it| it.membership() != Some(Membership::Join)) {
+        let mut held = line.iter().filter_map(|it| it.membership());
+        if first.is_some() && !held.any(|it| memberships.contains(&it)) {
             return Ok(0..0);
         }
         Ok(first.map_or(0, |it| it.depth())..end)

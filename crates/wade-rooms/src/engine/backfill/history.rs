@@ -59,6 +59,8 @@ pub struct History {
     /// Those that the peer rejects or will not answer for, and those that nothing proves. That only
     /// keeps them from being shown.
     pub disowned: Vec<OwnedEventId>,
+    /// The messages that it gave redacted, and that we have whole from elsewhere.
+    pub withheld: Vec<OwnedEventId>,
     /// Its answers to [`Stop::Visibility`], with `None` where it knows no state.
     pub states: HashMap<OwnedEventId, Option<FullState>>,
     /// The ancestors that it gave and that could not be stored, each with its parents. An event's ID
@@ -78,7 +80,10 @@ pub enum Giver {
     /// history visibility, unless the page or the state at our join shows that.
     Feed,
     /// Whatever we happen to hold.
-    Store,
+    Store {
+        /// See [`crate::View::was_attended`].
+        was_attended: bool,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -10,7 +10,11 @@ use super::{
     history::{Giver, History, Stop},
     states::next_to_ask,
 };
-use crate::{Result, engine::Engine, full_state::full};
+use crate::{
+    Result,
+    engine::{Engine, is_dummy},
+    full_state::full,
+};
 
 /// A peer's answer, with all the states that follow from what we know.
 pub(super) struct Page<'a> {
@@ -64,6 +68,13 @@ impl Engine {
         let may_be_estimated = event.depth() >= *varies_below;
         let state = match auth.states[&event.index].clone() {
             Ok(before) => RoomState::Full(full(before)),
+            // Whoever gave us its content may have done so for the sake of another user.
+            Err(_)
+                if history.giver == (Giver::Store { was_attended: true })
+                    && self.is_unshown_message(event)? =>
+            {
+                return Ok(Judgement::Untold);
+            }
             Err((cause, Stop::Visibility)) if may_be_estimated && history.avoids_estimates => {
                 return Ok(Judgement::Needs(cause, Stop::Ancestors));
             }
@@ -82,5 +93,11 @@ impl Engine {
             }
             verdict => Judgement::Made { state, is_allowed: verdict == BackfillVerdict::Good },
         })
+    }
+
+    fn is_unshown_message(&mut self, event: &Event) -> Result<bool> {
+        Ok(event.state_key().is_none()
+            && !is_dummy(event)
+            && self.is_any_unshown(&[event.id().to_owned()])?)
     }
 }

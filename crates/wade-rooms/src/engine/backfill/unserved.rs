@@ -25,7 +25,8 @@ impl Engine {
                 frontier.push(self.buffer.event(index)?);
             }
         }
-        let mut history = History { giver: Giver::Store, ..History::default() };
+        let giver = Giver::Store { was_attended: false };
+        let mut history = History { giver, ..History::default() };
         for event in self.with_ancestors(frontier, |_| false)? {
             history.events.push(event.id().to_owned());
             if self.unproven.unlisted.contains(&event.index) {

@@ -7,9 +7,10 @@ use std::{
 };
 
 use serde_json::json;
+use wade_graph::Verified;
 
-use super::{Pen, converge, pdu, promote, public_room, push, scroll_back};
-use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
+use super::{Pen, converge, has_membership, pdu, promote, public_room, push, scroll_back};
+use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
 
 struct Scene {
     _hub: Server,
@@ -21,27 +22,21 @@ struct Scene {
 }
 
 /// A moderator closes the history and says several pages of secrets, while she is demoted on another
-/// branch. Then Bob joins, and the hub gives his server their content, as it would if that had had a user there.
-async fn a_join_after_secrets(in_the_open: usize) -> Scene {
-    a_join_after_secrets_in(World::new(), None, in_the_open).await
-}
-
-/// The same, with a `member` who is there from the start.
-async fn a_join_after_secrets_in(world: World, member: Option<&User>, in_the_open: usize) -> Scene {
-    let ((hub, gate), newcomer, admin, moderator) =
-        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world), Puppet::new(&world));
-    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
-    if let Some(member) = member {
-        member.join(&room, hub.name()).await;
-        member.state(&room).await;
-    }
-    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+/// branch. Gives her branch.
+async fn tell_secrets(
+    world: &World,
+    hub: &Server,
+    ada: &User,
+    room: &str,
+) -> (Vec<Verified>, [Puppet; 2]) {
+    let (admin, moderator) = tokio::join!(Puppet::new(world), Puppet::new(world));
+    let mut levels = ada.content(room, "m.room.power_levels").await.ok();
     (levels["users"][admin.user().as_str()], levels["events"]) = (100.into(), json!({}));
-    ada.set_state(&room, "m.room.power_levels", levels.clone()).await;
-    promote(&ada, &room, moderator.user().as_str()).await;
-    let admins = Pen::of(&admin, &hub, &ada, &room).await;
-    let pen = Pen::of(&moderator, &hub, &ada, &room).await;
-    let fork = ada.say(&room, "Hello").await;
+    ada.set_state(room, "m.room.power_levels", levels.clone()).await;
+    promote(ada, room, moderator.user().as_str()).await;
+    let admins = Pen::of(&admin, hub, ada, room).await;
+    let pen = Pen::of(&moderator, hub, ada, room).await;
+    let fork = ada.say(room, "Hello").await;
 
     let setting = json!({ "history_visibility": "joined" });
     let mut branch = vec![pen.event("m.room.history_visibility", Some(""), setting, &fork)];
@@ -50,12 +45,29 @@ async fn a_join_after_secrets_in(world: World, member: Option<&User>, in_the_ope
         branch.push(pen.clone().at_depth(depth).message("A secret", parent));
     }
     for some in branch.chunks(50) {
-        push(&moderator, &hub, &Vec::from_iter(some.iter().map(pdu))).await.ok();
+        push(&moderator, hub, &Vec::from_iter(some.iter().map(pdu))).await.ok();
     }
-    ada.sees(&room, branch.last().unwrap().id().as_str()).await;
+    ada.sees(room, branch.last().unwrap().id().as_str()).await;
     let demotion = admins.event("m.room.power_levels", Some(""), levels, &fork);
-    push(&admin, &hub, &[pdu(&demotion)]).await.ok();
-    ada.sees(&room, demotion.id().as_str()).await;
+    push(&admin, hub, &[pdu(&demotion)]).await.ok();
+    ada.sees(room, demotion.id().as_str()).await;
+    (branch, [admin, moderator])
+}
+
+/// Bob joins after the secrets, and the hub gives his server their content, as it would if that had had a user there.
+async fn a_join_after_secrets(in_the_open: usize) -> Scene {
+    a_join_after_secrets_in(World::new(), None, in_the_open).await
+}
+
+/// The same, with a `member` who is there from the start.
+async fn a_join_after_secrets_in(world: World, member: Option<&User>, in_the_open: usize) -> Scene {
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    if let Some(member) = member {
+        member.join(&room, hub.name()).await;
+        member.state(&room).await;
+    }
+    let (branch, _puppets) = tell_secrets(&world, &hub, &ada, &room).await;
     for _ in 0..in_the_open {
         ada.say(&room, "In the open").await;
     }
@@ -201,4 +213,67 @@ async fn nor_does_he_on_the_first_screen_which_comes_with_the_join() {
     let Scene { bob, room, .. } = &a_join_after_secrets(5).await;
 
     assert_eq!(scroll_back(bob, room).await, the_open_messages(5));
+}
+
+/// Dee hears the secrets and leaves. Her server then suffers a `loss`, and Bob joins there through a plain
+/// hub, which rightly gives that server the secrets. The hub holds back the requests that contain `held`.
+async fn a_join_after_dee_heard_secrets(loss: fn(&mut Server), held: &str) -> Scene {
+    let world = World::new();
+    let ((hub, gate), mut newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), dee) = tokio::join!(public_room(&hub), newcomer.user("dee"));
+    dee.join(&room, hub.name()).await;
+    converge(&dee, &ada, &room).await;
+    tell_secrets(&world, &hub, &ada, &room).await;
+    ada.act(&room, "kick", &dee).await.ok();
+    has_membership(&ada, &room, &dee, "leave").await;
+    newcomer.kill();
+    loss(&mut newcomer);
+    newcomer.start().await;
+    let bob = newcomer.user("bob").await;
+    gate.hold(held);
+    bob.join(&room, hub.name()).await;
+    Scene { _hub: hub, gate, _newcomer: newcomer, bob, room, _world: world }
+}
+
+async fn assert_no_secret_is_read_under_partial_state(loss: fn(&mut Server)) {
+    let Scene { bob, room, gate, .. } = &a_join_after_dee_heard_secrets(loss, "/state").await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=50")).await.ok();
+
+    assert!(!page.to_string().contains("A secret"));
+    gate.release();
+    assert_eq!(scroll_back(bob, room).await, the_open_messages(0));
+}
+
+#[tokio::test]
+async fn after_a_lost_database_partial_state_opens_no_secret_that_a_former_user_heard() {
+    assert_no_secret_is_read_under_partial_state(|server| {
+        let file = server.data_dir().join("signing.key");
+        let key = std::fs::read(&file).unwrap();
+        server.lose_everything();
+        std::fs::create_dir(server.data_dir()).unwrap();
+        std::fs::write(file, key).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn after_a_reinstallation_partial_state_opens_no_secret_that_a_former_user_heard() {
+    assert_no_secret_is_read_under_partial_state(Server::lose_everything).await;
+}
+
+#[tokio::test]
+async fn a_stored_secret_that_a_former_user_heard_stays_one_if_nobody_tells_its_state() {
+    let Scene { bob, room, gate, _newcomer: newcomer, .. } =
+        &mut a_join_after_dee_heard_secrets(Server::lose_everything, "/backfill/").await;
+    bob.state(room).await;
+    gate.lose_answers("/state_ids/");
+    gate.stop_holding("/backfill/");
+    let path = format!("/rooms/{room}/messages?dir=b&limit=50");
+    bob.get(&path).await.ok();
+    gate.forbid(&["/backfill/"]);
+    newcomer.kill();
+    newcomer.start().await;
+
+    assert!(!bob.get(&path).await.ok().to_string().contains("A secret"));
 }
