@@ -6,7 +6,6 @@ use ruma::{OwnedEventId, api::Direction};
 
 use super::{
     history_order::{everything, read},
-    latecomers::MALLORY,
     model::{FOUNDER, Model, member, message},
     returns::under_full_state,
     server::Server,
@@ -14,6 +13,7 @@ use super::{
 use crate::{Arrival, HistoryIndex, LogIndex};
 
 const EVE: &str = "@eve:far";
+const FAY: &str = "@fay:further";
 
 struct Scene {
     server: Server,
@@ -24,17 +24,19 @@ struct Scene {
 }
 
 impl Scene {
-    /// The news has been shown, and the backlog before it has yet to come.
+    /// The news of two mere members has been shown, and the backlog before it has yet to come.
     fn new(length: usize) -> Self {
-        Self::with_backlog_of(FOUNDER, length)
+        Self::with_backlog_of(FOUNDER, length, [EVE, FAY])
     }
 
-    fn with_backlog_of(sender: &str, length: usize) -> Self {
+    fn with_backlog_of(sender: &str, length: usize, news_from: [&str; 2]) -> Self {
         let (mut server, mut model, _) = under_full_state();
-        let join = model.add(member(EVE, EVE, "join"));
-        server.push(&model, &join);
+        for user in [EVE, FAY] {
+            let join = model.add(member(user, user, "join"));
+            server.push(&model, &join);
+        }
         let backlog = Vec::from_iter((0..length).map(|_| model.add(message(sender, "Meanwhile"))));
-        let news = [FOUNDER, MALLORY].map(|sender| model.add(message(sender, "News")));
+        let news = news_from.map(|sender| model.add(message(sender, "News")));
         news.iter().for_each(|id| server.push(&model, id));
         let mut scene = Self { server, model, backlog, news, now: Instant::now() };
         scene.pass(5);
@@ -90,11 +92,11 @@ fn what_comes_from_the_older_end_is_before_the_news_at_once() {
 }
 
 #[test]
-fn later_talk_does_not_keep_a_gap_open() {
+fn later_talk_of_mere_members_does_not_keep_a_gap_open() {
     let mut scene = Scene::new(1);
 
     for _ in 0..2 {
-        let later = scene.model.add(message(FOUNDER, "Later"));
+        let later = scene.model.add(message(FAY, "Later"));
         scene.give(&later, Arrival::Pushed);
         scene.pass(11);
     }
@@ -103,8 +105,8 @@ fn later_talk_does_not_keep_a_gap_open() {
 }
 
 /// Whether the gap is still open after ten minutes of a backlog that `sender` has written.
-fn stays_open_for_a_backlog_of(sender: &str) -> bool {
-    let mut scene = Scene::with_backlog_of(sender, 41);
+fn stays_open_for_a_backlog_of(sender: &str, news_from: [&str; 2]) -> bool {
+    let mut scene = Scene::with_backlog_of(sender, 41, news_from);
     for id in scene.backlog.clone()[1..].iter().rev() {
         scene.give(id, Arrival::Fetched);
         scene.pass(15);
@@ -114,12 +116,38 @@ fn stays_open_for_a_backlog_of(sender: &str) -> bool {
 
 #[test]
 fn a_gap_stays_open_however_long_its_backlog_takes() {
-    assert!(stays_open_for_a_backlog_of(FOUNDER));
+    assert!(stays_open_for_a_backlog_of(FOUNDER, [EVE, FAY]));
+}
+
+#[test]
+fn a_gap_that_a_witness_has_built_on_stays_open_for_a_long_backlog_of_mere_members() {
+    assert!(stays_open_for_a_backlog_of(EVE, [EVE, FOUNDER]));
+}
+
+#[test]
+fn a_gap_that_a_witness_has_built_on_stays_open_at_a_standstill_until_its_backlog_comes() {
+    let mut scene = Scene::with_backlog_of(EVE, 1, [EVE, FOUNDER]);
+
+    (0..20).for_each(|_| scene.pass(15));
+
+    assert!(scene.is_open());
+    scene.give(&scene.backlog[0].clone(), Arrival::Fetched);
+    scene.pass(1);
+    assert!(!scene.is_open());
+}
+
+#[test]
+fn a_gap_that_a_witness_has_built_on_is_passed_once_all_peers_have_long_been_silent() {
+    let mut scene = Scene::with_backlog_of(EVE, 1, [EVE, FOUNDER]);
+
+    (0..40).for_each(|_| scene.pass(15));
+
+    assert!(!scene.is_open());
 }
 
 #[test]
 fn ancestors_that_a_mere_member_may_be_making_up_hold_up_a_scroll_only_for_minutes() {
-    assert!(!stays_open_for_a_backlog_of(EVE));
+    assert!(!stays_open_for_a_backlog_of(EVE, [EVE, FAY]));
 }
 
 #[test]

@@ -1,15 +1,15 @@
 //! Where the timeline has passed events that are still being fetched.
 //!
 //! A user who scrolls back stops there until they have come. Any member can cite an event that does not
-//! exist, so that lasts only while events keep coming that may belong there. What comes afterwards has a
-//! [notice](crate::engine::gap_notices).
+//! exist, so unless a witness has built on the gap, that lasts only while events keep coming that may belong
+//! there. What comes afterwards has a [notice](crate::engine::gap_notices).
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
-use ruma::{EventId, OwnedEventId};
+use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_graph::Pdu;
 use wade_store::{Batch, rooms::LogIndex};
 
@@ -32,6 +32,8 @@ const AT_A_STANDSTILL: Duration = Duration::from_secs(20);
 const LONGEST: Duration = Duration::from_mins(8);
 /// After an outage thousands of messages lack parents, and their gaps are nearly all the same one.
 const MOST_OPEN: usize = 64;
+/// Among so many of the events that wait behind a gap, one of a witness is sought.
+const MOST_SEARCHED: usize = 1024;
 
 /// The rows that follow a gap, each with its message.
 pub(crate) type AfterGaps = BTreeMap<LogIndex, OwnedEventId>;
@@ -48,11 +50,14 @@ struct Times {
     /// When it was opened, or a witness's event last came.
     vouched_for: Instant,
     last_progress: Instant,
+    /// When a witness's event was last seen to wait behind it.
+    built_on: Option<Instant>,
 }
 
 impl Times {
     fn closes(&self) -> Instant {
-        (self.last_progress + AT_A_STANDSTILL).min(self.vouched_for + LONGEST)
+        let by_itself = (self.last_progress + AT_A_STANDSTILL).min(self.vouched_for + LONGEST);
+        self.built_on.map_or(by_itself, |seen| by_itself.max(seen + AT_A_STANDSTILL))
     }
 }
 
@@ -119,8 +124,11 @@ impl Engine {
         }
         let (gaps, arrivals) = (&mut self.open_gaps, self.pending.take_moved_on());
         for (row, message) in gaps.rows.clone() {
-            let times =
-                gaps.times.entry(row).or_insert(Times { vouched_for: now, last_progress: now });
+            let times = gaps.times.entry(row).or_insert(Times {
+                vouched_for: now,
+                last_progress: now,
+                built_on: None,
+            });
             let message = self.pending.get(&message);
             for (event, arrival) in &arrivals {
                 if message.is_some_and(|message| may_precede(event, *arrival, &message.event)) {
@@ -133,11 +141,41 @@ impl Engine {
             if gaps.is_sorting {
                 times.last_progress = now;
             }
-            if times.closes() <= now {
-                gaps.close(row);
+        }
+        for (row, message) in self.open_gaps.rows.clone() {
+            let times = &self.open_gaps.times[&row];
+            if now < times.closes() {
+                continue;
+            }
+            // If every peer has gone for good, the history that we hold must not be out of reach.
+            if now < times.last_progress + LONGEST && self.is_built_on(message, &witnesses)? {
+                self.open_gaps.times.entry(row).and_modify(|it| it.built_on = Some(now));
+            } else {
+                self.open_gaps.close(row);
             }
         }
         Ok(())
+    }
+
+    /// Whether one of `witnesses` has signed `message`, or a descendant that waits with it. That witness has
+    /// the missing events or a state, so the wait ends once it has given us either, or is found to have neither.
+    fn is_built_on(
+        &mut self,
+        message: OwnedEventId,
+        witnesses: &[OwnedServerName],
+    ) -> Result<bool> {
+        let (mut seen, mut unvisited) = (HashSet::new(), VecDeque::from([message]));
+        while let Some(id) = unvisited.pop_front().filter(|_| seen.len() < MOST_SEARCHED) {
+            let Some(event) = self.pending.get(&id).map(|it| it.event.clone()) else { continue };
+            if !seen.insert(event.hash()) {
+                continue;
+            } else if witnesses.iter().any(|witness| event.author() == Some(witness)) {
+                let grounds = self.buffer.find_meta(&id)?.map(|(_, meta)| meta.grounds);
+                return Ok(grounds.is_none_or(|it| it.known_ancestor.is_none()));
+            }
+            unvisited.extend(self.pending.children_of(&id).into_iter().map(|(child, _)| child));
+        }
+        Ok(false)
     }
 
     /// A gap is filled when the message after it is in the graph, and all rows are in their places.
