@@ -65,7 +65,8 @@ is needed for a long branch. Its late event had a row already, a hidden one, so 
 - The message is on a branch that only the resident's heads lead to (`a_first_scroll_lacks_a_side_branch`).
 - By reading, a full page that saw a missing parent was given all the same if backfill then failed, or took over 10 s.
 - By reading, its key takes over 3 s. We took that for the likeliest, but could not make the old build skip one: it passed `a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come`,
-  with long pages and with pages of one event. So that test is only a guard. A key that misses the second try too is still passed.
+  with long pages and with pages of one event. It took a key that missed both tries of 3 s, as that test now has.
+  A page now waits until the key's owner and the page's giver have answered or failed. An owner that has failed before is not waited for again.
 
 **After a partition, a server that had joined during it lacked five messages for good,** and 1,200 came only by scrolling. We played it with three real servers and a scripted one, whose branch had 500 to 6,000 events dated before the join, 1,200 after it and
 shallower, and up to 2,000 deeper. Eight runs in which the resident could get the branch lost nothing. With the resident down, and 40% of the branch pushed, 106 messages were in no scroll after five minutes.
@@ -85,6 +86,8 @@ An event that is shallower than our join, and dated after it, is nearly always n
 [waits](bugs/a-first-scroll-showed-an-old-event-before-it-was-placed.md) until backfill has reached its depth, for no more than 2,000 events.
 
 A backlog that stands still looks like a parent that does not exist, and one with no witness's event like ancestors that a member makes up. Either a member can stop all scrolling for good, or some backlog is passed. We pass the first after 20 s, and the second after eight minutes.
+The two can be told apart once a witness's event waits behind the gap: that witness has the backlog or a state, and will give us one of them. Such a gap stays open until the room itself goes on (W105), unless nothing at all comes for eight minutes, or dead peers would lock us out of our own history.
+To treat every gap so would delete both timers, but a member could then hold each new scroll for over two minutes, with one invented parent a minute.
 
 ## Whether it still stands
 

@@ -95,6 +95,13 @@ impl KeyRequest {
         time::timeout_at(self.sent + time, self.clone().ended()).await.is_ok()
     }
 
+    /// Waits for its end, unless the one before it has failed.
+    pub(super) async fn ended_if_hopeful(self) {
+        if self.previous_failure.is_none() {
+            self.ended().await;
+        }
+    }
+
     /// Waits until it is clear whether the owner can be reached.
     pub(super) async fn settled(&self) {
         if !self.shows_owner_unreachable() {

@@ -168,6 +168,14 @@ impl KeyRing {
         }
     }
 
+    /// Waits until the owners that a search has asked for `needs` have answered or failed, and so has
+    /// `witness`. A key that is still missing is then not merely late.
+    pub async fn await_sources(&self, needs: Vec<KeyNeed>, witness: &ServerName) {
+        let requests = needs.iter().filter_map(|need| self.0.owners.open_request(&need.server));
+        let owners = join_all(requests.map(KeyRequest::ended_if_hopeful));
+        tokio::join!(owners, self.keys_known_to(witness, needs));
+    }
+
     pub(super) fn believe(&self, room: &RoomId, accounts: Accounts) {
         for (server, accounts) in accounts.0 {
             self.0.ring.hear(room, &server, accounts);

@@ -10,7 +10,7 @@ use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
 use wade_graph::{Body, FullState, HistoryVisibility, Pdu, RoomState, Verified};
 use wade_keys::{
-    Route,
+    KeyNeed, Route,
     verify::{parse, usable},
 };
 use wade_limits::sizes;
@@ -34,6 +34,12 @@ impl PeerClient {
     async fn sift_history(&self, page: Vec<Box<RawValue>>) -> Result<Vec<Verified>> {
         let (room, verifier) = (&self.room, &self.clients.verifier);
         let mut verified = verifier.sift(&self.way_in(), room, page.clone()).await?;
+        // A scroll passes what is left out here, so a key that is only late is waited for.
+        let missing = self.missing_keys(&page, &verified).await;
+        if !missing.is_empty() {
+            self.clients.keys.await_sources(missing, &self.server).await;
+            verified = verifier.sift(&self.way_in().without_waiting(), room, page.clone()).await?;
+        }
         let unproven = verified.iter().filter(|event| !event.is_proven());
         let unproven = HashSet::<_>::from_iter(unproven.map(|event| event.id().to_owned()));
         if unproven.is_empty() {
@@ -49,6 +55,20 @@ impl PeerClient {
         verified.retain(|event| proven.iter().all(|better| better.id() != event.id()));
         verified.extend(proven);
         Ok(verified)
+    }
+
+    /// The keys that we lack for the events of `page` that are neither held nor `verified`.
+    async fn missing_keys(&self, page: &[Box<RawValue>], verified: &[Verified]) -> Vec<KeyNeed> {
+        if verified.len() == page.len() {
+            return Vec::new();
+        }
+        let (view, verifier, way) = (self.room.view(), &self.clients.verifier, self.way_in());
+        let needs = move |json: Box<RawValue>| {
+            let event = parse(view.version(), view.id(), &json).ok()?;
+            view.find(event.id()).ok()?.is_none().then(|| Vec::from_iter(KeyNeed::of(&event)))
+        };
+        let needs = verifier.map(page.to_vec(), needs).await.into_iter().flatten().flatten();
+        needs.filter(|need| !verifier.has_key(&way, need)).collect()
     }
 
     /// Has the room store a page of the events `from` and their ancestors.

@@ -424,26 +424,19 @@ async fn a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come() {
     slow_gate.hold("/key/v2/server");
     bob.join(&room, hub.name()).await;
 
-    let key_comes_for_the_second_try = async {
-        let pages = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
-        eventually("a second try", async || (pages() > 1).then_some(())).await;
-        slow_gate.release();
-        std::future::pending().await
-    };
-    let one_at_a_time = async {
-        let (mut read, mut from) = (Vec::new(), Some(String::new()));
-        while let Some(token) = from {
-            let page =
-                bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
-            read.extend(texts(&page["chunk"], "/content/body"));
-            from = page["end"].as_str().map(escape);
+    // The key comes only once the scroll has stopped for it.
+    let (mut read, mut from) = (Vec::new(), Some(String::new()));
+    while let Some(token) = from {
+        let page =
+            bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body"));
+        from = page["end"].as_str().map(escape);
+        if page["chunk"] == json!([]) {
+            slow_gate.release();
         }
-        read
-    };
-    tokio::select! {
-        read = one_at_a_time => assert_eq!(read, ["Three", "Two", "One"]),
-        () = key_comes_for_the_second_try => {}
     }
+
+    assert_eq!(read, ["Three", "Two", "One"]);
 }
 
 #[tokio::test]
