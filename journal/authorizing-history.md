@@ -35,6 +35,20 @@ chain of any length costs one request.
 A user for whom the state at our join has no line was no member, whatever join their message cites. That join lost a resolution, as those
 do that cross the closing of a room. This hides the few messages that were valid on its branch, and the many after the merge that were not.
 
+### An estimate does not overrule the giver
+
+Those 185 were true messages that had crossed a ban or a mute (W107). But Synapse serves no event that it rejects, and Wade says which it rejects, now to any asker. So a message in a page comes with its giver's word.
+Where the estimate agrees, nothing is asked. Where it does not, a witness is asked for the state before the sender's first such message, and that decides. If no witness knows it, the message stays hidden.
+Simply believing the giver would have cost no request, but would let a banned user's own server add to the history. A message that was shown under partial state, and that the estimate forbids once the members are known, goes back into the frontier and is judged the same way.
+
+A message that the estimate allows and the state rejects is still shown if its giver hides that verdict. Only a state would expose it, and that giver could tell a false one.
+
+### Passing it on
+
+Ruling 16 gave no server a message whose state we had only estimated. So history died with the last server that had been there, though later ones held it (the simulator's seed 15).
+Yet an estimated message has passed its giver's check. Where none of our users was joined or invited, that check shows it to have been shared, so it now goes to any member. That takes full state, heard witnesses and no stricter setting among all that we hold.
+Fetching the state when a peer asks was the other way. It lets any member make us download 19 MB for each branch, and fails just when it matters, once the old servers are gone.
+
 ### Where an estimate will not do
 
 Visibility was estimated too: we stepped the state back over each event, newest first, and asked a peer only at a change of

@@ -23,7 +23,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 |---|---|---|---|---|
 | W2 | X | Before version 12, a forged create event keeps us out of the true room even after the creator's server is back. | **Open** | `one_that_comes_while_the_creator_is_down_is_overturned_later` |
 | W6 | A | A message is shown before its state is known, to a user whom that state shuts out. | Fixed, but for the price of ruling 16 in an open room and for a lone newcomer | `outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user` |
-| W7 | A | In a long history a newcomer reads what was said under a stricter setting that lost. | **Partly open** | `history_that_was_not_always_shared_needs_a_state_unless_full_state_shows_no_earlier_stay` |
+| W7 | A | In a long history a newcomer reads what was said under a stricter setting that lost. | Fixed | `after_a_reinstallation_partial_state_opens_no_secret_that_a_former_user_heard` |
 | W8 | B | In a large room a lie about the members beside our join goes unchecked. | Fixed | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W9 | H | A demotion that crosses a redaction, or cites old parents, brings the redacted content back. | Fixed | `a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents` |
 | W13 | H | What a banned user pushes on old parents under partial state stays in the timeline under full state. | Fixed | `a_banned_users_message_under_partial_state_is_withdrawn_though_their_server_is_listed` |
@@ -88,9 +88,9 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_lacks_a_side_branch` |
 | W102 | E | Every scroll is out of order if an event between the two is never given to us. | Fixed | `a_late_message_comes_before_a_descendant_beyond_an_event_that_never_comes` |
 | W103 | E | A page taken from our incomplete store puts later scrolls out of order. | Fixed | `a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store` |
-| W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | **Partly open**: a backlog that stands still, or has no witness's event | `a_gap_stays_open_however_long_its_backlog_takes` |
+| W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | Fixed where a witness has built on the gap. Otherwise a silent member's invented parent looks the same. | `a_gap_that_a_witness_has_built_on_stays_open_at_a_standstill_until_its_backlog_comes` |
 | W106 | H | A user who is out has a soft-failed message shown by making up a stay. | Fixed | `a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay` |
-| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | **Partly open**: beyond 2,000 events from a known state | `no_scroll_shows_what_they_said_under_a_mute_that_has_lost` |
+| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | Fixed, but for a peer that serves a rejected message as accepted | `a_long_history_has_a_message_that_crossed_its_senders_ban_or_mute` |
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | **Partly open**: beyond 10,000 replies where history was not always shared | `a_thread_is_counted_in_full_however_long_the_others_on_its_page_are` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | **Not reproduced** |  |

@@ -8,10 +8,10 @@ An honest peer does that if another of our users was in the room then.
 **The fix.** Such a setting is in the state before one of the events at which the page's branches begin. So before a page is shown on an estimate, the peer is asked for those states' IDs (`view/lost_settings.rs`).
 If each list has the setting of our join, nothing more is fetched, and the estimate stands. If one has a stricter setting, the page waits for its exact states. A state with no such setting changes nothing.
 
-It is asked where the lists are no larger than a page, and in a room of any size where one of our users may have been there. A request that fails is no answer: the next peer is asked, and the stored page is shown without one only after two minutes.
+It is asked where the lists are no larger than a page, and in a room of any size where one of our users may have been there. A request that fails is no answer: the next peer is asked, and the stored page is shown without one only after two minutes, and never if one of our users may have been there.
 A server has those once in an outage. At first it had them at each page, and was given up meanwhile, so that the history ended at the second page though we held more.
 The debt is remembered with the outage, or the next request would show the stored page as soon as the first server that it asks fails.
-While one server owes the states, it is always among those who are asked, and it is no answer if another gives the same page and does not know them: the content that we hold is the first one's.
+While one server owes the states, it is always among those who are asked. Another that gives the same page and does not know them answers only for the messages that it gives whole.
 A server that comes back from a long silence with a page has its two minutes anew.
 
 The first screen comes with the join, and waits for nothing. So a resident leaves out of it what was said under a strict setting that the newcomer cannot see.
@@ -25,8 +25,20 @@ The first screen comes with the join, and waits for nothing. So a resident leave
 throughout the stay of one of our users and for 2,000 generations after it. That befalls a server that has lost its disk, or that comes back after a short absence.
 In a wide graph most events of a page begin a branch. A peer that gives pages and never answers for a state is asked last, but if no other helps it costs each page 90 s.
 
+## A stay that we do not know of
+
+All that needs to know where our users have been, and a plain resident's partial state omits them. So after a lost database a newcomer read what a former user of ours had heard (W7).
+
+| option | |
+|---|---|
+| Ask for the states of every page under partial state | 19 MB for each branch, and a busy room's page has dozens. |
+| Always wait for full state | 25 to 40 s of empty screen in the full-size room, for every newcomer, against a case that needs a lost disk. |
+| Wait only if the database shows a restore, an import or a purge | It misses a reinstallation with a new key, which leaves no sign here. |
+| **That, and ask the resident which of our keys it knows** | Built. It could count a user of ours only by checking a signature of ours, and it keeps the key. The query is standard, and costs one round trip. |
+
+A Wade resident omits none of our users, so nothing is asked of it. A resident that passes on no keys has us wait.
+The tests are `after_a_lost_database_partial_state_opens_no_secret_that_a_former_user_heard`, the same `after_a_reinstallation_…`, and `a_stored_secret_that_a_former_user_heard_stays_one_if_nobody_tells_its_state`.
+
 ## What is left
 
-- A peer that gives us the content against the rules, in a large room or while our state is partial. It could as well tell a false state, or publish the message.
-- A stored page for which no peer tells the states, or whose peer no longer gives it once we have restarted. To hide it would end the history of every room whose old servers have gone.
-- A partial state that omits the user who was there, if we have no record of them (`so_they_are_if_the_partial_state_omits_that_user`). To ask for every page would cost each newcomer to a large room several resyncs' worth for its first scroll.
+A peer can give us the content against the rules. It could as well tell a false state, or publish the message.

@@ -36,7 +36,7 @@ pub struct Response {
     pub origin: OwnedServerName,
     pub origin_server_ts: MilliSecondsSinceUnixEpoch,
     pub pdus: Vec<Box<RawValue>>,
-    /// Only for a server that shares state digests.
+    /// It is sent even with extensions off, since Synapse serves no such event, and an asker may rely on that.
     #[serde(
         rename = "org.riverbendcommons.rejected",
         default,

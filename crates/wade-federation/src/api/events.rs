@@ -13,8 +13,7 @@ use serde_json::value::RawValue;
 use wade_delivery::outbound::DelegateService;
 use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
-use wade_keys::KeyRing;
-use wade_protocol::{Extension, backfill};
+use wade_protocol::backfill;
 use wade_rooms::{Disclosed, Removal, Rooms, View};
 
 use super::{
@@ -84,12 +83,11 @@ pub(crate) async fn missing_events(
 }
 
 pub(crate) async fn backfill(
-    (rooms, us, keys, read_limiter): (Rooms, Arc<Identity>, KeyRing, ReadLimiter),
+    (rooms, us, read_limiter): (Rooms, Arc<Identity>, ReadLimiter),
     Peer(origin): Peer,
     backfill::Request { room_id, v: mut from, limit, .. }: backfill::Request,
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
-    let hears_verdicts = keys.shares(&origin, Extension::StateDigests);
     let read = move |view: &View, server: &_| {
         let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
@@ -97,7 +95,7 @@ pub(crate) async fn backfill(
             if view.is_withheld_for_now(server, &event)? {
                 return Err(wade_rooms::Error::PartialState.into());
             }
-            if hears_verdicts && view.meta(event.index)?.is_rejected() {
+            if view.meta(event.index)?.is_rejected() {
                 rejected.push(event.id().to_owned());
             }
             pdus.extend(as_seen_by(view, server, event)?);

@@ -313,7 +313,7 @@ impl Remote {
                 return Ok((added > 0).then_some(history.events));
             };
             // A short history is better than one server's word, which nobody would check (ruling 9).
-            if stop != Stop::UnconfirmedAuth
+            if matches!(stop, Stop::Visibility | Stop::Ancestors)
                 && is_short
                 && pages_ahead < MAX_PAGES_AHEAD
                 && read_from.replace(event.clone()).as_ref() != Some(&event)
@@ -335,8 +335,13 @@ impl Remote {
             let state = match stop {
                 // The room will record it, and go by it from then on.
                 Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
+                Stop::Verdict => {
+                    self.told_state(room, room.read(View::tellers_of_verdicts).await?, &event).await
+                }
                 Stop::Visibility | Stop::Ancestors => {
-                    self.told_state(source, participation, &event).await
+                    let giver = server.clone();
+                    let tellers = room.read(move |view| view.tellers_for(participation, giver));
+                    self.told_state(room, tellers.await?, &event).await
                 }
             };
             let state = match state {
@@ -357,6 +362,7 @@ impl Remote {
                     }
                 }
                 (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
+                (Stop::Verdict, state) => _ = history.states.insert(event, state),
                 (Stop::Visibility | Stop::Ancestors, state) => {
                     if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
                         pages_ahead += 1;
@@ -368,15 +374,14 @@ impl Remote {
         }
     }
 
-    /// The state before an `event` that `giver` has given us. `None` if nobody who may tell it does.
+    /// The state before `event`. `None` if none of the `tellers` knows it.
     async fn told_state(
         &self,
-        giver: &PeerClient,
-        participation: u32,
+        room: &Room,
+        mut tellers: Vec<OwnedServerName>,
         event: &EventId,
     ) -> Result<Option<FullState>> {
-        let (room, server, mut outcome) = (&giver.room, giver.server.clone(), Ok(None));
-        let mut tellers = room.read(move |view| view.tellers_for(participation, server)).await?;
+        let mut outcome = Ok(None);
         tellers.sort_by_cached_key(|server| self.silent.includes(server));
         for teller in tellers.into_iter().take(SERVERS_TO_TRY) {
             match self.told.state_before(&self.peer_clients.source(room, teller), event).await {

@@ -360,7 +360,8 @@ fn an_early_scroll_does_not_hide_a_user_who_joined_on_a_side_branch() {
     server.fetch_all(&model);
     server.supply_state(&model, model.order.last().unwrap());
     server.store_outliers(&model, first.clone());
-    let page = crate::History { events: first.to_vec(), ..Default::default() };
+    let untold = [(first[0].clone(), None)].into();
+    let page = crate::History { events: first.to_vec(), states: untold, ..Default::default() };
     assert_eq!(server.engine.backfill(1, &page).unwrap().added, 1);
 
     server.resync(&model);

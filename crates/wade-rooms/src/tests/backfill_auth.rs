@@ -10,7 +10,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
-use crate::{Display, History};
+use crate::{Display, History, Stop, full_state::full};
 
 const EVE: &str = "@eve:rogue";
 const LONG_AGO: &str = "long ago";
@@ -31,9 +31,14 @@ fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
     let mut asked = Vec::new();
     for page in [&model.order[recent..], &model.order[..recent]] {
         server.store_outliers(model, page.to_vec());
-        let history = History { events: page.to_vec(), ..History::default() };
-        while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
-            server.supply_state(model, &id);
+        let mut history = History { events: page.to_vec(), ..History::default() };
+        while let Some((id, stop)) = server.engine.backfill(1, &history).unwrap().needs_state {
+            if stop == Stop::Verdict {
+                let state = server.make_state(model, &model[&id].before);
+                history.states.insert(id.clone(), Some(full(state)));
+            } else {
+                server.supply_state(model, &id);
+            }
             asked.push(id);
         }
         server.run();
@@ -95,15 +100,31 @@ fn withdrawn(server: &Server) -> Vec<OwnedEventId> {
 }
 
 #[test]
-fn history_lacks_what_was_said_under_a_ban_and_costs_no_request_for_state() {
+fn history_lacks_what_was_said_under_a_ban_at_the_price_of_one_request() {
     let mut model = room();
     a_ban_defied(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
 
-    assert!(scroll_back(&mut server, &model).is_empty());
+    assert_eq!(scroll_back(&mut server, &model).len(), 1);
 
     assert_shows_the_accepted(&server, &model);
+}
+
+#[test]
+fn what_a_peer_says_it_rejects_costs_no_request_for_state() {
+    let mut model = room();
+    let first = model.order.len();
+    a_ban_defied(&mut model);
+    let events = model.order[first..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, events.clone());
+    let disowned = events.iter().filter(|id| !model[*id].accepted).cloned().collect();
+
+    let page = server.engine.backfill(1, &History { events, disowned, ..History::default() });
+
+    assert_eq!(page.unwrap().needs_state, None);
 }
 
 #[test]
@@ -120,7 +141,7 @@ fn history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room(
     let mut server = ada_joins(&mut model);
     server.resync(&model);
 
-    assert!(scroll_back(&mut server, &model).is_empty());
+    assert_eq!(scroll_back(&mut server, &model).len(), 1);
 
     assert_shows_the_accepted(&server, &model);
 }

@@ -86,7 +86,8 @@ fn what_an_estimate_has_hidden_is_shown_once_backfill_reaches_the_creation() {
     server.resync(&model);
     let events = model.order[model.number(&hello)..].to_vec();
     server.store_outliers(&model, events.clone());
-    server.engine.backfill(1, &History { events, ..History::default() }).unwrap();
+    let untold = [(hello.clone(), None)].into();
+    server.engine.backfill(1, &History { events, states: untold, ..History::default() }).unwrap();
     server.run();
     assert!(!server.shown(Display::Quiet).contains(&hello));
     let since = server.engine.status().position;

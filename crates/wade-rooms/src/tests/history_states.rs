@@ -346,3 +346,40 @@ fn history_needs_a_state_if_we_hold_a_stricter_setting_that_lost() {
     let seen = seen_by_ada(&server);
     assert!(seen.contains(&open) && !seen.contains(&secret));
 }
+
+/// Carol speaks on a branch beside a `restriction` on her, and deeper than that. Gives her message, and a page
+/// that has it.
+fn a_message_crosses(model: &mut Model, restriction: Draft) -> (OwnedEventId, Vec<OwnedEventId>) {
+    model.add(member(CAROL, CAROL, "join"));
+    model.add(message(FOUNDER, "Beyond the page"));
+    let fork = [model.add(message(FOUNDER, "Hello"))];
+    model.add(restriction);
+    let aside = model.add_after(message(MALLORY, "Aside"), &fork, &[]);
+    let said = model.add_after(message(CAROL, "Just in time"), &[aside], &[]);
+    model.add(message(FOUNDER, "Merged"));
+    (said, model.order[model.number(&fork[0])..].to_vec())
+}
+
+#[test]
+fn a_long_history_has_a_message_that_crossed_its_senders_ban_or_mute() {
+    let mute = room().levels(FOUNDER, json!({MALLORY: 50, CAROL: -1}));
+    for restriction in [member(FOUNDER, CAROL, "ban"), mute] {
+        let mut model = room();
+        let (said, page) = a_message_crosses(&mut model, restriction);
+
+        assert!(shown_of_page_from(&mut model, &page[0]).contains(&said));
+    }
+}
+
+#[test]
+fn an_old_message_is_shown_again_if_it_crossed_a_ban_that_partial_state_omitted() {
+    let mut model = room();
+    let (said, page) = a_message_crosses(&mut model, member(FOUNDER, CAROL, "ban"));
+    let mut server = ada_joins(&mut model);
+    read_page(&mut server, &model, &page, &[]);
+
+    server.resync(&model);
+    read_page(&mut server, &model, &page, &[]);
+
+    assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == said).count(), 1);
+}

@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_graph::Draft;
 
 use super::{
-    history_states::{a_join_after_a_demoted_moderators_secret, visibility},
+    history_states::{a_join_after_a_demoted_moderators_secret, read_page, visibility},
     latecomers::{MALLORY, ada_joins, chatter, room, scroll_back},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
@@ -120,4 +120,32 @@ fn a_room_that_is_left_with_an_older_setting_gives_no_old_message_without_its_st
     let (server, _, secret) = a_join_after_two_settings_have_lost(Some("shared"));
 
     assert!(!server.serves("far", &secret));
+}
+
+/// Whether we pass on a message that we have read on an estimate, after Dee had had the `memberships`.
+fn passes_on_an_estimated_message(memberships: &[(&str, &str)]) -> bool {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    for (sender, membership) in memberships {
+        model.add(member(sender, DEE, membership));
+    }
+    chatter(&mut model);
+    let page = ["Hello", "The parent of the join"].map(|it| model.add(message(FOUNDER, it)));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert_eq!(read_page(&mut server, &model, &page, &[]), 0);
+
+    server.serves("far", &page[0])
+}
+
+#[test]
+fn estimated_history_is_passed_on_if_we_were_given_it_as_any_later_member_is() {
+    assert!(passes_on_an_estimated_message(&[]));
+}
+
+#[test]
+fn estimated_history_is_not_passed_on_if_we_may_have_been_given_it_for_a_user_who_was_there() {
+    assert!(!passes_on_an_estimated_message(&[(FOUNDER, "invite")]));
+    assert!(!passes_on_an_estimated_message(&[(DEE, "join"), (DEE, "leave")]));
 }

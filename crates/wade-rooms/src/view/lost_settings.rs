@@ -7,7 +7,7 @@
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName, api::Direction::Backward, events::StateEventType};
-use wade_graph::{Event, Graph, Membership, Prefix, RoomState, Slot};
+use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{StateIds, visibility::MAX_PROFILE_CHANGES};
@@ -60,6 +60,27 @@ impl View {
         Ok(false)
     }
 
+    /// Whether `message` is history that a peer gave us whole though none of our users was there or invited.
+    /// It does so only with what every member may read.
+    pub(super) fn was_given_as_shared(&self, message: &Event) -> Result<bool> {
+        let status = &self.status;
+        let row = self.meta(message.index)?.log_index;
+        let Some(at) = row.filter(|&at| at < LogIndex::start_of(at.participation())) else {
+            return Ok(false);
+        };
+        let Some(row) = self.store().log_row(self.number(), at)? else { return Ok(false) };
+        let stays =
+            || self.stays_before(at.participation(), &[Membership::Join, Membership::Invite]);
+        Ok(row.display != Display::Hidden
+            && !status.state.is_partial()
+            && !status.awaits_witnesses
+            && status.restrictions.stricter_settings.is_empty()
+            && HistoryVisibility::in_state(self, row.state)? >= HistoryVisibility::Shared
+            && (self.has_intact(message.id())?
+                || self.shown(self.event(message.index)?)?.redacted_because.is_some())
+            && stays()?.iter().all(|stay| !stay.contains(&message.depth())))
+    }
+
     /// Whether this database has had every event that was signed in the room with its key.
     pub fn has_an_unbroken_record(&self) -> Result<bool> {
         let store = self.store();
@@ -81,6 +102,11 @@ impl View {
         {
             return Ok(vec![giver]);
         }
+        self.tellers_of_verdicts()
+    }
+
+    /// Who may overrule an estimate. A banned user's own server would like to.
+    pub fn tellers_of_verdicts(&self) -> Result<Vec<OwnedServerName>> {
         let mut witnesses = Vec::new();
         for server in
             self.status.via.iter().cloned().chain(self.moderators_servers(MAX_MODERATORS)?)

@@ -2,7 +2,8 @@
 //!
 //! Where the [state](super::states) before an event is not known, it is checked against what the
 //! state at our join says was in force at its depth. The outcome decides only whether it is shown,
-//! as a soft failure does, and so can never change the current state.
+//! as a soft failure does, and so can never change the current state. Where it contradicts the peer that
+//! gave us a message, a witness is asked for the state after all.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -50,6 +51,8 @@ pub(crate) struct BackfillAuth<'a> {
     disowned: &'a [OwnedEventId],
     /// The messages whose senders' joins were taken to have lost.
     pub(super) of_unknown_senders: BTreeSet<EventIndex>,
+    /// The messages that only an estimate forbids. Each may have crossed its sender's ban or mute.
+    pub(super) doubted: BTreeSet<EventIndex>,
     /// The verdicts so far.
     pub(super) is_allowed: HashMap<EventIndex, bool>,
 }
@@ -102,6 +105,7 @@ impl Engine {
             has_all_members,
             disowned,
             of_unknown_senders: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             is_allowed,
         })
     }
@@ -151,6 +155,8 @@ impl Engine {
                 None => self.was_allowed(backfill_auth, &link)?,
             };
             if !is_allowed {
+                let is_doubted = before.is_none() && link.state_key().is_none();
+                backfill_auth.doubted.extend(is_doubted.then_some(index));
                 let is_final = before.is_some() || index == event.index;
                 return Ok(if is_final {
                     BackfillVerdict::Bad
@@ -335,6 +341,18 @@ impl Engine {
             });
             if !is_allowed || is_better {
                 self.reconcile(&event, auth.finding(&event, is_allowed))?;
+            }
+            // Backfill asks for the state before it, and shows it again if that allows it.
+            if is_backfilled(log_index)
+                && row.display != Display::Hidden
+                && auth.doubted.contains(&row.event)
+            {
+                let in_force = self.levels_in(self.current.state())?;
+                self.add_to_frontier(
+                    log_index.participation(),
+                    &[event.id().to_owned()],
+                    in_force,
+                )?;
             }
         }
         Ok(())

@@ -61,7 +61,7 @@ pub struct History {
     pub disowned: Vec<OwnedEventId>,
     /// The messages that it gave redacted, and that we have whole from elsewhere.
     pub withheld: Vec<OwnedEventId>,
-    /// Its answers to [`Stop::Visibility`], with `None` where it knows no state.
+    /// Its answers to [`Stop::Visibility`] and [`Stop::Verdict`], with `None` where it knows no state.
     pub states: HashMap<OwnedEventId, Option<FullState>>,
     /// The ancestors that it gave and that could not be stored, each with its parents. An event's ID
     /// proves which those are, even if no key proves who sent it.
@@ -103,6 +103,9 @@ pub enum Stop {
     /// Store its ancestors. Or else put a state with such a setting in [`History::states`], if the peer
     /// [has one](crate::View::branches_to_check), and clear [`History::avoids_estimates`].
     Ancestors,
+    /// An estimate forbids this message, and the peer has not said that it rejects it. A witness's word on
+    /// the state decides, and belongs in [`History::states`].
+    Verdict,
     /// Later events cite it, and it may be forged. [Supply](crate::Room::supply_state) the state,
     /// or disown it.
     UnconfirmedAuth,

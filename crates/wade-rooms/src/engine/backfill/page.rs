@@ -91,8 +91,36 @@ impl Engine {
             BackfillVerdict::Unconfirmed(cited) => {
                 Judgement::Needs(self.buffer.event(cited)?.id().to_owned(), Stop::UnconfirmedAuth)
             }
+            // We turn to our store only once no peer has helped.
+            BackfillVerdict::Bad
+                if !matches!(history.giver, Giver::Store { .. })
+                    && self.only_an_estimate_forbids(auth, history, event)? =>
+            {
+                // The states before a sender's later messages may follow from that before the first.
+                let mut first = event;
+                for other in with_ancestors.iter().rev().filter(|it| it.sender() == event.sender())
+                {
+                    if self.only_an_estimate_forbids(auth, history, other)? {
+                        first = other;
+                    }
+                }
+                Judgement::Needs(first.id().to_owned(), Stop::Verdict)
+            }
             verdict => Judgement::Made { state, is_allowed: verdict == BackfillVerdict::Good },
         })
+    }
+
+    /// Whether only an estimate forbids `event`, and nobody has been asked for its state.
+    fn only_an_estimate_forbids(
+        &mut self,
+        auth: &mut BackfillAuth,
+        history: &History,
+        event: &Event,
+    ) -> Result<bool> {
+        self.authorize_backfilled(auth, event)?;
+        Ok(auth.doubted.contains(&event.index)
+            && history.events.iter().any(|id| id == event.id())
+            && !history.states.contains_key(event.id()))
     }
 
     fn is_unshown_message(&mut self, event: &Event) -> Result<bool> {

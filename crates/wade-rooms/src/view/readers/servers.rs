@@ -151,6 +151,7 @@ impl View {
                 all_or(self.has_been_in_since(server, ancestor)?, Share::Redacted)
             }
             Before::Slow(_) => Share::Undecided,
+            Before::Unknown if self.was_given_as_shared(event)? => Share::All,
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::NeverTold(None) | Before::Unknown => Share::Redacted,
         })
