@@ -26,3 +26,8 @@ provoked by somebody who has no code.
 ## What the real client showed
 
 All the tests with a scripted browser passed while Hydrogen could not log in. With a login token it sends an `identifier` that names no user, and our parser refused the whole body.
+
+## A confirmation needs `auth_time`
+
+Whoever holds a browser can take `prompt=login` out of the link, so only the token can show that the login was fresh (W180). At first we demanded `auth_time` only of a provider that lists it,
+so as to break nobody. That left the hole open without telling the operator. OpenID Connect requires the claim in answer to `max_age`, so now it is always demanded, and a setting waives it.

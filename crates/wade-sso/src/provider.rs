@@ -61,6 +61,12 @@ pub(crate) enum Prompt {
     Always,
 }
 
+pub(crate) struct Login {
+    pub person: Person,
+    /// Whether they have just proved who they are, and did not merely have a session at the provider.
+    pub is_fresh: bool,
+}
+
 pub(crate) struct Provider {
     pub settings: ProviderSettings,
     callback: String,
@@ -95,16 +101,9 @@ impl Provider {
     }
 
     /// Exchanges `code` for an ID token, and checks its signature, issuer, audience, expiry and nonce.
-    pub(crate) async fn identify(
-        &self,
-        code: String,
-        secrets: Secrets,
-        prompt: Prompt,
-    ) -> Result<Person> {
+    pub(crate) async fn identify(&self, code: String, secrets: Secrets) -> Result<Login> {
         let metadata = self.metadata().await?;
         let client = self.client(metadata.clone())?;
-        let dates_logins =
-            metadata.claims_supported().is_some_and(|all| all.iter().any(|it| **it == "auth_time"));
         let exchange = client.exchange_code(AuthorizationCode::new(code))?;
         let tokens = exchange.set_pkce_verifier(secrets.verifier).request_async(&self.web).await?;
         let id_token = tokens.id_token().context("there is no ID token")?;
@@ -122,10 +121,9 @@ impl Provider {
         };
         ensure!(is_ours, "the ID token was issued to another client");
         // Whoever holds the browser can take `prompt` and `max_age` out of the link.
-        let is_fresh = verified.auth_time().map_or(!dates_logins, |at| {
+        let is_fresh = verified.auth_time().map_or(self.settings.confirm_without_auth_time, |at| {
             SystemTime::from(at).elapsed().unwrap_or_default() <= MAX_LOGIN_AGE
         });
-        ensure!(is_fresh || prompt == Prompt::IfNeeded, "the ID token shows no fresh login");
         let subject = verified.subject();
         ensure!(
             (1..=255).contains(&subject.len()) && !subject.contains(char::is_control),
@@ -142,7 +140,7 @@ impl Provider {
                 request.request_async(&self.web).await?;
             claims.add(&more);
         }
-        Ok(Person { subject: subject.to_string(), claims })
+        Ok(Login { person: Person { subject: subject.to_string(), claims }, is_fresh })
     }
 
     async fn metadata(&self) -> Result<CoreProviderMetadata> {

@@ -42,6 +42,10 @@ pub struct ProviderSettings {
     /// Whether a person's first login gives them the account that has their username.
     #[serde(default)]
     pub link_existing_accounts: bool,
+    /// Lets users confirm actions at a provider that never sends `auth_time`. It is off because an old
+    /// session there is then enough (journal/single-sign-on.md).
+    #[serde(default)]
+    pub confirm_without_auth_time: bool,
 }
 
 fn profile() -> Vec<String> {

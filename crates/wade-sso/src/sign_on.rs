@@ -16,7 +16,7 @@ use crate::{
     Action, AuthSession, CALLBACK_PATH, ClientUrl, ProviderSettings, Settings,
     accounts::LinkedAccounts,
     expiring::Expiring,
-    provider::{Prompt, Provider, Secrets},
+    provider::{Login, Prompt, Provider, Secrets},
     signer::Signer,
 };
 
@@ -152,10 +152,8 @@ impl SingleSignOn {
         let code = callback.code.ok_or_else(|| MatrixError::forbidden("The login was declined"))?;
 
         let (provider, state) = (self.find(provider_id)?, attempt.secrets.state.clone());
-        let person = provider
-            .identify(code, attempt.secrets, attempt.purpose.prompt())
-            .await
-            .map_err(failure_of(provider))?;
+        let Login { person, is_fresh } =
+            provider.identify(code, attempt.secrets).await.map_err(failure_of(provider))?;
         if !self.0.finished_attempts.insert(state, ()) {
             return Err(stale());
         }
@@ -168,6 +166,12 @@ impl SingleSignOn {
             Purpose::Confirm(session) => {
                 if self.0.accounts.find(&provider.settings, &person).await? != Some(session.user) {
                     return Err(MatrixError::forbidden("You have logged in as somebody else"));
+                }
+                if !is_fresh {
+                    let ProviderSettings { id, name, .. } = &provider.settings;
+                    tracing::warn!(provider = id, "a confirmation had no recent `auth_time`");
+                    let why = format!("{name} does not say that you have logged in just now");
+                    return Err(MatrixError::forbidden(why));
                 }
                 self.0.confirmed_sessions.insert(session.id, ());
                 Ok(Finished::Confirmed)

@@ -30,7 +30,6 @@ impl Provider {
             "token_endpoint": format!("{issuer}/token"),
             "jwks_uri": format!("{issuer}/keys"),
             "response_types_supported": ["code"],
-            "claims_supported": ["sub", "auth_time"],
             "subject_types_supported": ["public"],
             "id_token_signing_alg_values_supported": ["EdDSA", "none"],
         });

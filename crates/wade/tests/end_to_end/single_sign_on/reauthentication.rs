@@ -65,22 +65,35 @@ async fn a_user_without_a_password_resets_their_cross_signing_keys() {
     upload("b", json!({ "session": session })).await.ok();
 }
 
-/// The provider was not shown `prompt=login`, and says that the user last logged in long ago, or not when.
-#[tokio::test]
-async fn a_confirmation_takes_a_fresh_login() {
-    let setup = Setup::start(json!({})).await;
+/// The page and the answer that a user gets who confirms a deactivation after logging in at `auth_time`.
+async fn deactivate(options: Value, auth_time: Value) -> (Page, Answer) {
+    let setup = Setup::start(options).await;
     let ada = setup.log_in("1", "ada").await;
     let deactivate = async |session: &Value| {
         ada.post("/account/deactivate", json!({ "auth": { "session": session } })).await
     };
     let session = challenged(deactivate(&json!("invented")).await);
     let path = format!("/auth/m.login.sso/fallback/web?session={}", session.as_str().unwrap());
+    let mut browser = Browser::default();
+    let request = browser.follow(&setup.url(&path)).await.links().remove(0);
+    let callback = setup.provider.answer(&request, json!({ "auth_time": auth_time }));
+    (browser.get(&callback).await, deactivate(&session).await)
+}
+
+/// The provider was not shown `prompt=login`, and says that the user last logged in long ago, or not when.
+#[tokio::test]
+async fn a_confirmation_takes_a_fresh_login() {
     for auth_time in [json!(1), Value::Null] {
-        let mut browser = Browser::default();
-        let request = browser.follow(&setup.url(&path)).await.links().remove(0);
+        let (page, answer) = deactivate(json!({}), auth_time).await;
 
-        browser.get(&setup.provider.answer(&request, json!({ "auth_time": auth_time }))).await;
-
-        challenged(deactivate(&session).await);
+        challenged(answer);
+        page.refused(403, "just now");
     }
+}
+
+#[tokio::test]
+async fn an_operator_may_let_an_undated_login_confirm_but_never_an_old_one() {
+    let options = json!({ "confirm_without_auth_time": true });
+    deactivate(options.clone(), Value::Null).await.1.ok();
+    challenged(deactivate(options, json!(1)).await.1);
 }
