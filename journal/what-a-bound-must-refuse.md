@@ -25,3 +25,9 @@ or acknowledged and dropped, or delay that server. It is delayed. The other user
 A client is given all servers' answers together, so they wait in memory, and a hostile member has any number of names. Beyond some number of answers one must make way. An honest one that is
 the largest [both in all and for each user](bugs/many-names-crowded-out-an-honest-servers-keys.md) looks like the worst of them, and a rule that spared it would spare an attacker who copied it.
 Its server is listed as a failure, which has the client ask again.
+
+## Strangers' message IDs
+
+A repeat of a to-device message is known by its ID, and names are free, so the list of strangers' IDs needs a bound (W120). Evicting the oldest of 4,096 delivered a message twice. Keeping any number for an hour
+only moved that, since Synapse backs off for up to a week. Now an ID stays for 30 days at least, and a further stranger is refused while the list is full. It loses nothing by that:
+a stranger sends keys for a room that we have yet to join, and is no stranger once we have.

@@ -70,11 +70,12 @@ pub const TO_DEVICE_PER_SYNC: u32 = 100;
 /// How many of a source's last message IDs are kept, to recognize a repeat. A server repeats only
 /// its last transaction, which has at most 100.
 pub const TO_DEVICE_IDS: u32 = 1000;
-/// The same for a stranger, and for how many strangers: those that have sent something last.
+/// The same for a stranger, and for how many strangers. A further one is refused until another has
+/// been silent for [`STRANGERS_IDS_LAST`], or until it shares a room with us.
 pub const TO_DEVICE_IDS_OF_A_STRANGER: u32 = 200;
 pub const STRANGERS_WITH_TO_DEVICE_IDS: u32 = 4096;
-/// Any further stranger keeps its IDs for this long. [`TO_DEVICE_FROM_STRANGERS`] bounds how many do.
-pub const STRANGERS_IDS_LAST: Duration = Duration::from_hours(1);
+/// Four times the longest that Synapse waits by default before it repeats a transaction.
+pub const STRANGERS_IDS_LAST: Duration = Duration::from_hours(30 * 24);
 
 /// Strangers that are remembered to have one user's device list. They are the servers that ask
 /// in the moment before their join reaches us.

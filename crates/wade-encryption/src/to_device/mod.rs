@@ -8,15 +8,15 @@ mod deposits;
 mod inbox;
 mod outgoing;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use ruma::{DeviceId, OwnedServerName, OwnedUserId, TransactionId, UserId};
+use ruma::{DeviceId, OwnedServerName, OwnedUserId, ServerName, TransactionId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 use sha2::{Digest, Sha256};
 use wade_edus::{Durable, EduHandlers, EduQueue};
 use wade_http::{MatrixError, Result};
-use wade_limits::{RateLimiter, RateLimits, encryption as limits};
+use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
 use self::deposits::{Deposits, Messages, STRANGER, deposits};
@@ -146,15 +146,11 @@ impl ToDevice {
             let share = limits::TO_DEVICE_FROM_STRANGERS.quota.each;
             let cost = stored_bytes.max(copied_bytes.min(share));
             self.from_strangers.check_up_to_a_share(&origin, cost)?;
+            self.remember_stranger(&origin, &id, &mut batch).await?;
             if overflow_bytes > 0 {
                 self.overflow.spend(&origin, overflow_bytes)?;
             }
             self.from_strangers.charge(&origin, cost);
-            let source = format!("{STRANGER}{origin}");
-            batch.add_to_device_id(&source, &id, limits::TO_DEVICE_IDS_OF_A_STRANGER);
-            let now = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
-            let recent = now.saturating_sub(limits::STRANGERS_IDS_LAST.as_millis() as u64)..now;
-            batch.add_to_device_stranger(&source, limits::STRANGERS_WITH_TO_DEVICE_IDS, recent);
         } else {
             self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
             self.from_members.check_up_to_a_share(&origin, stored_bytes)?;
@@ -163,6 +159,25 @@ impl ToDevice {
             batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);
         }
         self.commit_once(batch, &sender, updates).await
+    }
+
+    /// Refuses a stranger whose message ID we could keep only by forgetting another's too soon.
+    async fn remember_stranger(
+        &self,
+        origin: &ServerName,
+        id: &[u8],
+        batch: &mut Batch,
+    ) -> Result<()> {
+        let (source, kept) = (format!("{STRANGER}{origin}"), limits::STRANGERS_WITH_TO_DEVICE_IDS);
+        let now = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
+        let since = now.saturating_sub(limits::STRANGERS_IDS_LAST.as_millis() as u64);
+        batch.add_to_device_id(&source, id, limits::TO_DEVICE_IDS_OF_A_STRANGER);
+        batch.add_to_device_stranger(&source, kept, since..now);
+        let others = self.store.read(move |store| store.other_to_device_strangers(&source, since));
+        if others.await? >= kept.into() {
+            return Err(Exceeded::counted("to_device_strangers", Duration::from_mins(1)).into());
+        }
+        Ok(())
     }
 
     /// The batch's message ID is in conflict if a repeat has just been committed.

@@ -119,6 +119,12 @@ impl Store {
         self.rows(sql, params![user, device, format!("{prefix}%")])
     }
 
+    /// How many strangers other than `source` have sent a message since that time, in milliseconds.
+    pub fn other_to_device_strangers(&self, source: &str, since: u64) -> Result<u64> {
+        let sql = "SELECT COUNT(*) FROM to_device_strangers WHERE source <> ?1 AND time >= ?2";
+        Ok(self.value(sql, params![source, since])?.unwrap_or(0))
+    }
+
     pub fn has_to_device_id(&self, source: &str, digest: &[u8]) -> Result<bool> {
         let sql = "SELECT number FROM to_device_ids WHERE source = ?1 AND digest = ?2";
         Ok(self.value::<u64>(sql, params![source, digest])?.is_some())

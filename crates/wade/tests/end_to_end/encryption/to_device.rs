@@ -371,26 +371,39 @@ async fn a_backlog_of_a_hundred_large_edus_is_taken_in_one_transaction() {
     assert_eq!(drained(&bob).await, ids);
 }
 
-/// All but one of the other strangers are written straight into the database.
+/// All but one of the other strangers are written straight into the database, and so is the passing of time.
 #[tokio::test]
 async fn a_strangers_repeat_is_recognized_however_many_strangers_there_are() {
     let world = World::on_postgres();
     let (server, honest, other) =
         tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
-    let (bob, cleo) = (server.user("bob").await, server.user("cleo").await);
-    let key = [direct(&honest, "ada", "1", json!({ &bob.id: { "*": { "text": "key" } } }))];
-    push_all(&honest, &server, &key).await.ok();
+    let bob = server.user("bob").await;
+    let send = async |from: &Puppet, text: &str| {
+        let edu = direct(from, "ada", text, json!({ &bob.id: { "*": { "text": text } } }));
+        push_all(from, &server, &[edu]).await
+    };
     let (cluster, url) = server.postgres().unwrap();
+    let let_days_pass = |days: u64| {
+        let earlier = format!("UPDATE to_device_strangers SET time = time - {}", days * 86_400_000);
+        cluster.sql(url, &earlier).unwrap();
+    };
+    send(&honest, "key").await.ok();
     let crowd = format!(
-        "INSERT INTO to_device_strangers SELECT 'stranger s' || n || '.test', position + 1
+        "INSERT INTO to_device_strangers SELECT 'stranger s' || n || '.test', position + 1, time
          FROM to_device_strangers, generate_series(2, {STRANGERS_WITH_TO_DEVICE_IDS}) AS n"
     );
     cluster.sql(url, &crowd).unwrap();
-    let junk = direct(&other, "eve", "1", json!({ &cleo.id: { "*": {} } }));
-    push_all(&other, &server, &[junk]).await.ok();
-    push_all(&honest, &server, &key).await.ok();
-    let received = drained(&bob).await;
-    assert_eq!(received, ["key"], "thousands of strangers make a message come twice");
+
+    let_days_pass(29);
+    let one_too_many = send(&other, "late").await;
+    send(&honest, "key").await.ok();
+
+    assert_eq!(waiting(&bob).await, ["key"]);
+    one_too_many.refused(429, "M_LIMIT_EXCEEDED");
+    send(&honest, "next").await.ok();
+    let_days_pass(2);
+    send(&other, "late").await.ok();
+    assert_eq!(drained(&bob).await, ["key", "next", "late"]);
 }
 
 /// Synapse has one queue for each destination, and repeats a refused transaction before any other.
