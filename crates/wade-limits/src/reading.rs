@@ -13,10 +13,6 @@ pub const RELATION_ROWS: usize = 5000;
 /// before a question about relations is answered with what there is.
 pub const UNFIT_EVENTS: usize = 200;
 
-/// Replies that are read to count the threads of one page of events. The index counts most of a long thread,
-/// but not the replies that may be redacted, or that history visibility may keep from the reader.
-pub const COUNTED_REPLIES: usize = 2 * RELATION_ROWS;
-
 /// The references that are bundled with an event.
 pub const BUNDLED_REFERENCES: usize = 50;
 

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use ruma::{OwnedEventId, api::Direction, events::TimelineEventType};
 use wade_graph::{Event, EventHash, Pdu};
-use wade_limits::reading::{BUNDLED_REFERENCES, COUNTED_REPLIES, UNFIT_EVENTS};
+use wade_limits::reading::{BUNDLED_REFERENCES, UNFIT_EVENTS};
 use wade_rooms::{LogIndex, Result};
 
 use super::{Children, REFERENCE, REPLACE, Relation, Thread};
@@ -30,11 +30,10 @@ impl Bundle {
         let parents =
             view.store().with_bundled_relations(view.number(), messages().map(|it| it.hash()))?;
         let parents = messages().filter(|event| parents.contains(&event.hash()));
-        let mut allowance = COUNTED_REPLIES;
-        parents.map(|event| Ok((event.hash(), Self::of(reader, event, &mut allowance)?))).collect()
+        parents.map(|event| Ok((event.hash(), Self::of(reader, event)?))).collect()
     }
 
-    fn of(reader: &impl Reader, event: &Arc<Event>, allowance: &mut usize) -> Result<Self> {
+    fn of(reader: &impl Reader, event: &Arc<Event>) -> Result<Self> {
         let rel_type = Some(REFERENCE.to_owned());
         let references =
             Children { parent: event.hash(), rel_type, event_type: None, recurse: false };
@@ -43,7 +42,7 @@ impl Bundle {
             references.page(reader, whole_log, Direction::Forward, BUNDLED_REFERENCES)?;
         Ok(Self {
             edit: latest_edit(reader, event)?,
-            thread: Thread::of(reader, event, allowance)?,
+            thread: Thread::of(reader, event)?,
             references: references.items.iter().map(|entry| entry.event.id().to_owned()).collect(),
         })
     }

@@ -8,11 +8,14 @@ use std::{
 
 use ruma::{OwnedEventId, UserId, api::Direction};
 use wade_graph::{Event, EventHash};
-use wade_limits::reading::{COUNTED_REPLIES, RELATION_ROWS, UNFIT_EVENTS};
+use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
 use wade_rooms::{LogEntry, LogIndex, Result, View};
+use wade_store::log_index::RelationRow;
 
 use super::{Page, Relation, THREAD};
 use crate::Reader;
+
+const REPLIES_AT_ONCE: usize = 200;
 
 /// A thread as one reader sees it.
 pub struct Thread {
@@ -23,54 +26,68 @@ pub struct Thread {
 
 impl Thread {
     /// `None` if the reader sees no reply. An event that has a relation itself cannot be a root.
-    /// `allowance` is what is left of [`COUNTED_REPLIES`].
-    pub(super) fn of(
-        reader: &impl Reader,
-        root: &Event,
-        allowance: &mut usize,
-    ) -> Result<Option<Self>> {
+    pub(super) fn of(reader: &impl Reader, root: &Event) -> Result<Option<Self>> {
         if Relation::of(root).is_some() {
             return Ok(None);
         }
         let (view, store, room) = (reader.view(), reader.view().store(), reader.view().number());
-        let replies_before = |end, limit| {
-            let range = LogIndex::MIN..end;
-            store.children(room, root.hash(), Some(THREAD), range, Direction::Backward, limit)
+        let replies = |rows, limit| {
+            store.children(room, root.hash(), Some(THREAD), rows, Direction::Backward, limit)
         };
-        let is_heard =
-            |sender: &str| !<&UserId>::try_from(sender).is_ok_and(|it| reader.ignores(it));
-
-        let newest = replies_before(reader.log_end()?, RELATION_ROWS)?;
-        let (mut latest, mut senders, mut unread_before) = (None, Vec::new(), None);
-        for (nth, reply) in newest.iter().filter(|reply| is_heard(&reply.sender)).enumerate() {
-            if nth >= UNFIT_EVENTS && (latest.is_some() || *allowance == 0) {
-                unread_before = Some(reply.log_index.next());
-                break;
-            }
-            *allowance = allowance.saturating_sub(1);
-            if let Some(entry) = reader.intact_at(reply.log_index)? {
-                latest.get_or_insert(entry);
-                senders.push((reply.sender.clone(), 1));
-            }
-        }
-        let Some(latest) = latest else { return Ok(None) };
-
-        // Where the reader may see everything, the index says how many there are.
-        if let Some(end) = unread_before.or(newest.get(RELATION_ROWS - 1).map(|it| it.log_index)) {
+        let has_participated = root.sender() == reader.user();
+        let mut tally = Tally { reader, latest: None, count: 0, has_participated };
+        let is_enough = |tally: &Tally<_>| tally.latest.is_some();
+        if let Some(end) = tally.read(replies, LogIndex::MIN..reader.log_end()?, is_enough)? {
+            // Where the reader may see everything, the index says how many there are.
             let open = view.open_from(reader.user())?.min(end)..end;
-            senders.extend(store.reply_counts(room, root.hash(), open.clone())?);
-            let mut others = store.doubtful_replies(room, root.hash(), open.clone(), *allowance)?;
-            others.extend(replies_before(open.start, *allowance - others.len())?);
-            *allowance -= others.len();
-            for reply in others {
-                senders.extend(reader.intact_at(reply.log_index)?.map(|_| (reply.sender, 1)));
+            for (sender, count) in store.reply_counts(room, root.hash(), open.clone())? {
+                tally.add(&sender, count as usize);
             }
+            let doubtful = |rows, limit| store.doubtful_replies(room, root.hash(), rows, limit);
+            tally.read(replies, LogIndex::MIN..open.start, |_| false)?;
+            tally.read(doubtful, open, |_| false)?;
         }
-        senders.retain(|(sender, _)| is_heard(sender));
-        let count = senders.iter().map(|&(_, count)| count as usize).sum();
-        let has_participated = root.sender() == reader.user()
-            || senders.iter().any(|(sender, _)| sender == reader.user().as_str());
-        Ok(Some(Self { latest, count, has_participated }))
+        let Tally { latest, count, has_participated, .. } = tally;
+        Ok(latest.map(|latest| Self { latest, count, has_participated }))
+    }
+}
+
+/// The replies of a thread that have been counted so far.
+struct Tally<'r, R> {
+    reader: &'r R,
+    latest: Option<LogEntry>,
+    count: usize,
+    has_participated: bool,
+}
+
+impl<R: Reader> Tally<'_, R> {
+    fn add(&mut self, sender: &str, count: usize) {
+        if !<&UserId>::try_from(sender).is_ok_and(|it| self.reader.ignores(it)) {
+            self.count += count;
+            self.has_participated |= sender == self.reader.user().as_str();
+        }
+    }
+
+    /// Reads the replies that `list` gives for `rows`, the newest first and some at a time. If that
+    /// `is_enough` before they run out, it gives the end of those that are left.
+    fn read(
+        &mut self,
+        list: impl Fn(Range<LogIndex>, usize) -> wade_store::Result<Vec<RelationRow>>,
+        mut rows: Range<LogIndex>,
+        is_enough: impl Fn(&Self) -> bool,
+    ) -> Result<Option<LogIndex>> {
+        while !is_enough(self) {
+            let replies = list(rows.clone(), REPLIES_AT_ONCE)?;
+            for reply in &replies {
+                if let Some(entry) = self.reader.intact_at(reply.log_index)? {
+                    self.latest.get_or_insert(entry);
+                    self.add(&reply.sender, 1);
+                }
+            }
+            let Some(last) = replies.get(REPLIES_AT_ONCE - 1) else { return Ok(None) };
+            rows.end = last.log_index;
+        }
+        Ok(Some(rows.end))
     }
 }
 
@@ -98,15 +115,13 @@ pub fn threads(
     let view = reader.view();
     let replies = view.store().thread_replies(view.number(), range.end, RELATION_ROWS)?;
     let next = replies.get(RELATION_ROWS - 1).map(|&(place, _)| place);
-    let (mut items, mut known, mut allowance) = (Vec::new(), HashMap::new(), COUNTED_REPLIES);
+    let (mut items, mut known) = (Vec::new(), HashMap::new());
     for (place, root) in replies {
         let is_spent = known.len() == limit + UNFIT_EVENTS || place < range.start;
         let thread = match known.entry(root) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_spent => return Ok(Page { items, next: Some(place.next()) }),
-            Entry::Vacant(new) => {
-                new.insert(find(reader, root, &mut allowance)?.filter(|(_, it)| is_wanted(it)))
-            }
+            Entry::Vacant(new) => new.insert(find(reader, root)?.filter(|(_, it)| is_wanted(it))),
         };
         // A thread is listed at its latest reply, and so on exactly one page.
         if let Some((root, _)) = thread.take_if(|(_, thread)| thread.latest.log_index == place) {
@@ -119,11 +134,7 @@ pub fn threads(
     Ok(Page { items, next })
 }
 
-fn find(
-    reader: &impl Reader,
-    root: EventHash,
-    allowance: &mut usize,
-) -> Result<Option<(Arc<Event>, Thread)>> {
+fn find(reader: &impl Reader, root: EventHash) -> Result<Option<(Arc<Event>, Thread)>> {
     let Some(LogEntry { event: root, .. }) = reader.find(root)? else { return Ok(None) };
-    Ok(Thread::of(reader, &root, allowance)?.map(|thread| (root, thread)))
+    Ok(Thread::of(reader, &root)?.map(|thread| (root, thread)))
 }

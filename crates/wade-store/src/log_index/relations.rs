@@ -114,7 +114,7 @@ impl Store {
         self.rows(sql, params![room, root, range.start, range.end])
     }
 
-    /// The replies to `root` in `range` that were hidden, or that some redaction names.
+    /// The replies to `root` in `range` that were hidden, or that some redaction names, the last first.
     pub fn doubtful_replies(
         &self,
         room: RoomNumber,
@@ -126,7 +126,7 @@ impl Store {
                    WHERE room = ?1 AND parent = ?2 AND log_index >= ?3 AND log_index < ?4
                    AND rel_type = 'm.thread'
                    AND (was_hidden <> 0 OR EXISTS (SELECT 1 FROM redactions WHERE target = child))
-                   LIMIT ?5";
+                   ORDER BY log_index DESC LIMIT ?5";
         self.rows(sql, params![room, root, range.start, range.end, limit as u64]).map(relation_rows)
     }
 

@@ -246,3 +246,21 @@ async fn a_thread_is_counted_in_full_however_long_the_others_on_its_page_are() {
     let count = &last.unwrap()["unsigned"]["m.relations"]["m.thread"]["count"];
     assert_eq!(count, 250);
 }
+
+#[tokio::test]
+async fn a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other() {
+    let server = World::new().wade().await;
+    let ((ada, room), bob) = (&public_room(&server).await, server.user("bob").await);
+    let set =
+        |to| ada.set_state(room, "m.room.history_visibility", json!({ "history_visibility": to }));
+    let root = ada.say(room, "Root").await;
+    for _ in 0..10_100 / 50 {
+        join_all((0..50).map(|_| reply(ada, room, &root, "Hear, hear"))).await;
+    }
+    set("joined").await;
+    reply(ada, room, &root, "Secret").await;
+    bob.join(room, server.name()).await;
+    reply(ada, room, &root, "Welcome").await;
+
+    assert_eq!(bundle(&bob, room, &root).await["m.thread"]["count"], 10_101);
+}
