@@ -27,8 +27,18 @@ The index only says where to look. The user's own rules then judge those rows as
 Whoever speaks has read what came before, so each member's last message in each block and thread is filed too. Without that, an answered mention would come back after a restart.
 If the index is behind when a user looks, their counts are worked out again once it has caught up.
 
+## Keywords, and no cap
+
+At first only the newest 500 old mentions of each kind were read, and keywords not at all. In a test with 703 unread, a sync said 500. The cap is gone: the work is what the user was sent, and not the backlog.
+
+| for keywords | |
+|---|---|
+| File them as names are | The indexer would have to follow everybody's rules, and a new keyword would find nothing older. |
+| **Ask the Bloom filters** | Only users with keywords pay, for a hundredth of their backlog. A pattern is sought by the words that its wildcards cannot hide. |
+
+A rule that leaves no word to seek, such as `*oo*` or a highlighted sender, has its whole backlog evaluated. That is slow and right, where skipping it was quick and wrong.
+
 ## What it leaves
 
-- Beyond the last 10,000 events, a user is told of the newest 500 mentions of each kind in a room: by ID, by localpart, by display name, and `@room`.
-- Keywords of the user's own, and a display name without a letter or digit, are sought only in the last 10,000.
+- The filters know words. So in the backlog a keyword is not found in the middle of one, where the rules would take a letter beyond ASCII for a boundary.
 - What an earlier version has indexed is not indexed again, since new relations would wait behind that for as long as the history takes to read.

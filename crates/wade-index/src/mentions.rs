@@ -3,7 +3,8 @@
 //! A row is filed under each of our members whom its `m.mentions` lists, or under `@room`. A message
 //! without that field is filed under each of its words that stands for a member's name. Whether a
 //! row really notifies is left to the user's push rules. Whoever speaks has read what came before,
-//! so our members' own messages are filed too.
+//! so our members' own messages are filed too. Keywords change, and are sought in the filters of
+//! the blocks' words instead.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -19,7 +20,11 @@ use wade_graph::{Event, Graph, Membership, Prefix};
 use wade_rooms::{LogIndex, Result, View};
 use wade_store::{Batch, rooms::LogRow};
 
-use crate::{block::Block, relations::Relation, words};
+use crate::{
+    block::Block,
+    relations::Relation,
+    words::{self, Query, WordFilter},
+};
 
 const EVERYBODY: &str = "@room";
 
@@ -29,25 +34,63 @@ pub fn filed_until(view: &View, row: LogIndex) -> Result<LogIndex> {
     Ok(indexed.map_or(LogIndex::MIN, |it| Block::of(it.end).places().start))
 }
 
-/// The rows that may mention `user`, and those after them in which they spoke, oldest first. It
-/// gives the newest `limit` for each way of being mentioned, so that a name which is also a common
-/// word displaces no other mention.
-pub fn rows_for(
+/// The rows that may mention `user` or have one of their `keywords`, and those after them in which
+/// they spoke, oldest first.
+pub fn rows_for<'q>(
     view: &View,
     user: &UserId,
     display_name: Option<&str>,
+    keywords: impl Iterator<Item = &'q Query>,
     rows: Range<LogIndex>,
-    limit: u64,
-) -> Result<Vec<LogIndex>> {
-    let (store, room, mut found) = (view.store(), view.number(), Vec::new());
+) -> Result<Vec<Range<LogIndex>>> {
+    let keywords = Vec::from_iter(keywords);
+    // With no word to look for, any row may do.
+    if keywords.iter().any(|it| it.words().is_empty()) {
+        return Ok(vec![rows]);
+    }
+    let filed = |name: &str, rows| {
+        let filed = view.store().mentions(view.number(), name, rows);
+        filed.map(|filed| filed.into_iter().map(|row| row..row.next()))
+    };
+    let mut found = blocks_with(view, &keywords, &rows)?;
     for name in names_of(user, display_name).chain([EVERYBODY.to_owned()]) {
-        found.extend(store.mentions(room, &name, rows.clone(), limit)?);
+        found.extend(filed(&name, rows.clone())?);
     }
-    if let Some(&first) = found.iter().min() {
-        found.extend(store.mentions(room, &speech_of(user), first..rows.end, limit)?);
+    if let Some(first) = found.iter().map(|it| it.start).min() {
+        found.extend(filed(&speech_of(user), first..rows.end)?);
     }
-    found.sort_unstable();
-    found.dedup();
+    found.sort_unstable_by_key(|it| it.start);
+    found.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    Ok(found)
+}
+
+/// Those of the `rows` whose block may have one of the `keywords`.
+fn blocks_with(
+    view: &View,
+    keywords: &[&Query],
+    rows: &Range<LogIndex>,
+) -> Result<Vec<Range<LogIndex>>> {
+    const FILTERS_AT_ONCE: u64 = 256;
+    let (mut found, end) = (Vec::new(), Block::of(rows.end).0 + 1);
+    if keywords.is_empty() {
+        return Ok(found);
+    }
+    for first in (Block::of(rows.start).0..end).step_by(FILTERS_AT_ONCE as usize) {
+        for summary in
+            view.store().block_summaries(view.number(), first..end.min(first + FILTERS_AT_ONCE))?
+        {
+            let (filter, places) = (WordFilter(summary.words), Block(summary.number).places());
+            if keywords.iter().any(|keyword| filter.may_match(keyword)) {
+                found.push(places.start.max(rows.start)..places.end.min(rows.end));
+            }
+        }
+    }
     Ok(found)
 }
 
@@ -102,13 +145,19 @@ fn speech_of(user: &UserId) -> String {
 }
 
 /// A text that has a name has its longest word, which is also the least likely to be a common one.
+/// A name without any goes by its first symbol.
 fn names_of(user: &UserId, display_name: Option<&str>) -> impl Iterator<Item = String> + use<> {
     let longest_word = |name: &str| {
-        words::split(&name.to_lowercase()).max_by_key(|it| it.len()).map(str::to_owned)
+        let name = name.to_lowercase();
+        words::split(&name).max_by_key(|it| it.len()).or(symbols(&name).next()).map(str::to_owned)
     };
     [Some(user.to_string()), longest_word(user.localpart()), display_name.and_then(longest_word)]
         .into_iter()
         .flatten()
+}
+
+fn symbols(text: &str) -> impl Iterator<Item = &str> {
+    text.matches(|c: char| !c.is_alphanumeric() && !c.is_whitespace())
 }
 
 /// The names that a join gives its sender.
@@ -145,7 +194,8 @@ fn mentioned_in<'n>(event: &Event, names: &'n HashSet<String>) -> HashSet<&'n st
         (users.filter_map(Value::as_str).filter_map(known).collect(), mentions["room"] == true)
     } else {
         let text = body.as_str().unwrap_or_default().to_lowercase();
-        (words::split(&text).filter_map(known).collect(), text.contains(EVERYBODY))
+        let parts = words::split(&text).chain(symbols(&text));
+        (parts.filter_map(known).collect(), text.contains(EVERYBODY))
     };
     // The default rules highlight an upgrade too.
     if is_for_all || *event.kind() == TimelineEventType::RoomTombstone {

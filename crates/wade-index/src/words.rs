@@ -79,6 +79,20 @@ impl Query {
         Self(split(&term.to_lowercase()).take(SEARCH_WORDS).map(str::to_owned).collect())
     }
 
+    /// For a pattern that has a wildcard between each two `pieces`. What follows a wildcard may be the
+    /// end of a longer word, and what precedes one its beginning.
+    pub fn between_wildcards(pieces: &[&str]) -> Self {
+        let certain = pieces.iter().enumerate().map(|(nth, &piece)| {
+            let piece =
+                if nth == 0 { piece } else { piece.trim_start_matches(char::is_alphanumeric) };
+            let whole_words = piece.trim_end_matches(char::is_alphanumeric);
+            let is_prefix =
+                split(piece).last().is_some_and(|it| it.chars().count() >= PREFIX_LENGTHS[0]);
+            if is_prefix || nth + 1 == pieces.len() { piece } else { whole_words }
+        });
+        Self::new(&Vec::from_iter(certain).join(" "))
+    }
+
     pub fn words(&self) -> &[String] {
         &self.0
     }
@@ -156,6 +170,16 @@ mod tests {
         }
         for term in ["", "?", "sol", "dering", "soldering iron", "今天"] {
             assert_eq!(Query::new(term).rank(text), None, "{term}");
+        }
+    }
+
+    #[test]
+    fn a_pattern_is_sought_only_by_the_words_that_its_wildcards_cannot_hide() {
+        for (pattern, words) in
+            [("flood*", "flood"), ("dam*", ""), ("*flood", ""), ("the we*r is up", "the is up")]
+        {
+            let query = Query::between_wildcards(&Vec::from_iter(pattern.split('*')));
+            assert_eq!(query.words().join(" "), words);
         }
     }
 

@@ -28,11 +28,13 @@ use crate::{
 const USERS_BYTES: u64 = 256 << 20;
 
 /// How many events that a user has not been through are evaluated in one room. Of older ones only
-/// the mentions are, so that a user who returns to a busy room costs a bounded time.
+/// the mentions and keywords are, so that a user who returns to a busy room need not wait for it all.
 const MAX_EVENTS_PER_ROOM: u64 = 10_000;
 /// The same for all the rooms of one request. Once it is spent, each further room gets the minimum.
 const MAX_EVENTS_PER_REQUEST: u64 = 50_000;
 const MIN_EVENTS_PER_ROOM: u64 = 200;
+/// Mentions that have been read are still listed for this many rows before those.
+const READ_MENTIONS_SPAN: u64 = 100_000;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -188,7 +190,9 @@ impl Recipient<'_> {
         let room = &self.user.rooms[view.id()];
         let start = spend(&mut self.budget, room.joined_at, mark.log_end);
         let preferences = self.user.preferences();
-        let rows = room.rows(&preferences.user_id, view, room.joined_at..start)?;
+        let oldest = LogIndex(start.0.saturating_sub(READ_MENTIONS_SPAN)).max(room.joined_at);
+        let oldest = room.unread.oldest().map_or(oldest, |unread| unread.min(oldest));
+        let rows = room.rows(preferences, view, oldest..start)?;
         room.list(self.timelines, preferences, view, rows, mark)
     }
 
@@ -222,7 +226,7 @@ impl Recipient<'_> {
         let evaluated =
             store.map_in_parallel(budgeted, |(view, mark, mut room, passed_over)| {
                 room.evaluate(self.timelines, preferences, view, passed_over, mark)?;
-                room.unread.trim(read(view), room.evaluated_until);
+                room.unread.trim(read(view));
                 Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
             })?;
         self.user.weight += evaluated.iter().map(|(_, room)| room.weight()).sum::<usize>();

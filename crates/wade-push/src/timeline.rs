@@ -47,9 +47,9 @@ impl TimelineEvent {
     }
 }
 
-/// All of a log's rows from `start` on, and a few before them.
+/// All of a log's rows from `start` on, and some before them.
 pub(crate) struct Rows {
-    pub earlier: Vec<LogIndex>,
+    pub earlier: Vec<Range<LogIndex>>,
     pub start: LogIndex,
 }
 
@@ -79,8 +79,11 @@ impl Timelines {
         mark: Mark,
         mut visit: impl FnMut(&Arc<TimelineEvent>) -> Result<()>,
     ) -> Result<()> {
-        for row in earlier {
-            read(view, row..row.next())?.iter().try_for_each(&mut visit)?;
+        for rows in earlier {
+            for first in (rows.start.0..rows.end.0).step_by(BLOCK_ROWS as usize) {
+                let some = LogIndex(first)..rows.end.min(LogIndex(first + BLOCK_ROWS));
+                read(view, some)?.iter().try_for_each(&mut visit)?;
+            }
         }
         let range = start..mark.log_end;
         for number in start.0 / BLOCK_ROWS..mark.log_end.0.div_ceil(BLOCK_ROWS) {

@@ -10,11 +10,8 @@ use wade_store::receipts::Receipt;
 
 /// Notifications in further threads are counted with the main timeline's.
 const MAX_THREADS: usize = 256;
-/// What does not highlight is remembered for this many rows of the log, which bounds a set at a few
-/// times 8 KiB.
-const MAX_SPAN: u64 = 100_000;
-/// Highlights are remembered at any age, up to this many in a thread.
-const MAX_HIGHLIGHTS: u64 = 10_000;
+/// What does not highlight is counted up to this many in a thread, which bounds a set at 200 kB.
+const MAX_PLAIN: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
@@ -108,19 +105,21 @@ impl Unread {
         self.0.get_mut(thread).into_iter().for_each(|sets| sets.remove_before(until));
     }
 
-    /// Drops what the receipts cover, and what lies too far behind `end`.
-    pub(crate) fn trim(&mut self, read: &ReadUpTo, end: LogIndex) {
-        let oldest = LogIndex(end.0.saturating_sub(MAX_SPAN));
+    /// Drops what the receipts cover, and the oldest of too many that do not highlight.
+    pub(crate) fn trim(&mut self, read: &ReadUpTo) {
         self.0.retain(|thread, sets| {
             sets.remove_before(read.in_thread(thread));
-            remove_below(&mut sets.plain, oldest.0);
-            let first_kept =
-                sets.highlights.select(sets.highlights.len().saturating_sub(MAX_HIGHLIGHTS));
-            remove_below(&mut sets.highlights, first_kept.unwrap_or(0));
+            let first_kept = sets.plain.select(sets.plain.len().saturating_sub(MAX_PLAIN));
+            remove_below(&mut sets.plain, first_kept.unwrap_or(0));
             // In a busy room nearly every event notifies, and as runs they take a few bytes.
             sets.plain.optimize();
             !(sets.plain.is_empty() && sets.highlights.is_empty())
         });
+    }
+
+    pub(crate) fn oldest(&self) -> Option<LogIndex> {
+        let firsts = self.0.values().flat_map(|sets| [sets.plain.min(), sets.highlights.min()]);
+        firsts.flatten().min().map(LogIndex)
     }
 
     pub(crate) fn contains(&self, event: LogIndex) -> bool {
@@ -190,11 +189,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_highlight_stays_unread_however_many_rows_follow_it() {
+    fn highlights_stay_unread_however_many_and_however_old_they_are() {
         let mut unread = Unread::default();
-        unread.add(&None, LogIndex(1), true);
-        unread.trim(&ReadUpTo::default(), LogIndex(100 * MAX_SPAN));
-        let expected = Counts { notification_count: 1, highlight_count: 1 };
+        (0..200_000).for_each(|nth| unread.add(&None, LogIndex(50 * nth), true));
+        unread.trim(&ReadUpTo::default());
+        let expected = Counts { notification_count: 200_000, highlight_count: 200_000 };
         assert_eq!(unread.counts(&ReadUpTo::default()).main, expected);
     }
 
@@ -204,7 +203,7 @@ mod tests {
         let mut unread = Unread::default();
         for index in (0..20_000).filter(|index| index % 150 != 0) {
             unread.add(&None, LogIndex(index), false);
-            unread.trim(&ReadUpTo::default(), LogIndex(index + 1));
+            unread.trim(&ReadUpTo::default());
         }
         assert_eq!(unread.counts(&ReadUpTo::default()).main.notification_count, 19_866);
         assert!(unread.weight() < 2048, "{} bytes", unread.weight());

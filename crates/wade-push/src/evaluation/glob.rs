@@ -1,5 +1,7 @@
 //! Patterns with `*` and `?` (Appendices, "Glob-style matching"), which ignore case.
 
+use wade_index::words::Query;
+
 use super::body::{Body, Pairs};
 
 pub(crate) struct Glob {
@@ -27,6 +29,12 @@ impl Glob {
 
     pub(crate) fn as_literal(&self) -> Option<&str> {
         (!self.has_wildcards).then(|| self.parts[0].as_str())
+    }
+
+    /// What a search would find in every text that has it, which may be no word at all.
+    pub(super) fn query(&self) -> Query {
+        let pieces = self.parts.iter().flat_map(|part| part.split(|c| self.is_any(c)));
+        Query::between_wildcards(&Vec::from_iter(pieces))
     }
 
     /// Whether it matches the whole of `text`.

@@ -17,6 +17,7 @@ use ruma::{
     RoomId,
     push::{Action, AnyPushRuleRef, PushCondition, Ruleset},
 };
+use wade_index::words::Query;
 use wade_rooms::Result;
 
 use self::{common::Common, condition::Condition};
@@ -42,6 +43,8 @@ pub(crate) struct Rule {
     pub actions: Vec<Action>,
     pub notifies: bool,
     pub highlights: bool,
+    /// The words by which its events are sought in a backlog that is too long to evaluate.
+    keywords: Option<Query>,
 }
 
 /// The rules that can apply in one room.
@@ -63,6 +66,7 @@ impl CompiledRules {
                 None => all.everywhere.push(all.rules.len()),
             }
             all.rules.push(Rule {
+                keywords: keywords_of(rule, &conditions),
                 common,
                 conditions,
                 actions: rule.actions().to_vec(),
@@ -82,6 +86,10 @@ impl CompiledRules {
 }
 
 impl<'r> RoomRules<'r> {
+    pub(crate) fn keywords(&self) -> impl Iterator<Item = &Query> {
+        self.0.iter().filter_map(|rule| rule.keywords.as_ref())
+    }
+
     /// The first rule that the event matches, if that rule notifies.
     pub(crate) fn notifying(
         &self,
@@ -99,6 +107,19 @@ impl<'r> RoomRules<'r> {
         }
         Ok(None)
     }
+}
+
+/// The index files what the default rules highlight. Of the user's own, those are sought that have a
+/// keyword or highlight.
+fn keywords_of(rule: AnyPushRuleRef, conditions: &[Condition]) -> Option<Query> {
+    if rule.is_server_default() || !rule.triggers_notification() {
+        return None;
+    }
+    let in_body = conditions.iter().find_map(|condition| match condition {
+        Condition::BodyHas(glob) => Some(glob.query()),
+        _ => None,
+    });
+    in_body.or_else(|| rule.triggers_highlight().then(|| Query::new("")))
 }
 
 fn conditions_of(rule: AnyPushRuleRef) -> (Common, Vec<Condition>) {

@@ -19,8 +19,6 @@ use crate::{
 const MAX_PROFILE_CHANGES: usize = 16;
 /// Searching for a name costs its length at each place in a message.
 const MAX_DISPLAY_NAME_BYTES: usize = 256;
-/// How many mentions of each kind are sought among the events that are too many to evaluate.
-const MAX_OLD_MENTIONS: u64 = 500;
 
 pub(super) struct RoomProgress {
     pub unread: Unread,
@@ -105,7 +103,7 @@ impl RoomProgress {
             self.unfiled_until = Some(start);
         }
         if start < mark.log_end {
-            let rows = self.rows(&preferences.user_id, view, passed_over)?;
+            let rows = self.rows(preferences, view, passed_over)?;
             let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
             timelines.visit(view, rows, mark, |event| {
                 event.redacts.into_iter().for_each(|target| self.unread.remove(target));
@@ -125,10 +123,10 @@ impl RoomProgress {
         Ok(())
     }
 
-    /// The rows after those that are `passed_over`, and any of those that may mention the user.
+    /// The rows after those that are `passed_over`, and any of those that may have a mention or a keyword.
     pub(super) fn rows(
         &self,
-        user: &UserId,
+        Preferences { user_id, rules, .. }: &Preferences,
         view: &View,
         passed_over: Range<LogIndex>,
     ) -> Result<Rows> {
@@ -136,7 +134,13 @@ impl RoomProgress {
             (self.display_name.as_ref().and_then(Glob::as_literal), passed_over.end);
         let earlier = match passed_over.is_empty() {
             true => Vec::new(),
-            false => mentions::rows_for(view, user, name, passed_over, MAX_OLD_MENTIONS)?,
+            false => mentions::rows_for(
+                view,
+                user_id,
+                name,
+                rules.in_room(view.id()).keywords(),
+                passed_over,
+            )?,
         };
         Ok(Rows { earlier, start })
     }

@@ -1,5 +1,7 @@
 //! What is known of each whole block of a log without reading it. Times are in milliseconds.
 
+use std::ops::Range;
+
 use crate::{Batch, Result, Store, rooms::RoomNumber, value::params};
 
 #[derive(Clone, Debug)]
@@ -12,6 +14,17 @@ pub struct BlockSummary {
 }
 
 impl Store {
+    /// The blocks with those `numbers`, in order.
+    pub fn block_summaries(
+        &self,
+        room: RoomNumber,
+        numbers: Range<u64>,
+    ) -> Result<Vec<BlockSummary>> {
+        let sql = "SELECT number, earliest, latest, words FROM log_blocks
+                   WHERE room = ?1 AND number >= ?2 AND number < ?3 ORDER BY number";
+        self.rows(sql, params![room, numbers.start, numbers.end]).map(summaries)
+    }
+
     /// The blocks with an event from `time` or before, those that reach latest first.
     pub fn blocks_until(
         &self,

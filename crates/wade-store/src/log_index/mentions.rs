@@ -9,18 +9,15 @@ use crate::{
 };
 
 impl Store {
-    /// The newest first.
     pub fn mentions(
         &self,
         room: RoomNumber,
         name: &str,
         rows: Range<LogIndex>,
-        limit: u64,
     ) -> Result<Vec<LogIndex>> {
         let sql = "SELECT log_index FROM mentions
-                   WHERE room = ?1 AND name = ?2 AND log_index >= ?3 AND log_index < ?4
-                   ORDER BY log_index DESC LIMIT ?5";
-        self.values(sql, params![room, name, rows.start, rows.end, limit])
+                   WHERE room = ?1 AND name = ?2 AND log_index >= ?3 AND log_index < ?4";
+        self.values(sql, params![room, name, rows.start, rows.end])
     }
 }
 

@@ -131,8 +131,7 @@ async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
     ada.say(room, "We need another weirkeeper").await;
     let regretted = scene.mention().await;
     ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
-    let chatter = json!({ "msgtype": "m.notice", "body": "Beep" });
-    stream::iter(0..10_100).map(|_| scene.send(chatter.clone())).buffer_unordered(16).count().await;
+    ten_thousand_notices(&scene).await;
 
     assert_eq!(unread(bob, room).await, [5, 4]);
     scene.server.crash_and_restart().await;
@@ -143,4 +142,38 @@ async fn mentions_outlast_ten_thousand_later_messages_and_a_restart() {
     let listed = bob.get("/notifications?only=highlight").await.ok();
     mentions.reverse();
     assert_eq!(texts(&listed["notifications"], "/event/event_id"), mentions);
+}
+
+async fn ten_thousand_notices(scene: &Scene) {
+    let chatter = json!({ "msgtype": "m.notice", "body": "Beep" });
+    stream::iter(0..10_100).map(|_| scene.send(chatter.clone())).buffer_unordered(16).count().await;
+}
+
+#[tokio::test]
+async fn keywords_and_any_number_of_mentions_outlast_ten_thousand_later_messages_and_a_restart() {
+    let mut scene = Scene::new().await;
+    let Scene { server, room, ada, bob } = &scene;
+    let dan = server.user("dan").await;
+    dan.join(room, server.name()).await;
+    bob.put(&format!("/profile/{}/displayname", bob.id), json!({ "displayname": "🦊" })).await.ok();
+    let loud = json!(["notify", { "set_tweak": "highlight" }]);
+    for (user, id, pattern, actions) in [
+        (bob, "whole", "sluice gate", &loud),
+        (bob, "start", "flood*", &json!(["notify"])),
+        (&dan, "middle", "*luic*", &loud),
+    ] {
+        let rule = json!({ "pattern": pattern, "actions": actions });
+        user.put(&format!("/pushrules/global/content/{id}"), rule).await.ok();
+    }
+    for text in ["The Sluice Gate is stuck", "A gate, a sluice", "Floodwaters!", "Hello 🦊"] {
+        ada.say(room, text).await;
+    }
+    stream::iter(0..700).map(|_| scene.mention()).buffer_unordered(16).count().await;
+    ten_thousand_notices(&scene).await;
+
+    for _ in 0..2 {
+        assert_eq!(unread(&scene.bob, &scene.room).await, [703, 702]);
+        assert_eq!(unread(&dan, &scene.room).await[1], 2);
+        scene.server.crash_and_restart().await;
+    }
 }
