@@ -34,6 +34,17 @@ Test: `a_user_who_is_invited_to_a_rival_past_is_put_in_neither_room_unasked`.
 The same holds for a witness that adds an event with old auth events to the state at our join, or lacks a dead server's event. It cannot be told from an honest witness that
 shows what the resident hid, or lacks what the resident forged. There the witness is believed, since one honest witness must be enough, and only a short history settles it.
 
+## A true past of another room version
+
+Before version 12 a forger also chooses the room's version. If the creator's server was silent then, the true room stayed out for good (W2), since a room could not change its version. Only the last option was built.
+
+| | |
+|---|---|
+| Refuse the first join until the creator's server answers | No room whose founder is dead could be joined. |
+| Purge the false room, and start another under its ID | Some twenty workers keep cursors and handles by a room's ID, so a purge needs a restart. |
+| Believe a create event of the new version if it verifies | A dead founder's key may be a witness's word, and the new resident is a witness. |
+| **Ask the creator's server at the later join, and change the version in place** | Stored events carry their hashes, and versions 6 to 11 differ only in rules. The join then overturns the false past as any other. |
+
 ## Whether it still stands
 
 Yes. It costs such a join up to 2 s.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, hash::Hash, ops::Range, sync::Arc};
 
+use parking_lot::RwLock;
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
@@ -137,10 +138,30 @@ pub(crate) fn vouched_field(levels: EventIndex) -> String {
 pub(crate) struct ReadCache {
     pub(crate) number: RoomNumber,
     pub(crate) id: OwnedRoomId,
-    pub(crate) version: RoomVersion,
+    pub(crate) version: SharedVersion,
     pub(crate) store: Store,
     pub(crate) caches: Arc<Caches>,
     pub(crate) tuning: &'static Tuning,
+}
+
+/// A room's version, which all its handles share. It changes only if a forged create event had set it.
+#[derive(Clone)]
+pub(crate) struct SharedVersion(Arc<RwLock<RoomVersion>>);
+
+impl From<RoomVersion> for SharedVersion {
+    fn from(version: RoomVersion) -> Self {
+        Self(Arc::new(version.into()))
+    }
+}
+
+impl SharedVersion {
+    pub(crate) fn get(&self) -> RoomVersion {
+        *self.0.read()
+    }
+
+    pub(crate) fn set(&self, version: RoomVersion) {
+        *self.0.write() = version;
+    }
 }
 
 impl ReadCache {

@@ -56,7 +56,7 @@ impl RoomCopy {
         let cache = ReadCache {
             number: store.unused_room_number()?,
             id: id.to_owned(),
-            version,
+            version: version.into(),
             store: store.clone(),
             caches: Arc::new(Caches::default()),
             tuning: &Tuning::DEFAULT,

@@ -87,7 +87,7 @@ impl Import {
         let cache = ReadCache {
             number,
             id,
-            version,
+            version: version.into(),
             store,
             caches: Arc::new(Caches::for_import()),
             tuning: &Tuning::DEFAULT,
@@ -98,7 +98,7 @@ impl Import {
 
     #[expect(clippy::disallowed_methods, reason = "the operator has chosen these events")]
     fn add(&mut self, json: &str) -> Result<()> {
-        self.loader.add(parse(self.cache.version, json)?.take_from_operator())?;
+        self.loader.add(parse(self.cache.version.get(), json)?.take_from_operator())?;
         if self.events.is_multiple_of(EVENTS_PER_COMMIT) {
             self.loader.commit()?;
         }

@@ -26,7 +26,7 @@ pub(crate) fn inherited_field(redaction: EventIndex) -> String {
 
 impl ReadCache {
     pub(crate) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
-        let pdu = event.redacted(self.version);
+        let pdu = event.redacted(self.version.get());
         Arc::new(Event::new(event.index, pdu, event.auth.clone()))
     }
 
@@ -60,7 +60,7 @@ impl ReadCache {
     /// No authorization rule asks this, so an accepted redaction may hark back to levels that are
     /// long gone. As in Synapse, it is asked of all three states by which an event is checked.
     pub(crate) fn has_power_to_redact(&self, event: &Event) -> Result<bool> {
-        let allows = |levels: &AuthEvents| levels.may_redact(self.version, event.sender());
+        let allows = |levels: &AuthEvents| levels.may_redact(self.version.get(), event.sender());
         let cited = AuthEvents::load(self, &event.auth)?;
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
         if let Some(before) = self.store.meta(self.number, event.index)?.state_before()

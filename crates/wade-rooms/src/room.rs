@@ -75,7 +75,7 @@ impl Room {
     }
 
     pub fn version(&self) -> RoomVersion {
-        self.cache.version
+        self.cache.version.get()
     }
 
     /// Records that it `took` this long to add a batch of `events` to the log. A newcomer never counts

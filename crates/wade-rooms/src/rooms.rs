@@ -180,8 +180,9 @@ impl Rooms {
     /// The room to [store](Room::store_outliers) a resident's answer in and to [join](Room::join).
     /// Until that succeeds, nobody else can find it.
     pub async fn prepare(&self, id: &RoomId, version: RoomVersion) -> Result<Room> {
-        if self.get(id).is_some_and(|room| room.version() != version) {
-            return Err(Error::invalid(format!("the room is not of version {}", version.id())));
+        if let Some(room) = self.get(id) {
+            let refusal = || Error::invalid(format!("the room is not of version {}", version.id()));
+            return Some(room).filter(|room| room.version() == version).ok_or_else(refusal);
         }
         let id = id.to_owned();
         self.blocking(move |rooms| {
@@ -376,7 +377,7 @@ impl Shared {
         ReadCache {
             number,
             id,
-            version,
+            version: version.into(),
             store: self.store.clone(),
             caches: self.caches.clone(),
             tuning: &Tuning::DEFAULT,

@@ -296,6 +296,7 @@ impl Remote {
             _ => failure,
         };
         let id = join.room_id().to_owned();
+        self.correct_version(&join, version).await?;
         let prepare = || self.rooms.prepare(&id, version);
         let room = prepare().await.map_err(|error| blame(error.into()))?;
         tracing::debug!(%resident, events = answer.index.count(), "the answer is here");
@@ -320,8 +321,10 @@ impl Remote {
             let state = listed.iter().map(|listed| listed.hash).collect();
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
             let _turn = self.entries.take(&id).await;
-            if self.rooms.get(&id).is_some() {
-                prepare().await?;
+            if self.rooms.get(&id).is_some()
+                && prepare().await?.view().number() != room.view().number()
+            {
+                return Err(Error::PartialState.into());
             }
             if self.has_left_since(&id, join.sender(), departure).await? {
                 return Ok(None);

@@ -207,7 +207,9 @@ impl WriteBuffer {
         let numbers = self.auth_numbers(&event)?;
         self.counters.events += 1;
         self.batch.add_event(room, &event, body, numbers, &parents);
-        if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
+        if let Some(target) =
+            event.redacts(self.cache.version.get()).and_then(|id| EventHash::of(&id))
+        {
             self.batch.add_redaction(room, target, index);
         }
         if body == Body::Intact && self.cache.store.may_be_targeted(event.hash()) {
@@ -244,7 +246,9 @@ impl WriteBuffer {
         self.allowed.clear();
         let numbers = self.auth_numbers(&event)?;
         self.batch.restore_event(self.cache.number, &event, numbers);
-        if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
+        if let Some(target) =
+            event.redacts(self.cache.version.get()).and_then(|id| EventHash::of(&id))
+        {
             self.batch.add_redaction(self.cache.number, target, index);
         }
         self.draft.events.insert(index, (event, Body::Intact));

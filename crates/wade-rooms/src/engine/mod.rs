@@ -182,7 +182,7 @@ impl Engine {
         let state = join.mode().knowing(current.state());
         let (log, outbox) = (Log::load(&cache, state)?, Outbox::load(&cache)?);
         let mut engine = Self {
-            version: cache.version,
+            version: cache.version.get(),
             pending: Pending::load(
                 cache.store.pending(cache.number)?,
                 Quotas::new(&cache, outbox.destinations().clone()),
@@ -194,7 +194,7 @@ impl Engine {
             outsiders: Outsiders::default(),
             outlived: Saved::load(&cache, "outlived heads")?,
             current,
-            merges: Merges::new(cache.version),
+            merges: Merges::new(cache.version.get()),
             restrictions: HeldRestrictions::load(&cache)?,
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
@@ -277,7 +277,7 @@ impl Engine {
     /// Lists a new room among the server's.
     pub(crate) fn register(&mut self) {
         let ReadCache { number, id, version, .. } = &self.buffer.cache;
-        self.buffer.batch.add_room(*number, id, *version);
+        self.buffer.batch.add_room(*number, id, version.get());
     }
 
     pub(crate) fn cache(&self) -> &ReadCache {

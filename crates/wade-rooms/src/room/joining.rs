@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Instant};
 
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, ServerName};
-use wade_graph::{Event, EventHash, EventIndex, State, Verified};
+use wade_graph::{Event, EventHash, EventIndex, RoomVersion, State, Verified};
+use wade_store::Batch;
 
 use super::Room;
 use crate::{Error, JoinTemplate, Members, Result, StateIds, Status, engine::Engine};
@@ -76,6 +77,17 @@ impl Room {
         proven_create: Option<EventIndex>,
     ) -> Result<()> {
         self.writer.call(move |engine| engine.overturn_join(&events, proven_create)).await
+    }
+
+    /// Takes the `version` in which the room's creator knows it, in place of an unproven create event's.
+    /// Stored events keep their IDs, and a join can then [overturn](Self::overturn_join) them.
+    pub async fn correct_version(&self, version: RoomVersion) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_room_version(self.cache.number, self.id(), version);
+        self.cache.store.commit(batch).await?;
+        // First, so that an engine which is loaded again after a failure has it too.
+        self.cache.version.set(version);
+        self.writer.call(Engine::follow_version).await
     }
 
     /// Takes a witness's word that `servers` are in the room too, if the witness is listed itself

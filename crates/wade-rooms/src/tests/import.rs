@@ -30,7 +30,7 @@ pub(super) fn open(store: &Store, model: &Model) -> Server {
     let cache = ReadCache {
         number,
         id,
-        version,
+        version: version.into(),
         store,
         caches: Arc::default(),
         tuning: &super::server::SMALL_STEPS,

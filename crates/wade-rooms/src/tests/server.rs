@@ -78,7 +78,7 @@ impl Server {
         let cache = ReadCache {
             number: RoomNumber(ROOMS.fetch_add(1, Ordering::Relaxed)),
             id: model.room_id.clone().unwrap(),
-            version: model.oracle.version,
+            version: model.oracle.version.into(),
             store: store.clone(),
             caches: Arc::default(),
             tuning: &SMALL_STEPS,

@@ -111,7 +111,7 @@ impl View {
     }
 
     pub fn version(&self) -> RoomVersion {
-        self.cache.version
+        self.cache.version.get()
     }
 
     /// The status when the view was taken. What is on disk may be ahead of it.

@@ -130,6 +130,18 @@ impl Batch {
         self.push("INSERT INTO rooms VALUES (?1, ?2, ?3)", params);
     }
 
+    /// What a failed join has left under that version is unlisted, and its number is not used again.
+    pub fn set_room_version(&mut self, number: RoomNumber, id: &RoomId, version: RoomVersion) {
+        for sql in [
+            "INSERT INTO purged_rooms SELECT room, room_id, 1 FROM rooms
+             WHERE room <> ?1 AND room_id = ?2 AND version = ?3",
+            "DELETE FROM rooms WHERE room <> ?1 AND room_id = ?2 AND version = ?3",
+            "UPDATE rooms SET version = ?3 WHERE room = ?1 AND room_id = ?2",
+        ] {
+            self.push(sql, params![number, id, version.id().as_str()]);
+        }
+    }
+
     pub fn remove_room_field(&mut self, room: RoomNumber, name: &str) {
         self.changes.set(NamedTable::Fields, room, name.as_bytes(), None);
     }

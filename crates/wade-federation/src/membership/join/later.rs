@@ -11,9 +11,10 @@ use ruma::{
     OwnedServerName, RoomId, ServerName, UserId,
     api::federation::membership::prepare_join_event::v1 as make_join, events::StateEventType,
 };
+use serde_json::Value;
 use tokio::time;
 use wade_delivery::outside::outside_event;
-use wade_graph::{Event, EventIndex, Graph, Listed, Slot, Verified};
+use wade_graph::{Event, EventIndex, Graph, Listed, RoomVersion, Slot, Verified};
 use wade_keys::KeyRing;
 use wade_net::Limits;
 use wade_resync::{
@@ -119,7 +120,7 @@ impl Remote {
     }
 
     /// Refuses a `state` whose create event is unproven, if the server that the room's ID names knows the
-    /// room in another version. A later join could not put that right, since a room keeps its version.
+    /// room in another version.
     pub(super) async fn check_version(
         &self,
         room: &Room,
@@ -129,20 +130,53 @@ impl Remote {
     ) -> Result<()> {
         let is_doubtful = !room.status().is_established()
             && create_in(room, state).await?.is_some_and(|it| room.status().unproven.contains(it));
-        let Some(creator) = room.id().server_name().filter(|_| is_doubtful) else { return Ok(()) };
-        if creator == self.identity.server_name || !self.peer_clients.keys.has_met(creator) {
-            return Ok(());
+        let has_met = room.id().server_name().is_some_and(|it| self.peer_clients.keys.has_met(it));
+        if is_doubtful
+            && has_met
+            && self.creators_other_version(room, join.sender(), RIVALS_TIME).await.is_some()
+        {
+            let why = "the room's creator knows it in another version";
+            return Err(Failure::bad_answer(resident, why));
         }
-        let mut request = make_join::Request::new(room.id().to_owned(), join.sender().to_owned());
+        Ok(())
+    }
+
+    /// Gives the room the `version` of this `join`, if ours rests on an unproven create event and the
+    /// creator's server agrees with the resident. It may have been silent at our first join.
+    pub(super) async fn correct_version(
+        &self,
+        join: &Verified,
+        version: RoomVersion,
+    ) -> Result<()> {
+        // From version 12 a room's ID is that of its create event, and names no server.
+        let differs = |room: &Room| room.version() != version && version < RoomVersion::V12;
+        let Some(room) = self.rooms.get(join.room_id()).filter(differs) else { return Ok(()) };
+        let create = |view: &View| view.status().state.event(view, StateEventType::RoomCreate);
+        if room.read(create).await?.is_some_and(|it| room.status().unproven.contains(it.index))
+            && let Some(theirs) =
+                self.creators_other_version(&room, join.sender(), FIRST_BYTE).await
+            && theirs == version.id().as_str()
+        {
+            room.correct_version(version).await?;
+        }
+        Ok(())
+    }
+
+    /// What the server that the room's ID names gives as its version, if it says that ours is wrong.
+    async fn creators_other_version(
+        &self,
+        room: &Room,
+        user: &UserId,
+        timeout: Duration,
+    ) -> Option<Value> {
+        let creator = room.id().server_name().filter(|&it| it != self.identity.server_name)?;
+        let mut request = make_join::Request::new(room.id().to_owned(), user.to_owned());
         request.ver = vec![room.version().id()];
-        let limits = Limits { timeout: RIVALS_TIME, ..TEMPLATE_LIMITS };
-        let error = self.peer_clients.transport.send_within(creator, request, limits).await.err();
-        match error.as_ref().and_then(|error| error.refusal()?.errcode.as_deref()) {
-            Some("M_INCOMPATIBLE_ROOM_VERSION") => {
-                Err(Failure::bad_answer(resident, "the room's creator knows it in another version"))
-            }
-            _ => Ok(()),
-        }
+        let limits = Limits { timeout, ..TEMPLATE_LIMITS };
+        let error =
+            self.peer_clients.transport.send_within(creator, request, limits).await.err()?;
+        let refusal = error.refusal().filter(|it| it.is("M_INCOMPATIBLE_ROOM_VERSION"))?;
+        Some(serde_json::from_slice::<Value>(&refusal.body).ok()?["room_version"].clone())
     }
 
     /// Overturns our last join if the `resident`'s answer to this `join`, which has been taken in,

@@ -9,7 +9,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use wade_graph::{Body, Event, EventIndex, Graph, Pdu, State, Unverified, Verified};
 
-use crate::{Authenticity, Result, engine::Engine};
+use crate::{
+    Authenticity, Result,
+    engine::{Engine, Merges},
+};
 
 impl Engine {
     /// Whether a peer may give us `event` without proof. Only a join that begins a participation has
@@ -149,6 +152,13 @@ impl Engine {
         let events = Vec::from_iter(events.copied());
         events.iter().try_for_each(|&event| self.authenticate(event, Authenticity::Forged))?;
         self.confirmation.refute();
+        Ok(())
+    }
+
+    /// Goes by the room's version, which has been [corrected](crate::Room::correct_version).
+    pub(crate) fn follow_version(&mut self) -> Result<()> {
+        self.version = self.cache().version.get();
+        self.merges = Merges::new(self.version);
         Ok(())
     }
 

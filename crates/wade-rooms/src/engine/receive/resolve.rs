@@ -74,7 +74,7 @@ impl MergeJob {
     /// The work itself, for any thread. The states must have been committed.
     pub(crate) fn work_out(&self, cache: &ReadCache) -> Result<Resolved> {
         let began = Instant::now();
-        let resolution = self.merge.resolve(&self.memo, cache, cache.version)?;
+        let resolution = self.merge.resolve(&self.memo, cache, cache.version.get())?;
         let ended = Instant::now();
         tracing::debug!(states = self.merge.0.len(), took = ?ended - began, "resolved a fork");
         Ok(Resolved { resolution, took: ended - began, ended })

@@ -218,7 +218,7 @@ impl<'a> CaughtUp<'a> {
     }
 
     fn allows(&self, event: &Event) -> Result<bool> {
-        let version = self.buffer.cache.version;
+        let version = self.buffer.cache.version.get();
         let Ok(slots) = event.auth_slots(version) else { return Ok(false) };
         let events = slots.into_iter().filter_map(|slot| self.get(slot).transpose());
         Ok(events.collect::<Result<AuthEvents>>()?.check(version, event).is_ok())

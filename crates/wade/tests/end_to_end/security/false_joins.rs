@@ -520,10 +520,8 @@ async fn a_false_create_event_of_another_room_version_is_refused_on_the_creators
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a false create event of another room version stands")]
-async fn one_that_comes_while_the_creator_is_down_is_overturned_later() {
-    let is_overturned = overturns_a_false_create_event("10", Creator::IsDown).await;
-    assert!(is_overturned, "known issue: a false create event of another room version stands");
+async fn a_false_create_event_of_another_room_version_is_overturned_once_the_creator_is_back() {
+    assert!(overturns_a_false_create_event("10", Creator::IsDown).await);
 }
 
 #[derive(PartialEq)]
