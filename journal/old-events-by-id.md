@@ -49,3 +49,7 @@ does not seem older than our join is not stored either, since news must come as 
 A message that was redacted before our join comes without its content, and without the redaction. We do not ask other servers for the content, as a scroll does: that would undo the redaction.
 
 Once a room's events have begun to expire it has no excerpts, since the event may be one of those.
+
+That an excerpt lacks its edits from before our join is a limit of the protocol. A history with an edit a million events later, and one without, answer every request alike until those million are fetched.
+The specification allows for it ("Aggregations of child events"): "if the server is missing portions of the room history then it may not be able to accurately aggregate the events."
+Wade servers could tell each other an event's children, which is not built.

@@ -33,6 +33,11 @@ For a user in 500 rooms, on a busy machine, at the median of five requests:
 
 matrix-sdk, of which Element X is made, is run against it in `the_rust_sdk_joins_a_remote_room_and_speaks_before_its_state_is_here`.
 
+## A client that gives up its `pos`
+
+It gets each room as `initial`, without the withdrawn event and without a redaction of it. That is no wrong answer. MSC4186 sets the flag "if the client should replace all room data with what is returned",
+and a `/sync` without `since` is the same. We weighed repeating a room's withdrawals on each new connection. But a phone opens one for each push, and a new device would be told of events that it never had.
+
 ## Whether it still stands
 
 Yes. Unlike `/sync`, each answer sorts all of the user's rooms, from memory, so its cost is not only that of what changed. Element X itself has not been tried, since it runs only on phones.

@@ -21,7 +21,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 
 | row | family | what happened | outcome | test |
 |---|---|---|---|---|
-| W2 | X | Before version 12, a forged create event keeps us out of the true room even after the creator's server is back. | **Open** | `one_that_comes_while_the_creator_is_down_is_overturned_later` |
+| W2 | X | Before version 12, a forged create event keeps us out of the true room even after the creator's server is back. | Fixed | `a_false_create_event_of_another_room_version_is_overturned_once_the_creator_is_back` |
 | W6 | A | A message is shown before its state is known, to a user whom that state shuts out. | Fixed, but for the price of ruling 16 in an open room and for a lone newcomer | `outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user` |
 | W7 | A | In a long history a newcomer reads what was said under a stricter setting that lost. | **Partly open** | `history_that_was_not_always_shared_needs_a_state_unless_full_state_shows_no_earlier_stay` |
 | W8 | B | In a large room a lie about the members beside our join goes unchecked. | Fixed | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
@@ -79,7 +79,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W84 | A | Seed 753611, so far untraced: a relay that lacked a stricter setting gave the message on as "public". | Fixed; P8 where nobody can tell the state | `a_message_behind_a_stricter_setting_that_we_lack_is_not_given_to_a_later_server` |
 | W88 | G | Such a client can be shown a postdated event twice. | Fixed | `a_postdated_event_that_comes_back_just_at_its_date_is_not_shown_twice` |
 | W89 | G | It keeps a member whose join counted only in the lost time. | Fixed | `a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_client` |
-| W91 | X | A restart loses a withdrawal that a client of sliding sync is owed. | Fixed, unless the client gives up its `pos` | `a_withdrawal_in_a_room_of_no_list_outlasts_a_restart` |
+| W91 | X | A restart loses a withdrawal that a client of sliding sync is owed. | Fixed. A client that gives up its `pos` [starts afresh](sliding-sync.md#a-client-that-gives-up-its-pos) | `a_withdrawal_in_a_room_of_no_list_outlasts_a_restart` |
 | W93 | D | Our user's next message skips their last if a power event behind a gap crossed it. | Limit 7: [two histories](rejoining.md) | `our_message_that_a_hidden_power_event_may_follow_is_cited_only_once_that_is_seen_to_cross_it` |
 | W94 | A | While a costly fork is resolved, a ban does not count and its target's messages are shown. | Fixed (bans; a kick can truly lose to a crossing join) | `a_ban_that_crosses_a_join_counts_at_once_though_the_crowd_is_costly_to_resolve` |
 | W95 | X | A kick that withdraws an invite can be in a sync twice. | Fixed | `an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one` |
@@ -92,12 +92,12 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W106 | H | A user who is out has a soft-failed message shown by making up a stay. | Fixed | `a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay` |
 | W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | **Partly open**: beyond 2,000 events from a known state | `no_scroll_shows_what_they_said_under_a_mute_that_has_lost` |
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
-| W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | **Partly open**: beyond 10,000 replies where history was not always shared | `a_thread_is_counted_in_full_however_long_the_others_on_its_page_are` |
+| W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | Fixed | `a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | **Not reproduced** |  |
 | W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | **Partly open**: a key that Wade did not make | `an_emptied_server_signs_in_a_room_that_it_was_in` |
 | W117 | G | The same in a room that the restored backup lacks. | **Partly open**: a shallow branch on which others have answered | `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
 | W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_does_not_ask_a_failed_peer_again` |
-| W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | **Partly open**: after both an hour and 4,096 strangers | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
+| W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | Fixed: an ID is kept for 30 days at least, and further strangers wait | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
 | W151 | A | History after an earlier stay ignores the states that we know, so it asks a peer or uses an estimate. | Fixed | `no_state_is_asked_for_where_history_follows_an_earlier_stay` |
 | W160 | X | Beyond 2,000 events, an only copy that came with a failed or repeated join may not be passed on. | Fixed for the 2,000 events before the join, and the state at the join before | `a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large` |
 | W164 | A | Under partial state a server whose known members are all out is still sent changes of state. | Fixed | `under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state` |
@@ -107,7 +107,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W175 | B | In a large or deep room, one server's word on a boundary state or on history goes unchecked. | Fixed for a member's word; a witness's is P4 | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | Fixed | `lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member` |
 | W177 | C | A returning user's events do not follow their last ones if that stay was never full and every peer denies the state. | Fixed | `a_return_follows_the_messages_of_a_participation_that_never_turned_full` |
-| W180 | X | A confirmation by single sign-on needs no fresh login if `prompt=login` is taken out of the link. | Fixed, if the provider tells `auth_time` | `a_confirmation_takes_a_fresh_login` |
+| W180 | X | A confirmation by single sign-on needs no fresh login if `prompt=login` is taken out of the link. | Fixed | `a_confirmation_takes_a_fresh_login` |
 | W181 | X | Previews fetch from any public port, and their delay shows whether a link was previewed. | Fixed | `a_client_for_web_sites_dials_other_ports_only_at_listed_addresses` |
 | W187 | X | A policy server is not asked about history, so a scroll shows what it would hide. | Fixed | `history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy` |
 | W190 | X | Three moderators of another room can push out a dead witness's signature on a key. | Fixed | `moderators_of_another_room_do_not_push_out_a_witnesses_signature` |
