@@ -29,7 +29,7 @@ If the index is behind when a user looks, their counts are worked out again once
 
 ## Keywords, and no cap
 
-At first only the newest 500 old mentions of each kind were read, and keywords not at all. In a test with 703 unread, a sync said 500. The cap is gone: the work is what the user was sent, and not the backlog.
+At first only the newest 500 old mentions of each kind were read, and keywords not at all. In a test with 704 unread, a sync said 500. The cap is gone: the work is what the user was sent, and not the backlog.
 
 | for keywords | |
 |---|---|

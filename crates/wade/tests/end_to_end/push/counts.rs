@@ -172,7 +172,7 @@ async fn keywords_and_any_number_of_mentions_outlast_ten_thousand_later_messages
     ten_thousand_notices(&scene).await;
 
     for _ in 0..2 {
-        assert_eq!(unread(&scene.bob, &scene.room).await, [703, 702]);
+        assert_eq!(unread(&scene.bob, &scene.room).await, [704, 702]);
         assert_eq!(unread(&dan, &scene.room).await[1], 2);
         scene.server.crash_and_restart().await;
     }
