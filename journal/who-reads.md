@@ -43,8 +43,9 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
   And in a restricted room of 240 servers at 300 messages a second, joined through a plain resident, the first message was read after 4.05 s, against 2.26 s before (one run each, on a busy machine). So while the state is partial,
   we have one user in the room and all history is shared, that user reads as in an open room.
 - **A resident is a witness, so its state is told.** It can list a server that has left, which could then fetch everybody's messages (W18). Until a second witness is heard, a full state therefore counts as provisional towards servers.
-- **"All its known members are out" is no removal.** In a large room under partial state a server's only known member often leaves, while others are omitted. In the lab, with one change of membership a second, 17 of 1,750 servers had stopped
-  getting the newcomer's messages after 110 s. In an open room our users' messages now go on to a server whose members left of their own accord.
+- **"A server whose known members have all left probably has others" was a leak.** In the lab, with one change of membership a second, 17 of 1,750 servers had stopped getting the newcomer's messages after 110 s of partial state.
+  So in an open room we went on sending to such a server. The simulator's seed 296 then gave a message to one that had truly gone. The two look the same until full state, and only one of the two mistakes can be mended,
+  so the message now waits. A server that is still in gets it from whoever cites it next, or by gossip, and from us when the room turns full.
 - **A message whose auth event is lost can never have a state.** To give nothing would keep it on one server for good. It is given redacted.
 - **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch may be passed over.
 

@@ -613,19 +613,28 @@ fn under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state
     assert_eq!(is_sent(&server, "rogue", &after), [false; 2]);
 }
 
-/// It may well have members whom partial state omits.
+/// Only full state can tell whether it has members whom partial state omits.
 #[test]
-fn our_users_message_goes_to_a_server_whose_known_member_has_left_only_in_an_open_room() {
-    for ((mut model, mut server), is_open) in
-        [(joined_partially(room()), true), (partial_room(), false)]
-    {
+fn our_users_message_waits_for_full_state_to_go_to_a_server_whose_known_members_have_left() {
+    for has_another_member in [false, true] {
+        let mut model = room();
+        if has_another_member {
+            model.add(member("@omitted:rogue", "@omitted:rogue", "join"));
+        }
+        let (mut model, mut server) = joined_partially(model);
         let start = model.order.len();
         model.add(member(MALLORY, MALLORY, "leave"));
         follow(&mut server, &model, start);
-
         let said = ada_says(&mut model, &mut server);
+        assert_eq!(is_sent(&server, "rogue", &said), [false; 2]);
+        assert!(!is_given(&server, "rogue", &said));
+        let partial = server.engine.status().state;
 
-        assert_eq!(is_sent(&server, "rogue", &said), [is_open; 2]);
+        server.resync(&model);
+
+        assert_eq!(is_sent(&server, "rogue", &said), [has_another_member; 2]);
+        let pushed_again = server.view().wrongly_taken_for_out(partial).unwrap();
+        assert!(!has_another_member || pushed_again == [owned_server_name!("rogue")]);
     }
 }
 

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Access, Result, View,
     ancestry::{self, Descent},
-    engine::{entry_index_field, has_left_by_itself, is_dummy},
+    engine::{entry_index_field, is_dummy},
     restrictions::{MOST_EXAMINED, Unsettled},
 };
 
@@ -123,7 +123,7 @@ impl View {
         event: &Event,
         basis: &Basis,
     ) -> Result<Share> {
-        if self.seems_out_by(server, event, basis)? && !self.is_sent_to_a_leaver(server, basis)? {
+        if self.seems_out_by(server, event, basis)? {
             return Ok(Share::Undecided);
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
@@ -154,14 +154,6 @@ impl View {
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
             Before::NeverTold(None) | Before::Unknown => Share::Redacted,
         })
-    }
-
-    /// Whether our user's `event` goes to a server whose known members have all left an open room of their own
-    /// accord. It probably has others, who must not wait for full state, and otherwise it could join again.
-    fn is_sent_to_a_leaver(&self, server: &ServerName, basis: &Basis) -> Result<bool> {
-        Ok(basis.was_signed_here
-            && self.is_open()?
-            && has_left_by_itself(self, self.status.state.known(), server)?)
     }
 
     /// The rules of history visibility, for a server that is or was in the room.
