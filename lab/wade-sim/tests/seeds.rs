@@ -3,18 +3,7 @@
 use std::{collections::BTreeMap, process::Command};
 
 /// Those of the usual seeds that meet an open bug on this build. Each must fail in just that way.
-const KNOWN_FAILURES: &[KnownFailure] = &[
-    KnownFailure {
-        seed: 15,
-        words: "saved: s1 does not serve",
-        issue: "Estimated history is not passed on",
-    },
-    KnownFailure {
-        seed: 296,
-        words: "privacy: s4 was given the content",
-        issue: "whose known members have all left of their own accord",
-    },
-];
+const KNOWN_FAILURES: &[KnownFailure] = &[];
 
 struct KnownFailure {
     seed: u64,
