@@ -45,7 +45,8 @@ All on six cores of a busy machine, with data on tmpfs and the newcomer under `p
 - **The writer's caches grow with what is pending**, and there is one for rows of the log.
 - **Heads are resolved once a turn** for memberships that conflict with nothing. The prototype did that for all state. Levels, join rules and
   a server's last member still take effect at once, since they decide soft failure and which heads are set aside, and they are rare.
-  `doubtful_heads` is still quadratic in at most 128 heads, but now runs once a turn.
+  `doubtful_heads` looked up every head's server in every head's state. It now reads each node of the trie once for all of them: for 128 of each, under 2,600 nodes in place of 16,384 look-ups.
+  Only a head whose server some states lack is still authorized against each of those.
 - **The writer keeps its memo**, for eight allowances of reads. It is dropped after a resolution that ran out, or each further attempt would get
   further, until a costly merge ran on the writer.
 - **The resync yields for 5 s**, by when the user has spoken. Packing a snapshot still yields for a minute, since a resident has joins to answer.

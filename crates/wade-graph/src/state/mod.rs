@@ -4,6 +4,7 @@
 //! writes one path, equal subtrees are never visited by a diff, and nothing has to be loaded
 //! before a room can be used.
 
+mod absent_servers;
 mod aligned;
 mod diff;
 mod graph;

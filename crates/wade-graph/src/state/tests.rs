@@ -1,4 +1,9 @@
-use std::{collections::BTreeMap, convert::Infallible, num::NonZeroU64, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    num::NonZeroU64,
+    sync::Arc,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use ruma::ServerName;
@@ -95,7 +100,7 @@ fn a_state_behaves_as_a_map_whose_digest_ignores_how_it_came_about() {
 }
 
 fn expected_diff(old: &Model, new: &Model, within: Prefix) -> Vec<Change> {
-    let slots: std::collections::BTreeSet<_> = old.keys().chain(new.keys()).collect();
+    let slots: BTreeSet<_> = old.keys().chain(new.keys()).collect();
     let change =
         |&slot| Change { slot, old: old.get(&slot).copied(), new: new.get(&slot).copied() };
     let changes = slots.into_iter().filter(|slot| within.contains(slot)).map(change);
@@ -134,4 +139,32 @@ fn one_change_to_a_large_state_writes_and_reads_one_path() {
     nodes.reads.set(0);
     assert_eq!(old.diff(nodes, new, Prefix::ALL).unwrap().len(), 1);
     assert!(nodes.reads.get() <= 20);
+}
+
+#[test]
+fn the_servers_that_many_states_lack_are_found_without_a_look_up_for_each_pair() {
+    let (rng, nodes) = (&mut StdRng::seed_from_u64(1), &mut Nodes::default());
+    let mut member = |user: u32, server: u32, membership| {
+        let slot = Slot::new("m.room.member", &format!("@{user}:s{server}"));
+        let (event, hash) = (EventIndex(rng.random()), EventHash(rng.random()));
+        Entry { slot, event, hash, membership: Some(membership) }
+    };
+    // Server 0 has 2,001 users, and each other has one.
+    let joins = (0..3000).map(|user| member(user, user.saturating_sub(2000), Membership::Join));
+    let base = build(nodes, &joins.map(|entry| (entry.slot, entry)).collect());
+    let (mut states, mut servers) = (BTreeSet::from([State::EMPTY]), BTreeSet::new());
+    for server in (0..1280).step_by(10) {
+        let membership = if server < 1000 { Membership::Leave } else { Membership::Join };
+        states.insert(base.with(nodes, member(server + 2000, server, membership)).unwrap());
+        servers.insert(Prefix::server(&ServerName::parse(format!("s{server}")).unwrap()));
+    }
+
+    nodes.reads.set(0);
+    let lacking = State::lacking_servers(nodes, &states, &servers).unwrap();
+
+    assert!(nodes.reads.get() < 10 * (states.len() + servers.len()), "{:?}", nodes.reads);
+    for server in servers {
+        let lacks = |state: &&State| state.tally(nodes, server).unwrap().joined == 0;
+        assert!(states.iter().filter(lacks).eq(&lacking[&server]));
+    }
 }

@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-use wade_graph::{Event, EventIndex, Graph, State};
+use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::rooms::LogIndex;
 
 use super::{
@@ -80,7 +80,7 @@ impl Engine {
     /// resolution is awaited.
     pub(crate) fn set_aside_raced(&mut self, heads: &mut Heads, pass: Pass) -> Result<bool> {
         let (mut have_changed, mut reads) = (false, MAX_TRACED);
-        // The test costs the square of the number of heads, and a crowd is merged away in any case.
+        // Each doubtful head may cost a resolution, and a crowd is merged away in any case.
         while !heads.are_tested() && heads.vacancies() > 0 {
             match self.find_losers(heads, pass, &mut reads)? {
                 Finding::AllCount => break,
@@ -128,20 +128,22 @@ impl Engine {
     ) -> Result<Vec<(Arc<Event>, Vec<State>)>> {
         let (mode, mut doubtful) = (self.mode_of(pass), Vec::new());
         let states = BTreeSet::from_iter(heads.states());
-        // A state that has a head's server lets it in. That is looked up once for all of its heads.
-        let mut states_without = BTreeMap::<_, Vec<State>>::new();
-        for (head, own) in heads.indexes().zip(heads.states()).filter(|_| states.len() > 1) {
-            let (head, mut doubters) = (self.buffer.event(head)?, Vec::new());
-            let server = head.author().map(ToOwned::to_owned);
-            if !states_without.contains_key(&server) {
-                let mut without = Vec::new();
-                for &state in &states {
-                    without.extend((!self.has_server_of(state, &head)?).then_some(state));
+        let mut candidates = Vec::new();
+        for (head, own) in heads.with_states().filter(|_| states.len() > 1) {
+            let head = self.buffer.event(head)?;
+            candidates.push((head.author().map(Prefix::server), head, own));
+        }
+        // A state that has a head's server lets it in.
+        let servers = candidates.iter().filter_map(|(server, ..)| *server).collect();
+        let lacking = State::lacking_servers(&self.buffer, &states, &servers)?;
+        let all = Vec::from_iter(states);
+        for (server, head, own) in candidates {
+            let (without, mut doubters) =
+                (server.map_or(Some(&all), |server| lacking.get(&server)), Vec::new());
+            for &state in without.into_iter().flatten().filter(|&&state| state != own) {
+                if doubters.len() < MAX_RIVALS && !self.lets_in(mode, state, &head)? {
+                    doubters.push(state);
                 }
-                states_without.insert(server.clone(), without);
-            }
-            for &state in states_without[&server].iter().filter(|&&state| state != own) {
-                doubters.extend((!self.lets_in(mode, state, &head)?).then_some(state));
             }
             doubtful.extend((!doubters.is_empty()).then_some((head, doubters)));
         }
