@@ -53,17 +53,39 @@ back (`2a01c82`).
 **A partial state lost its own user's join** in a room that had once been closed: resolving the few events that we had
 replayed the old join rule. The lab's usual room has no such past, so it took a run with another history to find it.
 
-**Everybody who joined before a branch may be gone,** and then nobody counted it, though every server held it. So when a room has been silent for
-six minutes, a server goes back from its tips and its heads together. If it holds all the events down to where they meet, it knows that the tip is
-no ancestor of its join, and merges it on nobody's word.
+**Everybody who joined before a branch may be gone,** and then nobody counted it, though every server held it. So a server looks into its
+tips half a minute after they have changed. If it holds all the events down to where a tip and its heads meet, it knows that the tip is no ancestor of its join, and merges it on nobody's word.
+At first that was done only after six minutes of silence, which a busy room never has.
+
+## A branch of unknown standing
+
+Suppose that nobody names a shallow event as a head, and that we lack some event between its depth and our join. It may be a head, which must count. Or the missing event descends from it, and to count
+it would resolve the room with its own past. We used to leave it out (W77).
+
+| | |
+|---|---|
+| Ask the witnesses (built before) | One that counts it names it. The case that is left is that none does. |
+| Fetch history until the walk can tell (not built) | Any member could have us fetch sixty million messages. |
+| Merge every such tip (not built) | All servers would agree, since a merge is an ordinary event. But an old topic that is merely sent again would come back, if the sender of the present one has been kicked since. |
+| **Merge it if the merge brings an entry that ours has not replaced** | One difference of two states for each tip, and a resolution only if that shows such an entry. |
+
+Ours has replaced an entry if it cites it, or is both deeper and later: the test that already guards told states. A mistake here is no longer a wrong state, but a needless merge, which every server counts alike
+and which any member could have signed. For the same reason an old head is now fetched whichever member names it, and not only a witness. A look is followed by a rest thirty times as long.
 
 ## What no rule can tell
 
-Suppose that nobody names a shallow event as a head, and that we lack some event between its depth and our join. Then two histories fit all that we hold. In one the
-missing event descends from it. Its change has since been replaced, or has lost a resolution, and to count it would resolve the room with its own past. In the other it is a head, and
-must count. The right states differ and what we hold does not, so every rule is wrong in one of the two. Not even an empty slot decides, since a change that loses a resolution leaves one.
+If every change on the branch is both shallower and older than our entry, and ours does not cite it, then two histories fit all that we hold. In one it was replaced. In the other it crossed our entry, and
+wins because that one's sender was later kicked. The right states differ and what we hold does not. A server that lacks the events between does not have the same events as one that can tell, and we leave the branch out.
 
-A server that lacks that event does not have the same events as one that can tell. We leave the branch out, since otherwise any member could have the room reset by replaying an old event.
+## A crowd of heads
+
+From 128 heads on, events can wait for the heads to become fewer, and the order of arrival decides which count meanwhile (W76). Three things were wrong.
+
+- A crowd waited like any fork: 15 s on a moderator's server and up to five minutes elsewhere, and 30 s more among plain peers. It now waits 1 to 2 s, or up to 10 s among 2,400 servers. If all merged at
+  once, their 2,400 merges would be the next crowd. So the lot stays, and a server that sees ten of the heads cited leaves the rest to whoever did that.
+- Heads that all had one state were no fork, so they were never merged, though a change waited behind them.
+- Clients were not told. We do not refuse the state, since any member could then stop all encrypted sending, and for good in a room where none of our users may merge. It is *flagged*, as it now also is
+  while a deep fork is being resolved.
 
 ## Whether it still stands
 

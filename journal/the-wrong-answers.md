@@ -71,8 +71,8 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W73 | F | Redacted power levels make us reject a later valid change, and joins then fail with 502. | Fixed | `a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it` |
 | W74 | F | We reject a valid change of the levels that is itself redacted. | Fixed | `a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it` |
 | W75 | F | We accept a redacted change of the levels that only its stripped fields forbid. | Fixed once merged | `a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted` |
-| W76 | X | With 1,024 heads (128 for hidden events), the order of arrival decides which count. | **Partly open**: until the first merges | `servers_soon_agree_on_more_heads_than_they_take_in_at_once` |
-| W77 | D | A change on a branch shallower than our join does not count until it is cited or shown to be a head. | **Open** | `a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head` |
+| W76 | X | With 1,024 heads (128 for hidden events), the order of arrival decides which count. | Fixed: merged at once, and flagged until then | `the_state_is_flagged_while_there_is_a_crowd_of_heads` |
+| W77 | D | A change on a branch shallower than our join does not count until it is cited or shown to be a head. | Fixed, but for a change that [looks like our own past](merging-forks.md#what-no-rule-can-tell) | `a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head` |
 | W78 | D | If that branch undoes a removal and ends with a departed server, its target's next join is set aside. | Fixed | `a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_has_left` |
 | W79 | D | After a rejoin, an old event taken for a head puts our only user out, here alone (752046, which still fails). | Fixed | `an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_out` |
 | W82 | B | A change counts that cites levels made up in an unreachable moderator's name. | Fixed if one of the first three witnesses is plain and answers; otherwise limit P3 | `a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness_denies` |

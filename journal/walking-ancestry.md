@@ -39,7 +39,7 @@ That now counts only while nobody denies the join. We did not make it an abstent
 A confirmed join that is denied by a server which could kick its user ends in a leave, whether or not they could join again.
 
 **A crowd of heads is merged without a rest (W76).** Only a server that has seen nobody else cite those heads goes on at once, or a flood would have every server sign.
-We did not refuse the state meanwhile: any member could then stop all encrypted sending. [No rule](bugs/a-valid-head-waited-for-the-whole-crowd.md#what-cannot-be-fixed) makes two servers agree before the merges.
+The state is [flagged](merging-forks.md#a-crowd-of-heads) meanwhile. [No rule](bugs/a-valid-head-waited-for-the-whole-crowd.md#what-cannot-be-fixed) makes two servers agree before the merges.
 
 **Leftovers of failed joins are found in large rooms too (W160).** A cursor over every stored event would read 400,000 at each return to the largest room. They can only be among the events that were stored just before the join,
 or in the state at the previous one, so only those are read.
@@ -69,8 +69,6 @@ If its parent is missing too, it is still taken for a boundary event, and its pa
 The later build has other changes too, and a seed can go another way on it. So each of those two also has a test that fails without its fix.
 
 ## What is left
-
-A shallow branch that nobody cites or names still does not count (W77). Only all the history back to it could show that it is a head, and any member could have us fetch that.
 
 The walks that carry something along, or go on over several turns, keep their own code: superseding heads, anchors, crossed redactions, filled gaps and what a peer lacks.
 So does the one that finds a raced head's successors, which stops only where both depth and row say so.

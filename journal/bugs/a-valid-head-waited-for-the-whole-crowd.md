@@ -19,4 +19,4 @@ Until there is room, the order of arrival decides which 1,024 count. There are t
   head from a made-up one: IDs can be searched for, depths and times are claims, and names are free. So any member could put out the newcomers, or keep displacing heads for ever.
 - **Refuse the rest.** The servers would then differ in their events too, and a whole transaction of an honest server would be held up.
 
-`two_servers_with_the_same_events_agree_however_many_heads_there_are` is expected to fail.
+So the heads are merged at once, and the state is [flagged until then](../merging-forks.md#a-crowd-of-heads).

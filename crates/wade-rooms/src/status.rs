@@ -17,7 +17,7 @@ use wade_store::{
 };
 
 use crate::{
-    Destinations, JoinBoundary,
+    CROWD, Destinations, JoinBoundary,
     fair_list::{FairList, LastingTips},
     spare_tips::SpareTips,
 };
@@ -133,6 +133,16 @@ impl Status {
         self.seals.unconfirmed().flat_map(|seal| &seal.servers)
     }
 
+    /// Whether there are so many heads that events may be waiting for them to become fewer.
+    pub fn is_crowded(&self) -> bool {
+        self.heads.len() >= CROWD
+    }
+
+    /// Whether the state is full, and yet may differ from that of a server with the same events.
+    pub fn is_interim(&self) -> bool {
+        !self.state.is_partial() && (self.is_crowded() || !self.is_steady)
+    }
+
     /// Loose ends wait for the resync, which brings most of what their events cite.
     pub fn is_due_for_backfill(&self) -> bool {
         !self.to_backfill.is_empty() && self.is_comparable()
@@ -202,7 +212,12 @@ pub struct Tips {
 impl Tips {
     /// The latest few of each server. [`crate::View::spare_tips`] has the rest.
     pub fn iter(&self) -> impl Iterator<Item = EventHash> {
-        self.lasting.iter().chain(self.waiting.iter())
+        self.lasting().chain(self.waiting.iter())
+    }
+
+    /// Those that are not pending.
+    pub fn lasting(&self) -> impl Iterator<Item = EventHash> {
+        self.lasting.iter()
     }
 }
 

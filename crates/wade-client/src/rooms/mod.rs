@@ -6,6 +6,7 @@ pub(crate) mod create;
 pub(crate) mod dates;
 mod excerpts;
 pub(crate) mod history;
+mod interim;
 pub(crate) mod members;
 mod memberships;
 mod notices;

@@ -17,7 +17,7 @@ use wade_http::{JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
 
-use super::{StateWait, find, not_in_room};
+use super::{StateWait, find, interim::FromState, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     session::Session,
@@ -27,12 +27,21 @@ pub(crate) async fn get_one(
     (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: get_one::Request,
-) -> Result<get_one::Response> {
+) -> Result<FromState<get_one::Response>> {
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    FromState::of(&room, one_entry(state_wait, &room, session, request)).await
+}
+
+async fn one_entry(
+    state_wait: StateWait,
+    room: &Room,
+    session: Session,
+    request: get_one::Request,
+) -> Result<get_one::Response> {
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
-    let mark = reach(&room, &session, None).await?;
+    let mark = reach(room, &session, None).await?;
     let state = match room.read(move |view| view.lookup(mark.state, slot)).await? {
-        Lookup::Unknown => full_state(state_wait, &room, &session, None).await?.state(),
+        Lookup::Unknown => full_state(state_wait, room, &session, None).await?.state(),
         Lookup::Found(_) | Lookup::Absent => mark.state.known(),
     };
     room.read(move |view| {
@@ -51,17 +60,20 @@ pub(crate) async fn get_all(
     (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: get_all::Request,
-) -> Result<JsonStream> {
+) -> Result<FromState<JsonStream>> {
     let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
-    let state = full_state(state_wait, &room, &session, None).await?;
-    Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
+    FromState::of(&room, async {
+        let state = full_state(state_wait, &room, &session, None).await?;
+        Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
+    })
+    .await
 }
 
 pub(crate) async fn members(
     (store, rooms, state_wait): (Store, Rooms, StateWait),
     session: Session,
     members::Request { room_id, at, membership, not_membership, .. }: members::Request,
-) -> Result<JsonStream> {
+) -> Result<FromState<JsonStream>> {
     #[derive(Serialize)]
     struct Response {
         chunk: Listing,
@@ -72,16 +84,19 @@ pub(crate) async fn members(
             && not_membership.as_ref().is_none_or(|not| actual != Some(not.as_str()))
     };
     let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
-    let state =
-        full_state(state_wait, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
-    Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
+    FromState::of(&room, async {
+        let state =
+            full_state(state_wait, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
+        Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
+    })
+    .await
 }
 
 pub(crate) async fn joined_members(
     (rooms, state_wait): (Rooms, StateWait),
     mut session: Session,
     request: joined_members::Request,
-) -> Result<JsonStream> {
+) -> Result<FromState<JsonStream>> {
     #[derive(Serialize)]
     struct Response {
         joined: JoinedMembers,
@@ -94,10 +109,13 @@ pub(crate) async fn joined_members(
         session.user_id = member;
     }
     state_wait.require_joined(&room, &session.user_id).await?;
-    let state = full_state(state_wait, &room, &session, None).await?;
-    let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
-    let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);
-    Ok(stream(Response { joined }))
+    FromState::of(&room, async {
+        let state = full_state(state_wait, &room, &session, None).await?;
+        let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
+        let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);
+        Ok(stream(Response { joined }))
+    })
+    .await
 }
 
 async fn list(

@@ -73,6 +73,7 @@ pub(super) fn left(
         state: StateSection::new(ask.style, state),
         summary: None,
         partial_state: None,
+        interim_state: false,
         withdrawn: Withdrawn::default(),
         extras: Extras::default(),
     }

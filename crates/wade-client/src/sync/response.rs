@@ -107,6 +107,11 @@ pub(super) struct RoomEntry {
     )]
     pub partial_state: Option<bool>,
     #[serde(
+        rename = "org.riverbendcommons.interim_state",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub interim_state: bool,
+    #[serde(
         rename = "org.riverbendcommons.withdrawn",
         skip_serializing_if = "Withdrawn::is_empty"
     )]

@@ -155,6 +155,7 @@ impl<'a> Joined<'a> {
         // In a time that was lost with a disk, any room may have been.
         let was_partial = at_since.is_some_and(|mark| mark.state.is_partial()) || ask.is_lost();
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
+        entry.interim_state = window.viewer.view.status().is_interim();
         (entry.summary, entry.extras) = (summary, extras);
         let is_news = has_state
             || !entry.timeline.events.is_empty()
@@ -310,6 +311,7 @@ impl Window<'_> {
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
             summary: None,
             partial_state: self.end.state.is_partial().then_some(true),
+            interim_state: false,
             withdrawn: Withdrawn { events: withdrawn, state: state.removed },
             extras: Extras::default(),
         })

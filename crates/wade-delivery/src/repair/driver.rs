@@ -47,6 +47,7 @@ impl Driver {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
+        spawn_worker("merging crowds", merge::merge_crowds(room.clone()));
         spawn_worker("keys of forgeries", seek_keys_of_forgeries(room.clone(), shared.clone()));
         spawn_worker("overlooked heads", merge::find_overlooked_heads(room.clone()));
         let driver = Self {

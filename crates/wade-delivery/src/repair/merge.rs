@@ -13,7 +13,7 @@ use std::{
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{CROWD, Error, Result, Room, Status, View, is_dummy};
+use wade_rooms::{Error, LogIndex, Result, Room, Status, View, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -29,11 +29,18 @@ const SPREAD: Duration = Duration::from_secs(3);
 /// merge doubles the rest before our next, up to this, and the rest starts over after twice as long.
 const LONGEST_REST: Duration = Duration::from_mins(5);
 
+/// In a crowd of heads, the waits are spread over this much for each factor of e in the number of servers.
+const SPREAD_IN_A_CROWD: Duration = Duration::from_secs(1);
+
+/// The fewest heads of a crowd that a merge cites.
+const CITED_BY_A_MERGE: usize = 10;
 /// Enough merges for all the heads that a room takes in at once.
 const MOST_IN_A_ROW: usize = 64;
 
-/// Longer than any server waits to merge a fork.
-const OVERLOOKED_AFTER: Duration = Duration::from_mins(6);
+/// The longest pause between two looks at the tips, while the room has news.
+const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_mins(6);
+/// A member can make each look cost resolutions of the whole state, so it is followed by so long a rest.
+const REST_PER_SECOND_OF_LOOKING: u32 = 30;
 
 /// What a server has to do with a fork.
 #[derive(Clone, Copy)]
@@ -63,29 +70,39 @@ pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
     }
 }
 
-/// Brings up the branches that no other server has merged, once the room has been silent for long
-/// enough that any would have.
+/// Brings up the branches below our join that no other server has merged. It looks soon after the tips
+/// have changed, and then ever more rarely, until the room has no more news.
 pub(super) async fn find_overlooked_heads(room: Room) {
-    let news = |status: &Status| (status.log_end, status.tips.clone());
+    let news = |status: &Status| (status.log_end, Vec::from_iter(status.tips.lasting()));
+    let (mut seen, mut pause) = ((LogIndex::MIN, Vec::new()), RIPENING);
     loop {
-        let has_tips = |status: &Status| status.tips.iter().next().is_some();
-        let seen = news(&room.until(|status| status.is_comparable() && has_tips(status)).await);
-        time::sleep(OVERLOOKED_AFTER).await;
-        if news(&room.status()) != seen {
-            continue;
-        }
+        let has_tips = |status: &Status| status.tips.lasting().next().is_some();
+        room.until(|status| status.is_comparable() && has_tips(status) && news(status) != seen)
+            .await;
+        let changed = room.until(|status| status.tips.lasting().ne(seen.1.iter().copied()));
+        pause = match time::timeout(pause, changed).await {
+            Ok(_) => RIPENING,
+            Err(_) => (2 * pause).min(LONGEST_BETWEEN_LOOKS),
+        };
+        time::sleep(RIPENING).await;
+        // That history shows which of the tips beside our join are its ancestors.
+        let backfilled = room.until(|status| !status.is_due_for_backfill());
+        time::timeout(LONGEST_BETWEEN_LOOKS, backfilled).await.ok();
+        let status = room.until(Status::is_comparable).await;
+        let began = Instant::now();
         let add = async {
             for head in room.read(View::overlooked_heads).await? {
-                room.add_uncounted_head(head, room.status().us).await?;
+                room.add_uncounted_head(head, status.us.clone()).await?;
             }
             Ok::<_, Error>(())
         };
         match add.await {
-            Ok(()) => drop(room.until(|status| news(status) != seen).await),
+            Ok(()) => seen = news(&status),
             Err(error) => {
                 tracing::warn!(room = %room.id(), "its tips were not looked into: {error}")
             }
         }
+        time::sleep(began.elapsed() * REST_PER_SECOND_OF_LOOKING).await;
     }
 }
 
@@ -125,7 +142,10 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
     }
     let peers = peers_of(room, shared).await?;
     let servers = 1 + peers.wade.len() + peers.plain.len();
-    let wait = wait(role(room, &fork).await?, servers, rand::random());
+    // In a busy room, all but the branch that lasts have been cited by now.
+    let uncited = HashSet::<_>::from_iter(heads(&room.status()));
+    let lasting = Vec::from_iter(fork.iter().filter(|it| uncited.contains(&it.index)).cloned());
+    let wait = wait(role(room, &lasting).await?, servers, rand::random());
     // A plain peer expects no event that it cannot account for so soon.
     let wait = if peers.plain.is_empty() { wait } else { wait + RIPENING };
     if lasts(wait - AUTHORS_WAIT).await
@@ -134,24 +154,42 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
         && room.lag().lasts_until().is_none()
         && room.read(|view| view.fork()).await?.is_some()
     {
-        let uncited = HashSet::<_>::from_iter(heads(&room.status()));
         let event = room.merge_heads().await?;
         tracing::info!(room = %room.id(), %event, "merged a lasting fork");
-        // If anybody else has cited one of them, the rest is left to that server.
-        if fork.iter().all(|head| uncited.contains(&head.index)) {
-            merge_crowd(room).await?;
-        }
         return Ok(Outcome::Merged);
     }
     Ok(Outcome::Gone)
 }
 
 /// Events may be waiting for the heads to become fewer, and until then the order of arrival decides
-/// which of them count. So there is no rest. Each of these merges costs a member nine events or more.
-async fn merge_crowd(room: &Room) -> Result<()> {
+/// which of them count. So a crowd waits only for the lot that keeps every server from merging it.
+pub(super) async fn merge_crowds(room: Room) {
+    loop {
+        let status = room.until(|status| status.is_crowded() && status.is_comparable()).await;
+        if let Err(error) = merge_crowd(&room, &status).await {
+            tracing::debug!(room = %room.id(), "a crowd of heads was not merged: {error}");
+            room.until(|now| now.log_end != status.log_end).await;
+            time::sleep(AUTHORS_WAIT).await;
+        }
+    }
+}
+
+async fn merge_crowd(room: &Room, crowded: &Status) -> Result<()> {
+    let role = role(room, &[]).await?;
+    let wait = wait_in_a_crowd(role, crowded.destinations.servers().count(), rand::random());
+    time::sleep(wait).await;
+    // Whoever has cited many of them meanwhile is left to go on.
+    let uncited = HashSet::<_>::from_iter(room.until(|status| status.is_steady).await.heads);
+    if crowded.heads.iter().filter(|head| !uncited.contains(head)).count() >= CITED_BY_A_MERGE
+        || room.lag().lasts_until().is_some()
+    {
+        time::sleep(AUTHORS_WAIT).await;
+        return Ok(());
+    }
+    // There is no rest, since each of these merges costs a member nine events or more.
     for _ in 0..MOST_IN_A_ROW {
         let status = room.until(|status| status.is_steady).await;
-        if status.heads.len() < CROWD || !may_merge(&status) {
+        if !status.is_crowded() || !may_merge(&status) {
             break;
         }
         room.merge_heads().await?;
@@ -191,6 +229,15 @@ fn wait(role: Role, servers: usize, lot: f64) -> Duration {
             let share = (lot * servers).ln_1p() / servers.ln_1p();
             OTHERS_WAIT_AT_LEAST + (OTHERS_WAIT_AT_MOST - OTHERS_WAIT_AT_LEAST).mul_f64(share)
         }
+    }
+}
+
+/// The same in a crowd of heads, for one that has so many `peers`. In the first second a busy room's
+/// own traffic cites them.
+fn wait_in_a_crowd(role: Role, peers: usize, lot: f64) -> Duration {
+    match role {
+        Role::Author | Role::Moderator => SPREAD_IN_A_CROWD.mul_f64(1.0 + lot),
+        Role::Other => SPREAD_IN_A_CROWD.mul_f64(2.0 + (lot * peers as f64).ln_1p()),
     }
 }
 

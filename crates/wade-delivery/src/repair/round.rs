@@ -223,7 +223,8 @@ impl Round {
 
     /// Gets the heads themselves. The room then asks for their parents, as for any event's.
     async fn fetch(&self, difference: Difference) -> Result<()> {
-        let wants_old = self.is_to_be_cited(&difference).await?;
+        // Whoever names an old head, it may bring a change. A member could have pushed it as well.
+        let wants_old = difference.has_all_ours;
         let boundary = self.room.status().join_boundary;
         // One that came with a state, or as an auth event, would be left out of any answer.
         self.room.receive_held(difference.lacking.clone(), self.peer.clone()).await?;

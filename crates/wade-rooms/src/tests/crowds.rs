@@ -1,14 +1,15 @@
 //! More valid heads than a server takes in at once.
 
 use ruma::{OwnedEventId, server_name};
+use serde_json::json;
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::{MALLORY, room},
-    model::{FOUNDER, Model, member, message},
+    latecomers::{MALLORY, ada_joins, follow, room},
+    model::{FOUNDER, Model, member, message, topic},
     server::{Server, Urgency},
 };
-use crate::{Arrival, Display, Error, cache::ReadCache, engine::Engine, tuning::Tuning};
+use crate::{Arrival, CROWD, Display, Error, cache::ReadCache, engine::Engine, tuning::Tuning};
 
 /// So many joins on one parent, and two servers that are given them in opposite orders.
 fn a_crowd(size: usize) -> (Model, Vec<OwnedEventId>, [Server; 2]) {
@@ -98,14 +99,33 @@ fn joins_that_begin_to_wait_all_at_once_use_up_nobody_elses_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: with too many heads the order of arrival decides")]
-fn two_servers_with_the_same_events_agree_however_many_heads_there_are() {
+fn two_servers_with_the_same_events_flag_their_states_until_they_agree_on_a_crowd_of_heads() {
     let (model, _, servers) = a_crowd(1030);
+    assert!(servers.iter().all(|it| it.engine.status().is_interim()) || agree(&model, &servers));
 
-    assert!(
-        agree(&model, &servers),
-        "known issue: with too many heads the order of arrival decides"
-    );
+    let (mut model, joins, mut servers) = a_crowd(140);
+    let merge = model.add_after(message(FOUNDER, "Welcome"), &joins[..20], &[]);
+    servers.iter_mut().for_each(|server| server.push(&model, &merge));
+
+    assert!(!servers.iter().any(|it| it.engine.status().is_interim()) && agree(&model, &servers));
+}
+
+/// The topic crosses its sender's demotion, and so waits for the heads to become fewer.
+#[test]
+fn a_crowd_of_heads_with_one_state_is_merged_since_a_change_may_wait_behind_it() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (before, start) = (model.heads(), model.order.len());
+    let demotion = [model.add(model.levels(FOUNDER, json!({})))];
+    (0..CROWD).for_each(|n| _ = model.add_after(message(FOUNDER, &n.to_string()), &demotion, &[]));
+    model.add_after(topic(MALLORY, "Knitting"), &before, &[]);
+    follow(&mut server, &model, start);
+    assert_eq!(server.engine.status().pending, 1);
+
+    server.merge_any_fork(&mut model);
+
+    assert_eq!(server.engine.status().pending, 0);
 }
 
 /// In a crowd of that size, one turn brings Mallory's ban, which crosses a second join of hers, and

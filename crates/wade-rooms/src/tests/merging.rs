@@ -6,7 +6,7 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back},
-    model::{FOUNDER, draft, member, message, topic},
+    model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
 use crate::{Display, LogIndex};
@@ -213,4 +213,61 @@ fn an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_
         assert!(server.view().is_joined(ADA.try_into().unwrap()).unwrap(), "{has_history}");
         server.assert_agrees(&model);
     }
+}
+
+/// Does what repair does about tips that last. The first look may only have the state there fetched.
+fn merge_overlooked(server: &mut Server, model: &mut Model) -> bool {
+    for _ in 0..2 {
+        for head in server.view().overlooked_heads().unwrap() {
+            server.engine.add_uncounted_head(head, &server.engine.status().us).unwrap();
+        }
+        server.resync(model);
+    }
+    server.merge_any_fork(model).is_some()
+}
+
+/// No witness names the change as a head, and we lack the history that would show it to be one.
+#[test]
+fn a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head() {
+    let changes = || [topic(MALLORY, "Knitting"), member(MALLORY, EVE, "ban")];
+    for (change, is_pushed) in [true, false].into_iter().flat_map(|it| changes().map(|c| (c, it))) {
+        let mut model = room();
+        let fork = [model.add(member(EVE, EVE, "join"))];
+        chatter(&mut model);
+        model.add(topic(FOUNDER, "Soldering"));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let change = model.add_after(change, &fork, &[]);
+        if is_pushed {
+            server.push(&model, &change);
+        } else {
+            let tips = vec![model[&change].event.clone()];
+            server.engine.receive_tips(tips, "hub".try_into().unwrap()).unwrap();
+            server.run();
+        }
+        server.resync(&model);
+
+        merge_overlooked(&mut server, &mut model);
+
+        assert!(model.current().values().any(|id| *id == change));
+        assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+    }
+}
+
+/// Resolved with the present, the old topic would win, since the sender of the new one has been kicked.
+#[test]
+fn a_replayed_ancestor_of_our_join_is_not_merged_though_nothing_shows_it_to_be_one() {
+    let mut model = room();
+    let old = model.add(topic(FOUNDER, "Soldering"));
+    chatter(&mut model);
+    model.add(topic(MALLORY, "Knitting"));
+    chatter(&mut model);
+    model.add(member(FOUNDER, MALLORY, "leave"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &old);
+    server.resync(&model);
+
+    assert!(!merge_overlooked(&mut server, &mut model));
 }

@@ -86,7 +86,7 @@ impl View {
         Ok(heads.iter().map(|hash| hash.event_id()).collect())
     }
 
-    /// The heads, counted or not, if their states differ.
+    /// The heads, counted or not, if their states differ or they are a crowd.
     pub fn fork(&self) -> Result<Option<Vec<Arc<Event>>>> {
         let (mut heads, mut digests) = (Vec::new(), HashSet::new());
         for &head in self.status.heads.iter().chain(&self.status.uncounted_heads) {
@@ -95,7 +95,7 @@ impl View {
                 heads.push(self.event(head)?);
             }
         }
-        Ok((digests.len() > 1).then_some(heads))
+        Ok((digests.len() > 1 || self.status.is_crowded()).then_some(heads))
     }
 
     /// Events at growing distances from the end of the log. A peer that has none of our heads

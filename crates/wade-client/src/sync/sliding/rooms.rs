@@ -85,6 +85,11 @@ struct RoomEvents {
     )]
     partial_state: Option<bool>,
     #[serde(
+        rename = "org.riverbendcommons.interim_state",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    interim_state: bool,
+    #[serde(
         rename = "org.riverbendcommons.withdrawn",
         skip_serializing_if = "Withdrawn::is_empty"
     )]
@@ -307,6 +312,7 @@ fn events(entry: RoomEntry, num_live: usize) -> RoomEvents {
         prev_batch: entry.timeline.prev_batch,
         num_live,
         partial_state: entry.partial_state,
+        interim_state: entry.interim_state,
         withdrawn: entry.withdrawn,
     }
 }

@@ -82,6 +82,34 @@ async fn servers_soon_agree_on_more_heads_than_they_take_in_at_once() {
     }
 }
 
+/// Bob may not send, so his server cannot merge the heads.
+#[tokio::test]
+async fn the_state_is_flagged_while_there_is_a_crowd_of_heads() {
+    const FLAG: &str = "org.riverbendcommons.interim_state";
+    let mut victim = Victim::new().await;
+    let (ada, room) = (&victim.ada, &victim.room);
+    let parent = ada.set_state(room, "m.room.power_levels", json!({ "events_default": 50 })).await;
+    let member = Member::join(&victim).await;
+    victim.bob.sees(room, &parent).await;
+    victim.server.kill();
+    let Victim { bobs_server, room, bob, .. } = &victim;
+    let paths = ["members", "joined_members", "state", "state/m.room.join_rules"];
+    let is_flagged =
+        async |path| bob.get(&format!("/rooms/{room}/{path}")).await.headers.contains_key(FLAG);
+    eventually("the state is at rest", async || (!is_flagged("state").await).then_some(())).await;
+
+    for _ in 0..3 {
+        let joins = (0..50).map(|_| another_join(&member, room, &parent, 1000));
+        push(&member.server, bobs_server.name(), joins).await.ok();
+    }
+
+    eventually("the joins are heads", async || is_flagged("state").await.then_some(())).await;
+    for path in paths {
+        assert!(is_flagged(path).await, "{path}");
+    }
+    assert_eq!(bob.sync(None).await["rooms"]["join"][room][FLAG], true);
+}
+
 /// Its events are valid on the state before the ban, so each is a head, a tip, or waits to be one.
 #[tokio::test]
 async fn a_banned_server_that_keeps_forking_hears_nothing_new_and_has_nothing_broadcast() {
