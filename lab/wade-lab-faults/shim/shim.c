@@ -49,6 +49,11 @@ int connect(int fd, __CONST_SOCKADDR_ARG address, socklen_t length) {
         // Choosing the port at connect() lets connections to different peers share one.
         setsockopt(fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &(int){1}, sizeof(int));
         bind(fd, (struct sockaddr *)&from, sizeof from);
+        if (control->https_port && to->sin_port == htons(443)) {
+            struct sockaddr_in instead = *to;
+            instead.sin_port = htons(control->https_port);
+            return syscall(SYS_connect, fd, &instead, sizeof instead);
+        }
     }
     return syscall(SYS_connect, fd, to, length);
 }

@@ -9,6 +9,7 @@
 // Shared with the lab, which changes it while the server runs: `Word` in src/shim.rs.
 struct control {
     _Atomic uint64_t source_address;
+    _Atomic uint64_t https_port;
     _Atomic int64_t skew_nanos;
     _Atomic uint64_t skewed_readings;
     _Atomic uint64_t keeps_undo_log;

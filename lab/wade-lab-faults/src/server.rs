@@ -58,6 +58,8 @@ pub struct Limits {
 impl Limits {
     /// The design's small server.
     pub const SMALL: Self = Self { cores: Some(2), memory_bytes: Some(1 << 30) };
+    /// A server on a home line.
+    pub const HOME: Self = Self { cores: Some(1), memory_bytes: Some(512 << 20) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +110,11 @@ impl Server {
         let cores = spec.limits.cores.map(|count| machine.take_cores(count));
         let (used, machine) = (Usage::default(), machine.clone());
         Ok(Self { process: None, spec, cores, disk, control, used, scratch, machine })
+    }
+
+    /// Its connections to port 443 on loopback go to `port` instead, since only root may listen there.
+    pub fn redirect_https(&self, port: u16) {
+        self.control.set(Word::HttpsPort, port.into());
     }
 
     /// Starts it, or starts it again. Skew and a full disk last across restarts.

@@ -20,6 +20,7 @@ pub(crate) fn install(dir: &Path) -> io::Result<()> {
 #[derive(Clone, Copy)]
 pub(crate) enum Word {
     SourceAddress,
+    HttpsPort,
     SkewNanos,
     SkewedReadings,
     KeepsUndoLog,

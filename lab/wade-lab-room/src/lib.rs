@@ -21,7 +21,7 @@ mod standins;
 
 pub use self::{
     authority::{Authority, CertificateError, Identity},
-    client::{Call, CallError, Caller, FederationClient},
+    client::{Call, CallError, Caller, Discovery, FederationClient},
     key::Key,
     room::{Room, StateEntry},
     server::{Fate, Server},

@@ -15,12 +15,13 @@ use parking_lot::RwLock;
 use ruma::ServerName;
 use tokio::{sync::Mutex, time::sleep};
 use tokio_util::sync::CancellationToken;
-use wade_lab_faults::{DiskModel, Limits, Machine, Server, ServerSpec, Status};
+use wade_lab_faults::{DiskModel, Machine, Server, ServerSpec, Status};
 use wade_lab_room::{Authority, Key};
 
 use crate::{
     client::{Http, User},
     plan::{Part, Role},
+    scenario::Servers,
 };
 
 pub(crate) const KEY_FILE: &str = "signing.key";
@@ -40,10 +41,7 @@ pub(crate) struct Template<'a> {
     pub(crate) room: &'a str,
     pub(crate) authority: &'a Authority,
     pub(crate) notary: Option<&'a ServerName>,
-    pub(crate) federation: &'a toml::Table,
-    pub(crate) retention: &'a toml::Table,
-    pub(crate) limits: Limits,
-    pub(crate) joiner_cores: Option<usize>,
+    pub(crate) servers: &'a Servers,
     pub(crate) disk: DiskModel,
 }
 
@@ -86,7 +84,6 @@ impl Node {
         fs::write(&config, settings(part, template).to_string())?;
 
         let log = template.logs.join(format!("{}.log", part.ip));
-        let cores = template.joiner_cores.filter(|_| part.role == Role::Joiner);
         let spec = ServerSpec {
             program: template.wade.to_owned(),
             args: vec!["serve".into(), "--config".into(), config.clone().into()],
@@ -94,12 +91,14 @@ impl Node {
             data_dir: data_dir.clone(),
             log: log.clone(),
             address: Some(part.ip),
-            limits: Limits { cores: cores.or(template.limits.cores), ..template.limits },
+            limits: template.servers.limits_of(part.role),
             disk: template.disk,
         };
+        let process = Server::new(machine, spec)?;
+        process.redirect_https(part.dialled_address().port());
         Ok(Self {
             part: part.clone(),
-            process: Mutex::new(Server::new(machine, spec)?),
+            process: Mutex::new(process),
             gone: CancellationToken::new(),
             log,
             config,
@@ -201,6 +200,7 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
     let (client, federation) =
         (part.client_address().to_string(), part.listening_address().to_string());
     let notaries = Vec::from_iter(template.notary.map(ServerName::as_str));
+    let rate_limits = template.servers.rate_limits;
     let mut settings = toml::toml! {
         server_name = name
         data_dir = "data"
@@ -221,14 +221,19 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
         shared_secret = SHARED_SECRET
 
         [limits]
-        rate_limits = false
+        rate_limits = rate_limits
     };
     if let Some(federation) = settings["federation"].as_table_mut() {
-        federation.extend(template.federation.clone());
+        federation.extend(template.servers.federation.clone());
         federation.extend(part.is_plain.then(|| ("extensions".to_owned(), false.into())));
+        if let Some(name_server) = part.name_server() {
+            let delegate = format!("{name}:{}", part.dialled_address().port());
+            federation.insert("well_known".into(), delegate.into());
+            federation.insert("name_servers".into(), vec![name_server.to_string()].into());
+        }
     }
-    if part.role != Role::Resident && !template.retention.is_empty() {
-        settings.insert("retention".to_owned(), template.retention.clone().into());
+    if part.role != Role::Resident && !template.servers.retention.is_empty() {
+        settings.insert("retention".to_owned(), template.servers.retention.clone().into());
     }
     settings
 }

@@ -112,6 +112,15 @@ pub(crate) struct Servers {
     pub(crate) size: Size,
     /// How many cores each joiner has, if not as many as its size says.
     pub(crate) joiner_cores: Option<NonZeroUsize>,
+    /// Whether the residents and the joiners are on home lines, whatever the size.
+    #[serde(default)]
+    pub(crate) home_lines: bool,
+    /// Whether every server has a name, and is found by DNS and `.well-known`.
+    #[serde(default)]
+    pub(crate) named: bool,
+    /// Whether they limit rates, as they do by default.
+    #[serde(default)]
+    pub(crate) rate_limits: bool,
     /// Whether they take the busiest stand-in's word for other servers' keys.
     #[serde(default)]
     pub(crate) notary: bool,
@@ -134,6 +143,18 @@ pub(crate) enum Size {
     /// Its cores and memory, on a perfect link.
     TwoCores,
     Unlimited,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// A founder that others join through.
+    Resident,
+    /// Any other real server that starts in the room.
+    Founder,
+    StandIn,
+    Dead,
+    /// A real server that starts cold.
+    Joiner,
 }
 
 /// Events a second, each kind arriving at random and Zipf over its servers.
@@ -267,19 +288,27 @@ impl Kind {
     }
 }
 
-impl Size {
-    pub(crate) fn limits(self) -> Limits {
-        match self {
-            Self::Small | Self::TwoCores => Limits::SMALL,
-            Self::Unlimited => Limits::default(),
+impl Servers {
+    pub(crate) fn limits_of(&self, role: Role) -> Limits {
+        let limits = match self.size {
+            _ if self.is_at_home(role) => Limits::HOME,
+            Size::Small | Size::TwoCores => Limits::SMALL,
+            Size::Unlimited => Limits::default(),
+        };
+        let cores = self.joiner_cores.filter(|_| role == Role::Joiner).map(usize::from);
+        Limits { cores: cores.or(limits.cores), ..limits }
+    }
+
+    pub(crate) fn link_of(&self, role: Role) -> Link {
+        match self.size {
+            _ if self.is_at_home(role) => Link::HOME,
+            Size::Small => Link::SMALL,
+            Size::TwoCores | Size::Unlimited => Link::PERFECT,
         }
     }
 
-    pub(crate) fn link(self) -> Link {
-        match self {
-            Self::Small => Link::SMALL,
-            Self::TwoCores | Self::Unlimited => Link::PERFECT,
-        }
+    fn is_at_home(&self, role: Role) -> bool {
+        self.home_lines && matches!(role, Role::Resident | Role::Joiner)
     }
 }
 

@@ -60,6 +60,10 @@ pub struct Aims {
     pub catch_up: bool,
     /// No real server ever takes more memory than this.
     pub memory_mib: Option<u64>,
+    /// Each joiner's client scrolls back at once, and has its [first screen](super::FirstScreen) within this.
+    pub history_within_ms: Option<u64>,
+    /// A joiner's first message may take this long to be heard, in place of 3 s.
+    pub heard_within_ms: Option<u64>,
 }
 
 /// A machine that took part.

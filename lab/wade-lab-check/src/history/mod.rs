@@ -72,6 +72,7 @@ records!(
     Pdu,
     Sent,
     Join,
+    FirstScreen,
     Synced,
     Probe,
     Publish,

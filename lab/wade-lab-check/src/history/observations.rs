@@ -87,6 +87,22 @@ pub struct Join {
     pub outcome: Result<(), Failure>,
 }
 
+/// How many messages fill a [`FirstScreen`].
+pub const FIRST_SCREEN: usize = 20;
+
+/// What a joiner's client had from before the join, once it had scrolled back to [`FIRST_SCREEN`]
+/// messages or to the end of history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirstScreen {
+    pub server: String,
+    pub user: String,
+    /// That of the [`Join`].
+    pub due: Time,
+    pub done: Time,
+    /// Newest first.
+    pub outcome: Result<Vec<Id>, Failure>,
+}
+
 /// One answer to `/sync`. An answer may be left out only if it has no entry for the room and its
 /// `next_batch` equals `since`, or if the request got no answer at all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod catch_up;
 mod converge;
 mod coverage;
 mod findings;
+mod first_screen;
 mod join;
 mod memory;
 mod order;
@@ -20,6 +21,7 @@ mod speech;
 mod streams;
 mod upsets;
 mod view;
+mod visibility;
 mod waits;
 
 pub(crate) use self::{
@@ -59,6 +61,7 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     retention::judge(case, &mut findings);
     let arrivals = join::judge(case, &streams, &sightings, &mut findings);
     speech::judge(case, &sightings, &arrivals, &mut findings);
+    first_screen::judge(case, &sightings, &arrivals, &mut findings);
     waits::judge(case, &sightings, &arrivals, &mut findings);
     partial::judge(case, &streams, &mut findings)?;
     converge::judge(case, &streams, &mut findings)?;

@@ -9,12 +9,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use ruma::events::{StateEventType, room::member::MembershipState};
+use ruma::events::room::member::MembershipState;
 
 use super::{
     case::{Case, Made, Participation, Receipt},
     findings::{Findings, Promise::Saved, some_of},
     sightings::Sightings,
+    visibility::Visibility,
 };
 use crate::{
     history::{Recovery, ServerKind, Time},
@@ -115,33 +116,14 @@ fn judge_showing(
     owed: &[(Ix, &Made)],
     findings: &mut Findings,
 ) {
-    let (oracle, graph) = (case.oracle, &case.oracle.graph);
-    let changes = graph.live().filter(|&ix| !oracle.is_rejected(ix)).map(|ix| &graph[ix].event);
-    let departed: HashSet<&str> =
-        changes.filter(|it| it.joined().is_none()).filter_map(|it| it.member()).collect();
-    let is_honest = |ix: Ix| {
-        let sender = graph[ix].event.pdu.sender.as_str();
-        let is_member =
-            oracle.member(&case.last_state, sender).is_some_and(|it| it.joined().is_some());
-        graph[ix].key.is_none() && is_member && !departed.contains(sender)
-    };
-    let honest = Vec::from_iter(owed.iter().filter(|(ix, _)| is_honest(*ix)));
-    let kind = StateEventType::RoomHistoryVisibility;
-    let visibility = case.setting(&case.last_state, &kind, "history_visibility");
-    let may_see = |user: &str, ix: Ix| {
-        let member = oracle.state_after(ix).and_then(|state| oracle.member(state, user));
-        matches!(
-            (visibility.as_deref(), member.and_then(|it| it.membership.as_ref())),
-            (None | Some("shared" | "world_readable"), _)
-                | (_, Some(MembershipState::Join))
-                | (Some("invited"), Some(MembershipState::Invite))
-        )
-    };
+    let graph = &case.oracle.graph;
+    let visibility = Visibility::of(case);
+    let honest = Vec::from_iter(owed.iter().filter(|(ix, _)| visibility.is_honest_message(*ix)));
     for (&server, holdings) in &case.holdings {
         let Some(participation) = case.last_participation(server) else { continue };
         let is_due = |(ix, made): &(Ix, &Made)| {
             was_in_room(case, participation, *ix, made)
-                && participation.join.is_none_or(|it| may_see(&it.user, *ix))
+                && participation.join.is_none_or(|it| visibility.may_see(&it.user, *ix))
         };
         let mut due = Vec::from_iter(honest.iter().filter(|it| is_due(it)).map(|it| it.0));
         findings.judged(Saved, due.len(), "honest messages that must be shown");

@@ -89,6 +89,8 @@ pub(super) fn judge(
         if let Some((_, by)) = read_by {
             hold(speech.read, by, "read a non-resident only after");
         }
+        let limit = case.history.run.aims.heard_within_ms.map_or(AT_ONCE, Duration::from_millis);
+        let deadline = *due + limit;
         let witness = join.witness.as_ref().filter(|witness| is_there(witness, deadline));
         // A first message that was refused is either a broken promise already, or a banned user's.
         let was_sent = arrival.first_send.is_some_and(|send| send.outcome.is_ok());

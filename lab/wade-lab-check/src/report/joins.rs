@@ -27,6 +27,8 @@ pub struct JoinFigures {
     pub read_ms: Option<f64>,
     /// Until its witness had its user's message.
     pub heard_ms: Option<f64>,
+    /// Until its user had the first screen of history.
+    pub history_ms: Option<f64>,
     pub full_s: Option<f64>,
     pub cpu_s: Option<f64>,
     pub received_mb: Option<f64>,
@@ -48,6 +50,7 @@ impl JoinFigures {
             sent_ms: took(speech.sent, MILLISECOND),
             read_ms: took(speech.read, MILLISECOND),
             heard_ms: took(speech.heard, MILLISECOND),
+            history_ms: took(history_shown(case, arrival.join), MILLISECOND),
             full_s: took(arrival.full, SECOND),
             cpu_s: cost.map(|it| it.cpu_s),
             received_mb: cost.and_then(|it| it.received_mb),
@@ -55,6 +58,12 @@ impl JoinFigures {
             disk_mb: cost.and_then(|it| it.disk_mb),
         }
     }
+}
+
+/// At the end of the run if it never was, and `None` if nobody was to scroll.
+pub(super) fn history_shown(case: &Case, join: &Join) -> Option<Time> {
+    let screen = case.first_screen(join).filter(|screen| screen.outcome.is_ok());
+    case.history.run.aims.history_within_ms.map(|_| screen.map_or(case.end, |screen| screen.done))
 }
 
 /// How long the residents' own users waited for event IDs: before the first join, and from then until

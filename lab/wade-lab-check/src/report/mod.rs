@@ -77,6 +77,7 @@ pub struct Report {
     pub messages_per_s: Option<f64>,
     pub faults_injected: usize,
     pub speak_ms: Option<Spread>,
+    pub converse_ms: Option<Spread>,
     pub full_state_s: Option<Spread>,
     pub send_ms: Option<Spread>,
     /// Sends that never got an event ID, and so are not in `send_ms`.
@@ -112,6 +113,7 @@ pub(crate) struct Measurements<'h> {
     hospitality: Option<Hospitality>,
     journeys: Vec<Journey>,
     speak: Samples,
+    converse: Samples,
     full_state: Samples,
     send: Samples,
     sends_failed: usize,
@@ -139,7 +141,11 @@ impl<'h> Measurements<'h> {
         let (journeys, sends) =
             (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
+        let to_converse = |&(Arrival { join, .. }, spoke): &(Arrival, Option<Time>)| {
+            Some(spoke?.max(joins::history_shown(case, join)?).since(join.due))
+        };
         Self {
+            converse: arrivals.iter().filter_map(to_converse).collect(),
             speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
             full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
             send: sends.iter().flatten().copied().collect(),
@@ -193,6 +199,7 @@ impl Report {
             messages_per_s: messages_per_s(case),
             faults_injected: history.faults.iter().filter(|fault| fault.evidence.is_some()).count(),
             speak_ms: measured.speak.spread(MILLISECOND),
+            converse_ms: measured.converse.spread(MILLISECOND),
             full_state_s: measured.full_state.spread(SECOND),
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
@@ -272,6 +279,7 @@ impl Report {
             });
         let headlines = [
             spread("Time to speak", self.speak_ms, MILLISECOND),
+            spread("Time to converse", self.converse_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),

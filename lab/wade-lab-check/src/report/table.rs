@@ -18,11 +18,12 @@ pub(super) const COSTS: [Column<Cost>; 6] = [
     ("Disk", "MB", |cost| cost.disk_mb),
 ];
 
-pub(super) const JOINS: [Column<JoinFigures>; 9] = [
+pub(super) const JOINS: [Column<JoinFigures>; 10] = [
     ("Joined", "ms", |join| join.returned_ms),
     ("Sent", "ms", |join| join.sent_ms),
     ("Read", "ms", |join| join.read_ms),
     ("Heard", "ms", |join| join.heard_ms),
+    ("History", "ms", |join| join.history_ms),
     ("Full", "s", |join| join.full_s),
     ("CPU", "s", |join| join.cpu_s),
     ("Received", "MB", |join| join.received_mb),

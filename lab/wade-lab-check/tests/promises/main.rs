@@ -3,6 +3,7 @@
 mod catch_up;
 mod converge;
 mod coverage;
+mod first_screen;
 mod join;
 mod order;
 mod partial;

@@ -26,6 +26,15 @@ fn a_first_message_that_is_heard_late_is_caught() {
 }
 
 #[test]
+fn a_scenario_may_allow_longer_for_being_heard() {
+    let mut story = heard_late();
+    story.aims.heard_within_ms = Some(3200);
+    story.assert_kept();
+    story.aims.heard_within_ms = Some(3050);
+    story.assert_breaks(Promise::Join, "reached crowd only after 3.10s");
+}
+
+#[test]
 fn a_witness_that_is_down_or_cut_off_need_not_hear_at_once() {
     for kind in [FaultKind::Pause, FaultKind::Partition { others: vec!["newcomer".into()] }] {
         let mut story = heard_late();

@@ -26,6 +26,10 @@ impl Link {
         up_bit_s: Some(100_000_000),
         down_bit_s: Some(100_000_000),
     };
+
+    /// A usual home line.
+    pub const HOME: Self =
+        Self { up_bit_s: Some(18_000_000), down_bit_s: Some(70_000_000), ..Self::SMALL };
 }
 
 /// A host's place in [`Plan::hosts`].

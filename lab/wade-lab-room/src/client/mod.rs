@@ -1,5 +1,6 @@
 //! Signed federation requests, in the name of any server whose key is at hand.
 
+mod discovery;
 mod pool;
 
 use std::{collections::BTreeMap, error::Error, io, net::SocketAddr, sync::Arc, time::Duration};
@@ -15,7 +16,11 @@ use serde_json::value::RawValue;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use self::pool::{Connection, Pool};
+pub use self::discovery::Discovery;
+use self::{
+    discovery::Discovered,
+    pool::{Connection, Pool},
+};
 use crate::{Authority, CertificateError, Key, Sockets, authority::bare_host};
 
 /// As long as Synapse waits for a transaction's answer.
@@ -67,12 +72,13 @@ pub enum CallError {
     Timeout,
 }
 
-/// Calls the lab's servers over TLS. It does no discovery, and so reaches nobody outside the lab.
+/// Calls the lab's servers over TLS. It knows their addresses, and so reaches nobody outside the lab.
 pub struct FederationClient {
     tls: TlsConnector,
     addresses: BTreeMap<OwnedServerName, SocketAddr>,
     sockets: Arc<dyn Sockets>,
     pool: Pool,
+    discovered: Discovered,
 }
 
 impl FederationClient {
@@ -84,7 +90,12 @@ impl FederationClient {
         sockets: Arc<dyn Sockets>,
     ) -> Result<Self, CertificateError> {
         let tls = Arc::new(authority.client_config()?).into();
-        Ok(Self { tls, addresses, sockets, pool: Pool::new() })
+        Ok(Self { tls, addresses, sockets, pool: Pool::new(), discovered: Discovered::default() })
+    }
+
+    pub(crate) fn with_discovery(mut self, needed: Discovery) -> Self {
+        self.discovered.needed = needed;
+        self
     }
 
     /// Makes one request and reads its whole answer. The request may be repeated, if it met a
@@ -108,6 +119,7 @@ impl FederationClient {
             let (connection, response) = match answered {
                 Some(answered) => answered,
                 None => {
+                    Box::pin(self.discovered.ensure(&pair, self.ask_website(from, to))).await?;
                     let mut connection = self.connect(&from.name, to).await?;
                     let response = connection.send_request(request).await?;
                     (connection, response)
@@ -121,6 +133,14 @@ impl FederationClient {
         timeout(TIMEOUT, exchange).await.unwrap_or(Err(CallError::Timeout))
     }
 
+    /// The website is the server's own listener, called on a connection of its own.
+    async fn ask_website(&self, from: &Caller, to: &ServerName) -> Result<(), CallError> {
+        let request = Request::get("/.well-known/matrix/server").header(header::HOST, to.as_str());
+        let request = request.body(Full::default())?;
+        let answer = self.connect(&from.name, to).await?.send_request(request).await?;
+        Ok(answer.into_body().collect().await.map(drop)?)
+    }
+
     async fn connect(&self, from: &ServerName, to: &ServerName) -> Result<Connection, CallError> {
         let address = self.address(to).ok_or_else(|| CallError::NoAddress(to.to_owned()))?;
         let host = pki_types::ServerName::try_from(bare_host(to).to_owned());
@@ -132,7 +152,7 @@ impl FederationClient {
         Ok(connection)
     }
 
-    fn address(&self, server: &ServerName) -> Option<SocketAddr> {
+    pub(crate) fn address(&self, server: &ServerName) -> Option<SocketAddr> {
         let in_name = || server.as_str().parse().ok().filter(|a: &SocketAddr| a.ip().is_loopback());
         self.addresses.get(server).copied().or_else(in_name)
     }

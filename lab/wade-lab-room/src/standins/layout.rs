@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
+use crate::Discovery;
+
 /// The stand-ins of a whole run. Every shard is given the same layout.
 ///
 /// A living server of the room that no shard plays is taken to be real, as is any that joins later.
@@ -16,6 +18,7 @@ pub struct Layout {
     /// Where to dial the servers, real or not, whose name is not a loopback address with a port.
     /// A stand-in's own calls come from the address at which it is dialled.
     pub addresses: BTreeMap<OwnedServerName, SocketAddr>,
+    pub discovery: Discovery,
 }
 
 impl Layout {
@@ -28,7 +31,7 @@ impl Layout {
         for ((name, listen), shard) in servers.into_iter().zip((0..shards).cycle()) {
             dealt[shard].insert(name, listen);
         }
-        Self { shards: dealt, addresses: BTreeMap::new() }
+        Self { shards: dealt, addresses: BTreeMap::new(), discovery: Discovery::default() }
     }
 
     pub(super) fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {

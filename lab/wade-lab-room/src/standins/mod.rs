@@ -125,7 +125,8 @@ impl StandIns {
         let (stop, counter) = (tasks.stop.clone().drop_guard(), Counter::default());
 
         let addresses = layout.addresses.clone();
-        let client = Arc::new(FederationClient::new(authority, addresses, sockets.clone())?);
+        let client = FederationClient::new(authority, addresses, sockets.clone())?;
+        let client = Arc::new(client.with_discovery(layout.discovery.clone()));
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
         let keyring = Arc::new(Keyring::new(room, layout, client.clone()));
         let outbox = Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone()));

@@ -55,8 +55,8 @@ pub(crate) struct Listing {
 
 /// One page of `/messages`, newest first.
 #[derive(Deserialize)]
-pub(crate) struct Page {
-    pub(crate) chunk: Vec<PagedEvent>,
+pub(crate) struct Page<E = PagedEvent> {
+    pub(crate) chunk: Vec<E>,
     pub(crate) end: Option<String>,
 }
 
@@ -77,6 +77,7 @@ impl PagedEvent {
 #[derive(Deserialize)]
 pub(crate) struct Event {
     pub(crate) event_id: String,
+    pub(crate) state_key: Option<String>,
 }
 
 impl Event {
@@ -209,8 +210,16 @@ impl User {
 
     /// Pages backwards from `from`, or from the newest event.
     pub(crate) async fn messages(&self, from: Option<&str>) -> Result<Page, Failure> {
+        self.page_back(from, 1000).await
+    }
+
+    pub(crate) async fn page_back<E: DeserializeOwned + Send + 'static>(
+        &self,
+        from: Option<&str>,
+        limit: usize,
+    ) -> Result<Page<E>, Failure> {
         let from = from.map(|token| format!("&from={}", escape(token))).unwrap_or_default();
-        self.get(&format!("messages?dir=b&limit=1000{from}")).await
+        self.get(&format!("messages?dir=b&limit={limit}{from}")).await
     }
 
     pub(crate) async fn messages_after(&self, token: &str) -> Result<Page, Failure> {

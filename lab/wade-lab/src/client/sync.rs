@@ -47,6 +47,7 @@ struct Events {
     #[serde(deserialize_with = "without_made_up")]
     events: Vec<Event>,
     limited: bool,
+    prev_batch: Option<String>,
 }
 
 /// The lab's clients read the notice of withdrawn events, which those only repeat (ruling 6).
@@ -54,6 +55,7 @@ fn without_made_up<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Event>, D::
     #[derive(Deserialize)]
     struct Listed {
         event_id: String,
+        state_key: Option<String>,
         #[serde(default)]
         unsigned: Unsigned,
     }
@@ -63,7 +65,7 @@ fn without_made_up<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<Event>, D::
         is_made_up: bool,
     }
     let real = Vec::<Listed>::deserialize(list)?.into_iter().filter(|it| !it.unsigned.is_made_up);
-    Ok(real.map(|Listed { event_id, .. }| Event { event_id }).collect())
+    Ok(real.map(|Listed { event_id, state_key, .. }| Event { event_id, state_key }).collect())
 }
 
 #[derive(Default, Deserialize)]
@@ -144,6 +146,10 @@ impl User {
 impl RoomEntry {
     pub(crate) fn timeline(&self) -> &[Event] {
         &self.timeline.events
+    }
+
+    pub(crate) fn prev_batch(&self) -> Option<&str> {
+        self.timeline.prev_batch.as_deref()
     }
 
     pub(crate) fn is_limited(&self) -> bool {

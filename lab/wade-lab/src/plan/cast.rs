@@ -7,10 +7,11 @@ use ruma::OwnedServerName;
 use wade_lab_faults::HostId;
 use wade_lab_room::{Fate, Room};
 
-use crate::scenario::{Scenario, Servers};
+use crate::scenario::{Role, Scenario, Servers};
 
-/// All three are below the ports that Linux hands out by itself, even where it has been given more.
+/// All are below the ports that Linux hands out by itself, even where it has been given more.
 const CLIENT_PORT: u16 = 12008;
+const DNS_PORT: u16 = 12053;
 const DIALLED_PORT: u16 = 12448;
 const LISTENING_PORT: u16 = 12449;
 
@@ -19,18 +20,6 @@ const HOSTS_PER_SUBNET: usize = 250;
 /// The loopback addresses `127.N.0.0/16`, which one run has to itself.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Block(pub(crate) u8);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
-    /// A founder that others join through.
-    Resident,
-    /// Any other real server that starts in the room.
-    Founder,
-    StandIn,
-    Dead,
-    /// A real server that starts cold.
-    Joiner,
-}
 
 /// One server's part in the run.
 #[derive(Clone, Debug)]
@@ -62,7 +51,10 @@ impl Cast {
             };
             let (subnet, host) = (number / HOSTS_PER_SUBNET, number % HOSTS_PER_SUBNET + 1);
             let ip = Ipv4Addr::new(127, block.0, subnet as u8, host as u8);
-            let name = format!("{ip}:{DIALLED_PORT}").try_into()?;
+            let name = match scenario.servers.named {
+                true => format!("server{number}.lab{}.example", block.0).try_into()?,
+                false => format!("{ip}:{DIALLED_PORT}").try_into()?,
+            };
             let Servers { founders, plain_founders, .. } = scenario.servers;
             let is_plain = (founders - plain_founders..founders).contains(&number);
             Ok(Part { id: HostId(number), name, ip, role, is_plain, machine: number % machines })
@@ -124,7 +116,13 @@ impl Part {
         SocketAddrV4::new(self.ip, CLIENT_PORT)
     }
 
-    /// The address in its name, where the modelled link begins.
+    /// Where it looks up its peers, unless servers are named by their addresses.
+    pub(crate) fn name_server(&self) -> Option<SocketAddrV4> {
+        let first_of_block = Ipv4Addr::new(127, self.ip.octets()[1], 0, 0);
+        (!self.name.is_ip_literal()).then_some(SocketAddrV4::new(first_of_block, DNS_PORT))
+    }
+
+    /// The address that its name leads to, where the modelled link begins.
     pub(crate) fn dialled_address(&self) -> SocketAddrV4 {
         SocketAddrV4::new(self.ip, DIALLED_PORT)
     }

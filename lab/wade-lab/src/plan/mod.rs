@@ -16,11 +16,12 @@ use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use wade_lab_room::{Room, RoomSpec};
 
 pub(crate) use self::{
-    cast::{Block, Cast, Part, Role},
+    cast::{Block, Cast, Part},
     faults::{Blow, Loss, Mishap, PlannedFault, Stroke},
     joins::{JOINING_USER, PlannedJoin},
     traffic::{Act, DRIFTER, accounts, founder_traffic, silent_members},
 };
+pub(crate) use crate::scenario::Role;
 use crate::scenario::{Kind, RoomShape, Scenario};
 
 pub(crate) struct Plan {

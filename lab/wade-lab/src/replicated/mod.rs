@@ -132,7 +132,7 @@ impl Replicated {
             data_dir: folder.join("data"),
             log: template.logs.join(format!("{name}.log")),
             address: Some(self.part.ip),
-            limits: template.limits,
+            limits: template.servers.limits_of(self.part.role),
             ..ServerSpec::default()
         };
         let listen = [("LISTEN", place.database_proxy().to_string())];

@@ -145,7 +145,7 @@ async fn slow_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
     let before = lab.network.traffic(host).received_bytes;
     lab.network.set_link(host, SLOW_LINK);
     sleep(lasting).await;
-    lab.network.set_link(host, lab.plan.scenario.servers.size.link());
+    lab.network.set_link(host, lab.plan.scenario.servers.link_of(lab.plan.cast[host].role));
     end(lab, fault, lab.network.traffic(host).received_bytes - before, "bytes slowed")
 }
 

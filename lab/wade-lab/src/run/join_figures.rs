@@ -32,6 +32,7 @@ struct Steps {
     witness: Option<String>,
     returned: Option<Time>,
     first_message: Option<Id>,
+    history: Option<Time>,
     full: Option<Time>,
     peak_rss_bytes: u64,
 }
@@ -63,6 +64,9 @@ impl JoinFigures {
                 if let (Some(steps), &Ok(id)) = (joins.get_mut(&sent.server), &sent.outcome) {
                     steps.first_message.get_or_insert(id);
                 }
+            }
+            Record::FirstScreen(screen) if screen.outcome.is_ok() => {
+                joins.entry(screen.server.clone()).and_modify(|it| it.history = Some(screen.done));
             }
             Record::Usage(usage) => {
                 if let Some(steps) = joins.get_mut(&usage.server) {
@@ -106,6 +110,7 @@ pub(super) async fn tell(lab: &Lab, machines: &mut Machines) -> Result<()> {
     for (what, mut values) in [
         ("returned, s", took(&|at| joins[at].returned)),
         ("heard, s", heard),
+        ("history, s", took(&|at| joins[at].history)),
         ("full state, s", took(&|at| joins[at].full)),
         ("memory, MiB", joins.iter().map(|it| (it.peak_rss_bytes >> 20) as f64).collect()),
     ] {

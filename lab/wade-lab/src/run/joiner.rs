@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -9,7 +10,7 @@ use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
 use wade_lab_faults::HostId;
 
 use super::{
-    Lab,
+    Lab, first_screen,
     ledger::Maker,
     observers::Sight,
     retry::{Backoff, is_passing},
@@ -79,6 +80,11 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
     if lab.room_is_small() || plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
         sights.push(lab.observers.follow(node, Members::All));
     }
+    let mut chat_client = None;
+    if lab.plan.scenario.aims.history_within_ms.is_some() {
+        let first = node.first_user().follow(None, Duration::ZERO).await;
+        chat_client = Some(first.ok().map(|answer| answer.next_batch));
+    }
     lab.sleep_until(due).await;
 
     let mut joiner = Joiner { lab, node, user: node.first_user(), plan, due };
@@ -98,7 +104,8 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
             Some(())
         };
         let [listing, member] = joiner.questions().map(|question| joiner.probe(question));
-        tokio::join!(joiner.speak(), listing, member, full).3
+        let screen = chat_client.map(|since| first_screen::fill(lab, node, joiner.due, since));
+        tokio::join!(joiner.speak(), listing, member, full, OptionFuture::from(screen)).3
     };
     let ended = timeout(GIVE_UP, whole_way).await.ok().flatten();
     joiner.note_join_event().await;

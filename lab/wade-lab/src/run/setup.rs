@@ -21,11 +21,11 @@ use tokio::{
 };
 use wade_lab_check::history::{self, Recorder};
 use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network, Unsynced};
-use wade_lab_room::{Authority, Form, Layout, Room, StandIns};
+use wade_lab_room::{Authority, Discovery, Form, Layout, Room, StandIns};
 
 use super::{
-    Lab, join_figures::JoinFigures, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
-    sockets::Switched,
+    Lab, join_figures::JoinFigures, ledger::Ledger, load::Sender, name_server,
+    observers::Observers, peer::Peer, sockets::Switched,
 };
 use crate::{
     aside,
@@ -117,7 +117,9 @@ pub(crate) async fn set_up(
         listeners.1.overhear(record);
     })?;
     let mut network = start_network(&plan, &setup.roster, &machine).await?;
-    let layout = layout(&plan.cast, &setup.roster);
+    let look_up = plan.scenario.servers.link_of(Role::StandIn).round_trip;
+    name_server::start(&plan.cast, look_up).await?;
+    let layout = layout(&plan.cast, &setup.roster, look_up);
     let stand_ins = {
         let _threads = stand_ins_runtime()?.enter();
         let sockets = Arc::new(Switched(network.switchboard()?));
@@ -184,10 +186,7 @@ fn template<'a>(
         room: room.id().as_str(),
         authority,
         notary: notary.map(|part| &*part.name),
-        federation: &scenario.servers.federation,
-        retention: &scenario.servers.retention,
-        limits: scenario.servers.size.limits(),
-        joiner_cores: scenario.servers.joiner_cores.map(usize::from),
+        servers: &scenario.servers,
         disk: DiskModel {
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },
             fsync: scenario.servers.fsync.map_or(Fsync::Real, Fsync::Takes),
@@ -233,7 +232,7 @@ async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Resul
         dial: part.dialled_address(),
         listen: part.listening_address(),
         kind: if part.role.is_real() { HostKind::Real } else { HostKind::StandIn },
-        link: plan.scenario.servers.size.link(),
+        link: plan.scenario.servers.link_of(part.role),
         machine: part.machine,
     };
     let several = roster.addresses.iter().filter(|_| roster.addresses.len() > 1);
@@ -251,12 +250,16 @@ async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Resul
 }
 
 /// One shard on each machine.
-fn layout(cast: &Cast, roster: &Roster) -> Layout {
+fn layout(cast: &Cast, roster: &Roster, look_up: Duration) -> Layout {
     let mut shards = vec![BTreeMap::new(); roster.addresses.len()];
     for part in cast.all().filter(|part| !part.role.is_real()) {
         shards[part.machine].insert(part.name.clone(), part.listening_address().into());
     }
-    Layout { shards, addresses: BTreeMap::new() }
+    let named = || cast.all().filter(|part| part.name_server().is_some());
+    let addresses = named().map(|part| (part.name.clone(), part.dialled_address().into()));
+    let newcomers = named().filter(|part| part.role == Role::Joiner).map(|part| part.name.clone());
+    let discovery = Discovery { servers: newcomers.collect(), look_up };
+    Layout { shards, addresses: addresses.collect(), discovery }
 }
 
 /// While one stand-in lists a large room's state, every other that has an event for their shared copy

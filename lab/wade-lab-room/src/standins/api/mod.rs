@@ -76,6 +76,11 @@ impl Api {
         conduct: &Conduct,
     ) -> Result<Reply, Refusal> {
         match (request.method(), &request.path()[..]) {
+            (&Method::GET, [".well-known", "matrix", "server"]) => {
+                let name = &at.caller.name;
+                let address = self.intake.client.address(name).ok_or_else(Refusal::unrecognized)?;
+                Ok(json!({ "m.server": format!("{}:{}", name.host(), address.port()) }).into())
+            }
             (&Method::GET, ["_matrix", "key", "v2", "server"]) => self.own_keys(at),
             (&Method::GET, ["_matrix", "key", "v2", "query", server]) => {
                 Ok(self.notarize(at, OwnedServerName::try_from(*server).into_iter()).await)
