@@ -39,6 +39,7 @@ const MOST_IN_A_ROW: usize = 64;
 
 /// The longest pause between two looks at the tips, while the room has news.
 const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_mins(6);
+const WAIT_FOR_BACKFILL: Duration = Duration::from_secs(15);
 /// A member can make each look cost resolutions of the whole state, so it is followed by so long a rest.
 const REST_PER_SECOND_OF_LOOKING: u32 = 30;
 
@@ -87,7 +88,7 @@ pub(super) async fn find_overlooked_heads(room: Room) {
         time::sleep(RIPENING).await;
         // That history shows which of the tips beside our join are its ancestors.
         let backfilled = room.until(|status| !status.is_due_for_backfill());
-        time::timeout(LONGEST_BETWEEN_LOOKS, backfilled).await.ok();
+        time::timeout(WAIT_FOR_BACKFILL, backfilled).await.ok();
         let status = room.until(Status::is_comparable).await;
         let began = Instant::now();
         let add = async {

@@ -315,7 +315,7 @@ fn a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answere
 #[test]
 fn a_tip_is_an_overlooked_head_only_once_the_history_shows_that_our_join_does_not_follow_it() {
     let mut model = room();
-    let beside = model.add(topic(FOUNDER, "Beside"));
+    let beside = model.add(message(FOUNDER, "Beside"));
     model.order.pop();
     let ancestor = model.add(message(MALLORY, "Before the join"));
     (0..3).for_each(|_| chatter(&mut model));

@@ -1,10 +1,15 @@
 //! Events whose parents are chosen to make state resolution costly.
 
+use std::time::Duration;
+
 use serde_json::json;
 use wade_protocol::heads;
 
 use super::attacker::{Member, Signed, event, push, until_refused};
-use crate::harness::{Puppet, Victim, eventually};
+use crate::{
+    harness::{Puppet, Speaks, Victim, World, eventually},
+    joining::{converge, promote, public_room},
+};
 
 /// The join of yet another user of the member's server.
 pub(super) fn another_join(member: &Member, room: &str, parent: &str, depth: usize) -> Signed {
@@ -108,6 +113,35 @@ async fn the_state_is_flagged_while_there_is_a_crowd_of_heads() {
         assert!(is_flagged(path).await, "{path}");
     }
     assert_eq!(bob.sync(None).await["rooms"]["join"][room][FLAG], true);
+}
+
+/// The only server that joined before the branch is gone, and has not given us the history.
+#[tokio::test]
+async fn a_latecomer_merges_a_shallow_change_that_nobody_names_while_the_room_goes_on() {
+    let world = World::new();
+    let ((mut hub, hubs_gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let member = Member::join_through(Puppet::new(&world).await, &hub, &ada, &room).await;
+    promote(&ada, &room, &bob.id).await;
+    for _ in 0..20 {
+        ada.say(&room, "And so on").await;
+    }
+    hubs_gate.forbid(&["/backfill/", "/v1/send/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    let change = another_join(&member, &room, &member.join, 8);
+    push(&member.server, home.name(), [change.clone()]).await.ok();
+    let is_shown = async || (bob.event(&room, &change.0).await.status == 200).then_some(());
+    eventually("it is in the graph", is_shown).await;
+    hub.kill();
+
+    let counts = async || {
+        bob.say(&room, "Still here").await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        bob.state(&room).await.values().any(|id| *id == change.0).then_some(())
+    };
+    eventually("the change counts", counts).await;
 }
 
 /// Its events are valid on the state before the ban, so each is a head, a tip, or waits to be one.
