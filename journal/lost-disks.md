@@ -162,7 +162,7 @@ Eight defects shared one cause: we assumed what a disk had lost. Two of them ove
 |---|---|---|
 | W116 | A server without a database is new. | Wade makes a key only for a database, and marks the folder until that exists. An unmarked key of our making beside no database is a lost disk, and counts as a restore. |
 | W118 | A peer whose answer failed has nothing of ours. | Its own 401, 429 or 5xx is asked again while its time lasts. |
-| W202 | A peer that has not named its heads in 1.5 s is out of reach. | Not changed. We asked it for `/version` halfway, and gave it 10 s if it answered. In `smoke` and `wild-short` every founder then waited the whole 10 s, on a request that we did not trace, so that was taken out. |
+| W202 | A peer that has not named its heads in 1.5 s is out of reach. | It is asked for `/version` halfway, and has 10 s if it answers. [The first attempt was taken out again](#servers-that-waited-for-each-other). |
 | W117 | An event of ours that is shallower than our join is an ancestor of it. | While the room catches up it is fetched, and cited by [the rule for rejoins](rejoining.md#citing-only-heads). |
 | W206 | Our clock is ahead of all that we have signed. | The resident's answer has the member event that our join replaces. If that is ours and later, the join is signed once more. |
 | W88 | An event dated within 3 s of our clock is new. | It is new if it descends from one that a client has sent here since the loss. That also lets a slow clock's news into timelines (W90). |
@@ -170,9 +170,44 @@ Eight defects shared one cause: we assumed what a disk had lost. Two of them ove
 | W36 | Without a sign, no device was lost. | After each start, the servers of encrypted rooms are told to fetch our members' lists afresh. |
 
 For the key we rejected the file's date, which a copy does not keep, and "any key without a database", which would make every server with a provisioned key wait after its first join.
-So a key from another program gives no sign. For the devices we rejected a digest between Wade servers, since plain peers need the EDU anyway. The price is one EDU for each user and server at each start, paced to 100 a second.
+For the devices we rejected a digest between Wade servers, since plain peers need the EDU anyway. The price is one EDU for each user and server at each start, paced to 100 a second.
 
 A clock that has gone back by over a day cannot be made up for, since peers bound a date by our key's validity. A change of state that would lose by its date is now refused with 503 (W61), unless the levels have changed since, or the room has no other server.
+
+### Servers that waited for each other
+
+With ten seconds for a slow peer, every founder in `smoke` and `wild-short` waited the whole ten, so we took that out (`e24c3a6e`, `3fb5d553`). The hang was older, and had cost each founder 1.5 s all along.
+Servers that start together do not have each other's keys, and so do not know that they speak Wade. Each asked the others for their heads by `make_join`, and a template waited, like a user, until its own server had heard from its peers.
+We had exempted the request for heads for just this reason, and had missed its standard form. A member's template is now made at once. A newcomer's still waits, since a real join should have the present heads.
+
+Three smaller holes let a slow peer be passed over all the same:
+
+- Once one Wade peer had shown us all that it had, the wait ended after 1.5 s whoever had yet to answer. That time now runs for each peer from its own answer, and is 10 s for one which says that it has events of ours.
+- A room that stood still for 1.5 s gave up on a peer's heads. It now has twice what the peer took to name them.
+- When our own machine stalled, the question and the probe ran out together. Those 1.5 s are now slept in sixteen steps, of which a stall takes one.
+
+### One disk, many rooms
+
+A lost event stopped only its own room from signing. The audit's `rewinds` had a server that suspected a loss and went on signing. There are two kinds of sign.
+
+| sign | can it be made up? | what follows |
+|---|---|---|
+| A peer shows an event of ours that we lack, dated after our previous run began. | No, it has our signature. | As after a restore, for every room with other servers. |
+| An older event of ours; a client's token from the lost time. | Any user can make up a token, and an old event may be one that an import or an earlier loss left out. | Each peer has 10 s at the start's question, in reach or not. |
+
+We rejected ruling 13's endless wait for the second kind: one request with an invented token would silence every room whose other servers have died, until the operator acted.
+Rooms without other servers are left out of the first kind too, or they would all fall silent for six minutes at a moment that nobody chose.
+
+### Keys that Wade did not make
+
+A server that has moved from Synapse has Synapse's key, whose version has a form of its own. Synapse too makes a key only for a database, so it counts like ours.
+That leaves keys which an operator made, as for a store of secrets. If the resident's state has a join that the key signed before our database began, that is the sign.
+If the resident has never heard of us, then an emptied server and a new one have the same disk and get the same answers. The first must ask every peer before it signs, for 10 s if one is dead, and the second must speak within 3 s. We serve the second.
+
+### A lost event behind others' answers
+
+We follow no branch that is older than our join, so a peer's head of that kind hid whatever of ours lay behind it, and cost 30 s of asking in vain. To cite such a head would take a witness's word, since it may be a planted fork.
+An event of our own needs nobody's, so we walk back up to 1,000 events to find one, and cite only that. The walk waits for the second attempt: just after a join most peers name older heads, merely because they lag.
 
 ## Two reports that did not recur
 

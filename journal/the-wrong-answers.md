@@ -94,8 +94,8 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | **Partly open**: beyond 10,000 replies where history was not always shared | `a_thread_is_counted_in_full_however_long_the_others_on_its_page_are` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | **Not reproduced** |  |
-| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | **Partly open**: a key that Wade did not make | `an_emptied_server_signs_in_a_room_that_it_was_in` |
-| W117 | G | The same in a room that the restored backup lacks. | **Partly open**: a shallow branch on which others have answered | `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
+| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | Fixed, but for a key that the operator made together with a resident that has never heard of us, which is [a new server's very history](lost-disks.md#keys-that-wade-did-not-make) | `a_key_that_synapse_made_beside_no_database_is_taken_for_a_lost_disk`, `a_join_of_ours_that_is_older_than_the_database_shows_a_lost_disk`, `an_emptied_server_signs_in_a_room_that_it_was_in` |
+| W117 | G | The same in a room that the restored backup lacks. | Fixed, for up to 1,000 answers | `a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallower_than_our_join`, `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
 | W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_does_not_ask_a_failed_peer_again` |
 | W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | **Partly open**: after both an hour and 4,096 strangers | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
 | W151 | A | History after an earlier stay ignores the states that we know, so it asks a peer or uses an estimate. | Fixed | `no_state_is_asked_for_where_history_follows_an_earlier_stay` |
@@ -112,7 +112,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W187 | X | A policy server is not asked about history, so a scroll shows what it would hide. | Fixed | `history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy` |
 | W190 | X | Three moderators of another room can push out a dead witness's signature on a key. | Fixed | `moderators_of_another_room_do_not_push_out_a_witnesses_signature` |
 | W195 | A | With `--strict`, a removed server's disk has a later message of shared history, from a giver that lacked the removal or still listed it. | Fixed by the rule of W22 and W25; the simulator now checks it by default |  |
-| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | **Open**: ten seconds for a slow peer held up every start in the lab, and were taken out again |  |
+| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | Fixed | `the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow` |
 | W204 | X | A client that was shown an invented user's receipt under partial state keeps it. | Limit: an omitted member's receipt looks the same, and Complement demands that one | `receipts_of_invented_users_are_gone_once_the_state_is_full` |
 | W205 | D | If the clock went back, a rejected invite is taken for a user's last event. | Fixed | `a_rejected_invite_does_not_pass_for_a_users_last_event_though_our_clock_went_back` |
 | W206 | G | A user's first event after an empty disk is dated by the clock alone, and can lose to their last. | Fixed | `a_join_after_an_empty_disk_outlasts_a_leave_from_before_our_clock_went_back` |

@@ -13,6 +13,7 @@ mod driver;
 mod forgeries;
 mod machine;
 mod merge;
+mod old_branches;
 mod pull;
 mod round;
 mod schedule;

@@ -7,6 +7,7 @@ mod credence;
 mod handover;
 mod heads;
 mod history;
+mod lost_events;
 mod outliers;
 mod overload;
 mod pace;

@@ -9,7 +9,53 @@ use crate::{
     value::{Row, params},
 };
 
+/// What this process has seen of a loss that nobody told it of.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SignOfLoss {
+    #[default]
+    None,
+    /// It may be made up, as a client's token can be, or be from a loss of long ago.
+    Suspected,
+    Proven,
+}
+
 impl Store {
+    /// Records, until the process ends, a sign that this database lacks something which the server once had.
+    pub fn suspect_loss(&self) {
+        self.raise_sign(SignOfLoss::Suspected);
+    }
+
+    /// Waits for any sign of a loss.
+    pub async fn suspected_loss(&self) {
+        self.loss.subscribe().wait_for(|&sign| sign >= SignOfLoss::Suspected).await.ok();
+    }
+
+    /// The database lacks an event that the server `signed` at that time. If the previous run had begun
+    /// by then, this one started on an old copy, and `batch` records that as a restore.
+    pub fn note_lost_event(&self, signed: MilliSecondsSinceUnixEpoch, batch: &mut Batch) {
+        let previous = self.runs.iter().nth_back(1);
+        if previous.is_some_and(|run| run.has_begun_by(signed)) {
+            self.note_restore(batch);
+            self.raise_sign(SignOfLoss::Proven);
+        } else {
+            self.suspect_loss();
+        }
+    }
+
+    /// Waits until [an event](Self::note_lost_event) proves that this run started on an old copy.
+    pub async fn proven_loss(&self) {
+        self.loss.subscribe().wait_for(|&sign| sign == SignOfLoss::Proven).await.ok();
+    }
+
+    fn raise_sign(&self, to: SignOfLoss) {
+        self.loss.send_if_modified(|sign| std::mem::replace(sign, to.max(*sign)) < to);
+    }
+
+    /// Whether what the server `signed` at that time is older than this database.
+    pub fn is_younger_than(&self, signed: MilliSecondsSinceUnixEpoch) -> bool {
+        self.runs[0].began() > signed.get().into()
+    }
+
     /// Records in `batch` that the database has been put back to an earlier copy.
     pub fn note_restore(&self, batch: &mut Batch) {
         let present = self.runs[self.runs.len() - 1].number;

@@ -62,6 +62,11 @@ impl Run {
         self.number >> RANDOM_BITS
     }
 
+    /// False for a run of an earlier build, whose number has no time.
+    pub(crate) fn has_begun_by(self, time: MilliSecondsSinceUnixEpoch) -> bool {
+        self.number > UNTIMED && self.began() <= time.get().into()
+    }
+
     /// Oldest first.
     pub(crate) fn earlier(database: &dyn Database) -> Result<Vec<Self>> {
         let rows = database.query("SELECT start, run FROM runs ORDER BY start", &[])?;

@@ -14,6 +14,7 @@ use crate::{
     numbers::RoomNumber,
     parallel,
     read_queue::ReadQueue,
+    restores::SignOfLoss,
     runs::{Loss, Moment, Run, last_position},
     schema,
     tables::Memory,
@@ -43,7 +44,7 @@ pub struct Store {
     /// A few events are cited by nearly all others.
     pub(crate) hashes: Arc<Cache<(RoomNumber, EventIndex), EventHash>>,
     /// See [`Self::suspect_loss`].
-    loss: Arc<watch::Sender<bool>>,
+    pub(crate) loss: Arc<watch::Sender<SignOfLoss>>,
     limits: Limits,
     commits: Arc<Semaphore>,
     reads: Arc<ReadQueue>,
@@ -116,16 +117,6 @@ impl Store {
     /// For a moment that the database [has not seen](Self::has_seen).
     pub fn loss_of(&self, lost: Moment) -> Loss {
         Loss::of(lost, &self.runs)
-    }
-
-    /// Records, until the process ends, a sign that this database lacks something which the server once had.
-    pub fn suspect_loss(&self) {
-        self.loss.send_if_modified(|is_suspected| !std::mem::replace(is_suspected, true));
-    }
-
-    /// Waits until [`Self::suspect_loss`] has been called.
-    pub async fn suspected_loss(&self) {
-        self.loss.subscribe().wait_for(|&is_suspected| is_suspected).await.ok();
     }
 
     pub(crate) fn refuse_if_damaged(&self) -> Result<()> {

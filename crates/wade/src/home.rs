@@ -11,7 +11,7 @@ use wade_store::{Batch, Store};
 use crate::{
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE, UNUSED_KEY_FILE},
     last_commit::LastCommit,
-    secrets::{is_key_of_our_making, new_signing_key},
+    secrets::{is_key_of_a_homeserver, new_signing_key},
     storage::Storage,
 };
 
@@ -61,7 +61,7 @@ impl Home {
             None => {
                 let mut batch = Batch::default();
                 batch.set_owner(server_name);
-                if is_key_of_our_making(&key) && !unused_key.try_exists()? {
+                if is_key_of_a_homeserver(&key) && !unused_key.try_exists()? {
                     tracing::warn!(
                         "{path} is older than the database, so rooms may have been lost"
                     );

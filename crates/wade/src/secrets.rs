@@ -4,6 +4,8 @@ use rand::distr::{Alphanumeric, SampleString};
 use ruma::serde::{Base64, base64::Standard};
 
 const KEY_VERSION_LENGTH: usize = 8;
+/// Without its prefix.
+const SYNAPSES_KEY_VERSION_LENGTH: usize = 4;
 
 /// A registration token.
 pub(crate) fn new_token() -> String {
@@ -18,10 +20,15 @@ pub(crate) fn new_signing_key() -> String {
     format!("ed25519 {version} {seed}")
 }
 
-/// Whether it looks like a [`new_signing_key`], and not like one from another program.
-pub(crate) fn is_key_of_our_making(key: &str) -> bool {
+/// Whether it looks like a [`new_signing_key`] or like one of Synapse's. A homeserver makes a key for a
+/// database, whereas an operator may make one long before there is any.
+pub(crate) fn is_key_of_a_homeserver(key: &str) -> bool {
     let version = key.split_whitespace().nth(1).unwrap_or_default();
-    version.len() == KEY_VERSION_LENGTH && version.bytes().all(|it| it.is_ascii_alphanumeric())
+    let (random, length) = match version.strip_prefix("a_") {
+        Some(random) => (random, SYNAPSES_KEY_VERSION_LENGTH),
+        None => (version, KEY_VERSION_LENGTH),
+    };
+    random.len() == length && random.bytes().all(|it| it.is_ascii_alphanumeric())
 }
 
 /// As a JSON string, since a pepper may begin or end with white space.

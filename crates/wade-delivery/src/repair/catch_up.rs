@@ -1,13 +1,14 @@
 //! Catching up with a room when our disk may be older than what we once had.
 //!
 //! After a start only peers can tell whether it is. So the first request for a room waits until those
-//! that we ask have named their heads and we hold those, but only for a while: most starts lose
+//! in reach have named their heads and we hold those. Others get only a moment: most starts lose
 //! nothing, and a partition must not silence our users. Nor must a backlog that is slow to come or
 //! to be authorized: it is enough to have seen all of it, or to be told that none of it is ours.
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
 //! takes. If it knows of nobody to ask, it gives any server that joined in the lost time a while to call.
+//! What one room proves about the disk holds for every room that has other servers.
 //!
 //! No number of answers is enough, since names are free and our last event may have reached one peer alone.
 
@@ -63,9 +64,19 @@ enum LevelWith {
     All,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// Any start.
+    Start,
+    /// The room knows that it is behind.
+    Loss,
+    /// And has asked before, so a peer that merely lagged has had time.
+    LossAgain,
+}
+
 /// Whom an attempt asks, and how long it waits.
 struct Asking {
-    most: usize,
+    occasion: Occasion,
     time_to_answer: Duration,
     /// How long the room may then stand still. It is also all the time that the `silent` have.
     timeout: Duration,
@@ -97,15 +108,9 @@ impl CatchUp {
             if let Ok(true) = this.store.read(move |store| store.is_checked(&id)).await {
                 return;
             }
-            let (began, seen_all) = (Instant::now(), Notify::new());
-            // The other peers still have their time, since they may have more.
-            let has_seen_enough = future::join(seen_all.notified(), time::sleep(timeout));
-            let asking =
-                Asking { most: ASKED, time_to_answer: timeout, timeout, silent: HashSet::new() };
-            let level = tokio::select! {
-                ended = this.attempt(&room, asking, &seen_all) => ended.map(|(level, _)| level),
-                _ = has_seen_enough => Ok(LevelWith::Some),
-            };
+            let (began, occasion, silent) = (Instant::now(), Occasion::Start, HashSet::new());
+            let asking = Asking { occasion, time_to_answer: timeout, timeout, silent };
+            let level = this.attempt(&room, asking).await.map(|(level, _)| level);
             let (room, took) = (room.id(), began.elapsed());
             match level {
                 Ok(LevelWith::Nobody) => {
@@ -122,6 +127,7 @@ impl CatchUp {
 
     /// Looks after each room that knows that it is behind, for as long as the server runs.
     pub(super) async fn supervise(self, rooms: Rooms) {
+        spawn(fall_behind_once_proven(self.store.clone(), rooms.clone()));
         let (mut tasks, mut behind) = (JoinSet::new(), HashSet::new());
         loop {
             let found = tokio::select! {
@@ -147,16 +153,17 @@ impl CatchUp {
                 || status.catching_up != Some(CatchingUp::default())
         };
         _ = time::timeout(self.wait_for_callers, room.until(has_news)).await;
-        let began = Instant::now();
+        let (began, mut occasion) = (Instant::now(), Occasion::Loss);
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
             // The peers that our old state lists may not be those that have the event, and its
             // ancestors may bring others. But those may be lost too, so this wait has an end.
             let is_following = began.elapsed() >= FETCH_TIMEOUT || is_in_graph(&room, as_of).await;
             let time_to_answer = timeout.max(TIME_TO_ANSWER);
-            let asking = Asking { most: ASKED_WHEN_BEHIND, time_to_answer, timeout, silent };
+            let asking = Asking { occasion, time_to_answer, timeout, silent };
+            occasion = Occasion::LossAgain;
             let level;
-            (level, silent) = match self.attempt(&room, asking, &Notify::new()).await {
+            (level, silent) = match self.attempt(&room, asking).await {
                 // We may have been cut off ourselves, and then nobody has had a chance.
                 Ok((LevelWith::Nobody, _)) | Err(_) => (LevelWith::Nobody, HashSet::new()),
                 Ok(ended) => ended,
@@ -183,9 +190,10 @@ impl CatchUp {
     async fn attempt(
         &self,
         room: &Room,
-        Asking { most, time_to_answer, timeout, silent }: Asking,
-        seen_all: &Notify,
+        Asking { occasion, time_to_answer, timeout, silent }: Asking,
     ) -> Result<(LevelWith, HashSet<OwnedServerName>)> {
+        let is_start = occasion == Occasion::Start;
+        let most = if is_start { ASKED } else { ASKED_WHEN_BEHIND };
         let mut peers = self.peers_in_order(room, most).await?;
         if peers.is_empty() {
             return Ok((LevelWith::All, HashSet::new()));
@@ -197,21 +205,36 @@ impl CatchUp {
             let time = if silent.contains(&peer) { timeout } else { time_to_answer };
             let round = Round { room: room.clone(), peer, shared: self.shared.clone() };
             let asked = Instant::now();
-            let answer = time::timeout(time, ask_for_heads(&round, time >= TIME_TO_ANSWER))
-                .await
-                .ok()
-                .flatten();
+            let answer = tokio::select! {
+                biased;
+                answer = ask_for_heads(&round, !is_start) => answer,
+                () = until_given_up(&round, &self.store, time) => None,
+            };
             // A connection can run out of time a little before the question does.
-            (round, answer, asked.elapsed() > time / 2)
+            (round, answer, asked.elapsed(), asked.elapsed() > time / 2)
         };
         let (places, witnesses) = (&Semaphore::new(FETCHES_AT_ONCE), &Witnesses::of(room).await?);
-        let fetch = |round: Round, heads: Vec<OwnedEventId>| async move {
-            // No crowd of quick names keeps a witness waiting.
-            let _place = match witnesses.includes(&round.peer) {
-                true => None,
-                false => places.acquire().await.ok(),
+        let seen_all = &Notify::new();
+        let has_seen_all = seen_all.notified().shared();
+        let fetch = async |round: Round, answer: heads::Response, took: Duration| {
+            // A peer that was slow to name its heads is as slow to serve them.
+            let timeout = timeout.max(2 * took);
+            let fetch = async {
+                // No crowd of quick names keeps a witness waiting.
+                let _place = match witnesses.includes(&round.peer) {
+                    true => None,
+                    false => places.acquire().await.ok(),
+                };
+                fetch_heads(&round, &answer.heads, occasion, timeout, seen_all).await
             };
-            fetch_heads(&round, &heads, timeout, seen_all).await
+            // Whatever another has shown or said, this one has its time, since it may have more.
+            let has_ours = answer.lacks_own_events == Some(true);
+            let its_time = if has_ours { timeout.max(TIME_TO_ANSWER) } else { timeout };
+            let has_seen_enough = future::join(time::sleep(its_time), has_seen_all.clone());
+            tokio::select! {
+                is_level = time::timeout(FETCH_TIMEOUT, fetch) => is_level == Ok(true),
+                _ = has_seen_enough, if is_start => true,
+            }
         };
 
         // A silent peer must not hold up what the others have.
@@ -222,13 +245,12 @@ impl CatchUp {
         loop {
             tokio::select! {
                 biased;
-                Some((round, answer, was_slow)) = answers.next() => {
+                Some((round, answer, took, was_slow)) = answers.next() => {
                     if let Some(answer) = answer {
                         // One peer that has an event of ours outweighs those that have none.
                         lacks_own_events = lacks_own_events.max(answer.lacks_own_events);
                         let has_ours = answer.lacks_own_events == Some(true) && witnesses.includes(&round.peer);
-                        let fetch = time::timeout(FETCH_TIMEOUT, fetch(round, answer.heads));
-                        fetches.push(fetch.map(move |is_level| (is_level == Ok(true), has_ours)));
+                        fetches.push(fetch(round, answer, took).map(move |is_level| (is_level, has_ours)));
                     } else if was_slow {
                         now_silent.insert(round.peer);
                     }
@@ -289,21 +311,78 @@ async fn ask_for_heads(round: &Round, is_behind: bool) -> Option<heads::Response
     }
 }
 
+/// Waits for `time`. But unless the room signs nothing anyway, a peer has [`TIME_TO_ANSWER`] if it
+/// proves to be in reach, or if a loss is suspected.
+async fn until_given_up(round: &Round, store: &Store, time: Duration) {
+    let asked = Instant::now();
+    let may_sign = || round.room.status().catching_up.is_none();
+    if time >= TIME_TO_ANSWER || !may_sign() {
+        return time::sleep(time).await;
+    }
+    run_for(time / 2).await;
+    let peer = round.source(&round.peer);
+    let deserves_more = tokio::select! {
+        biased;
+        () = store.suspected_loss() => true,
+        true = peer.is_up(TIME_TO_ANSWER) => true,
+        () = run_for(time / 2) => false,
+    };
+    if deserves_more {
+        time::sleep_until(asked + time).await;
+        let is_behind = round.room.until(|status| status.catching_up.is_some());
+        _ = time::timeout_at(asked + TIME_TO_ANSWER, is_behind).await;
+    }
+}
+
+/// Sleeps in steps, so that a peer is not charged for time in which our own machine stood still.
+async fn run_for(time: Duration) {
+    const STEPS: u32 = 8;
+    for _ in 0..STEPS {
+        time::sleep(time / STEPS).await;
+    }
+}
+
+async fn fall_behind_once_proven(store: Store, rooms: Rooms) {
+    store.proven_loss().await;
+    let is_shared = |room: &Room| room.status().destinations.servers().next().is_some();
+    let begin = async |room: Room| {
+        // Only a store that fails can refuse it, and then the room signs nothing either.
+        while room.begin_catching_up().await.is_err() {
+            time::sleep(DISK_RETRY).await;
+        }
+    };
+    future::join_all(rooms.all().into_iter().filter(is_shared).map(begin)).await;
+}
+
 /// Whether the latest of our lost events that has come back is in the graph, if any has.
 async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
     let Some((_, event)) = catching_up.latest_found else { return true };
     room.read(move |view| view.is_in_graph(event)).await.unwrap_or(false)
 }
 
-/// Says whether we have all of `heads` in the end.
+/// Says whether we have all that we need of `heads` in the end.
 async fn fetch_heads(
     round: &Round,
     heads: &[OwnedEventId],
+    occasion: Occasion,
     timeout: Duration,
     seen_all: &Notify,
 ) -> bool {
+    let fetch = async || -> Result<bool, Failure> {
+        let is_level = round.catch_up_with(heads, timeout, seen_all).await?;
+        if occasion == Occasion::Start {
+            return Ok(is_level);
+        }
+        let old = round.older_than_our_join(heads).await?;
+        if old.is_empty() || occasion == Occasion::Loss {
+            return Ok(is_level && old.is_empty());
+        }
+        let has_the_rest = round.lacking(heads).await?.iter().all(|head| old.contains(head));
+        round.recover_own_event_behind(old).await?;
+        Ok(has_the_rest)
+    };
     loop {
-        match round.catch_up_with(heads, timeout, seen_all).await {
+        match fetch().await {
             Ok(is_level) => break is_level,
             // A disk that is full may be old too, and we would sign as soon as it had room.
             Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,

@@ -27,7 +27,7 @@ use crate::failure::{Failure, Result};
 /// Most chains and gaps are short. One that goes on for longer than this is asked for whole.
 pub(crate) const STEPS_BEFORE_ASKING_FOR_ALL: u32 = 3;
 
-const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
+pub(super) const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
 
 /// The boundary events of a join lie a little below its depth, and we want nothing from further back.
 const BELOW_JOIN: u64 = 5;

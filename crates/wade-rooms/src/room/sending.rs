@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId};
-use wade_graph::{Draft, Event, EventIndex, Verified};
+use wade_graph::{Draft, Event, EventIndex, Membership, Verified};
 use wade_store::{Store, rooms::ClientTransaction};
 
 use super::Room;
@@ -99,9 +99,20 @@ impl Room {
     /// the invited server must sign first. It carries our signature, whoever the sender is.
     pub async fn build(&self, draft: Draft) -> Result<Verified> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
-        self.caught_up().await;
+        if !self.is_question_for_heads(&draft) {
+            self.caught_up().await;
+        }
         let now = self.clock();
         self.writer.call_favoured(move |engine| engine.build(&draft, now())).await
+    }
+
+    /// A server that is in the room asks for a join's template to learn our heads. It may be catching
+    /// up too, and two servers that start together must not wait for each other.
+    fn is_question_for_heads(&self, draft: &Draft) -> bool {
+        let (status, server) = (self.status.borrow(), draft.sender.server_name());
+        draft.stated_membership() == Some(Membership::Join)
+            && server != status.us
+            && status.destinations.contains(server)
     }
 
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
@@ -149,6 +160,12 @@ impl Room {
     /// Has a room that may be shared sign nothing until it has caught up, since its disk is known to be old.
     pub async fn begin_catching_up(&self) -> Result<()> {
         self.writer.call(Engine::begin_catching_up).await
+    }
+
+    /// While the room is catching up, has our next events follow `event`, which is ours and lies on a
+    /// branch from before our join.
+    pub async fn recover_own_event(&self, event: Verified, origin: OwnedServerName) -> Result<()> {
+        self.writer.call(move |engine| engine.recover_own_event(event, &origin)).await
     }
 
     /// Lets the room sign again, unless more of our lost events have come back since `as_of`.

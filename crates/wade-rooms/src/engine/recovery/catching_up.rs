@@ -6,10 +6,13 @@
 
 use std::time::Duration;
 
-use ruma::events::StateEventType;
-use wade_graph::{Draft, PartialState, Pdu, RoomState, State};
+use ruma::{ServerName, events::StateEventType};
+use wade_graph::{Draft, Graph, PartialState, Pdu, RoomState, State, Verified};
 
-use crate::{CatchingUp, CaughtUp, Error, Result, engine::Engine};
+use crate::{
+    Arrival, CatchingUp, CaughtUp, Error, NeededAs, Result,
+    engine::{Engine, buffer::WriteBuffer},
+};
 
 /// By then a resident that lagged has nearly always had what we sent before the restore.
 const LATELY: Duration = Duration::from_hours(1);
@@ -25,15 +28,35 @@ impl Engine {
             && self.buffer.find(event.id())?.is_none()
             && !self.is_unsent(event.id())?
         {
-            if self.catching_up.is_none() {
-                let room = event.room_id();
-                tracing::warn!(%room, "we have lost events, and sign none until we have caught up");
-            }
-            self.cache().store.suspect_loss();
-            let catching_up = self.catching_up.get_or_insert_default();
-            catching_up.own_events_found += 1;
-            catching_up.latest_found =
-                catching_up.latest_found.max(Some((event.depth(), event.hash())));
+            self.record_lost_event(event);
+        }
+        Ok(())
+    }
+
+    fn record_lost_event(&mut self, event: &Pdu) {
+        let WriteBuffer { cache, batch, .. } = &mut self.buffer;
+        if self.catching_up.is_none() {
+            let room = event.room_id();
+            tracing::warn!(%room, "we have lost events, and sign none until we have caught up");
+            cache.store.note_lost_event(event.origin_server_ts(), batch);
+        }
+        cache.store.suspect_loss();
+        let catching_up = self.catching_up.get_or_insert_default();
+        catching_up.own_events_found += 1;
+        catching_up.latest_found =
+            catching_up.latest_found.max(Some((event.depth(), event.hash())));
+    }
+
+    /// See [`crate::Room::recover_own_event`].
+    pub(crate) fn recover_own_event(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
+        let Some(CatchingUp { latest_found, .. }) = *self.catching_up else { return Ok(()) };
+        let meta = self.buffer.find_meta(event.id())?;
+        if latest_found < Some((event.depth(), event.hash()))
+            && meta.is_none_or(|(_, meta)| meta.state_before().is_none())
+            && !self.has_expired(&event)?
+        {
+            self.record_lost_event(&event);
+            self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
         }
         Ok(())
     }
@@ -41,12 +64,35 @@ impl Engine {
     /// Notices if `state`, which is from before our join, counts users of ours in. They are owed what
     /// came while we thought them out. At a first join, we have lost our record of the room.
     pub(crate) fn check_for_lost_room(&mut self, state: State) -> Result<()> {
-        let state = RoomState::Partial(PartialState::new(state));
-        if state.known_on(&self.buffer, &self.identity.server_name)?.joined > 0 {
+        let known = RoomState::Partial(PartialState::new(state));
+        if known.known_on(&self.buffer, &self.identity.server_name)?.joined > 0 {
             if self.log.participation() == 1 {
                 self.cache().store.suspect_loss();
+                self.check_for_lost_disk(state)?;
             }
             self.request_recent_history()?;
+        }
+        Ok(())
+    }
+
+    /// A join that our key signed before the database began shows that there was another database.
+    /// For a key that the operator made, nothing else does.
+    fn check_for_lost_disk(&mut self, state: State) -> Result<()> {
+        let store = self.cache().store.clone();
+        if store.time_since_restore()?.is_some() {
+            return Ok(());
+        }
+        let mut was_lost = false;
+        for member in state.entries(&self.buffer, self.local_prefix()) {
+            let event = self.buffer.event(member?.event)?;
+            was_lost |= event.author() == Some(&self.identity.server_name)
+                && !self.unproven.contains(event.index)
+                && store.is_younger_than(event.origin_server_ts());
+        }
+        if was_lost {
+            tracing::warn!("our key is older than the database, so rooms may have been lost");
+            store.note_restore(&mut self.buffer.batch);
+            self.catching_up.get_or_insert_default();
         }
         Ok(())
     }

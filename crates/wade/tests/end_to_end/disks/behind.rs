@@ -209,3 +209,26 @@ async fn a_silent_peer_is_given_its_ten_seconds_only_once() {
     assert!(before_start.elapsed() >= Duration::from_secs(10));
     assert!(after_start.elapsed() < Duration::from_secs(19), "{:?}", after_start.elapsed());
 }
+
+#[tokio::test]
+async fn once_one_room_proves_that_the_disk_is_old_no_shared_room_signs_before_it_has_caught_up() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let other = scene.world.wade().await;
+    let cleo = other.user("cleo").await;
+    let (cleos, own) = (cleo.create_public_room().await, scene.bob.create_public_room().await);
+    scene.bob.join(&cleos, other.name()).await;
+    scene.bob.state(&cleos).await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    scene.say_one_and_two().await;
+    let lost = scene.bob.say(&cleos, "Lost").await;
+    cleo.sees(&cleos, &lost).await;
+    scene.hub.kill();
+    go_back_to(&copy, &mut scene.home).await;
+    scene.bob.sees(&cleos, &lost).await;
+
+    scene.is_refused().await;
+    scene.bob.say(&own, "Just me").await;
+
+    scene.hub.start().await;
+    scene.goes_on_in_order().await;
+}

@@ -7,6 +7,7 @@ mod empty;
 mod full;
 mod keys;
 mod old;
+mod order;
 mod power;
 mod tokens;
 mod uploads;

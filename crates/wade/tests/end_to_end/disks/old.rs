@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::{copy_disk, go_back_to};
 use crate::{
     harness::{Server, Speaks, User, World, texts},
@@ -167,4 +169,43 @@ async fn a_server_that_signed_on_an_old_disk_with_nobody_to_ask_mends_its_fork_a
     let mut history = bob.history(&room).await;
     history.sort();
     assert_eq!(history, ["Four", "One", "Three", "Two"]);
+}
+
+/// Bob's server, which gives peers 3 s, goes back to a disk without his last message. The hub's
+/// answers to what contains `held` come 5 s late. Gives his history after a further message.
+async fn speak_beside_a_slow_peer(held: &str, has_lost_token: bool) -> Vec<String> {
+    let world = World::new();
+    let ((hub, gate), (mut home, homes_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    let copy = copy_disk(&world, &mut home).await;
+    ada.sees(&room, &bob.say(&room, "One").await).await;
+    let token = bob.token_now().await;
+    gate.hold(held);
+    homes_gate.hold("/send/");
+    go_back_to(&copy, home.set("federation.catch_up_wait_ms", 3000)).await;
+    if has_lost_token {
+        let page = bob.get(&format!("/keys/changes?from={token}&to={token}")).await;
+        assert!(page.status < 500, "{page:?}");
+    }
+
+    let answer_late = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        gate.release();
+    };
+    tokio::join!(bob.say(&room, "Two"), answer_late);
+    bob.history(&room).await
+}
+
+#[tokio::test]
+async fn the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow() {
+    assert_eq!(speak_beside_a_slow_peer("/make_join/", false).await, ["One", "Two"]);
+}
+
+#[tokio::test]
+async fn after_a_client_has_shown_a_lost_token_the_first_event_waits_for_a_silent_peer() {
+    assert_eq!(speak_beside_a_slow_peer("/", true).await, ["One", "Two"]);
 }

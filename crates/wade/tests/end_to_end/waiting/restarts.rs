@@ -74,3 +74,24 @@ async fn a_send_does_not_wait_for_an_event_in_the_backlog_whose_key_cannot_be_ha
     converge(&bob, &ada, &room).await;
     assert_eq!(bob.content(&room, "m.room.topic").await.ok(), json!({ "topic": "Welcome" }));
 }
+
+#[tokio::test]
+async fn two_servers_that_start_together_tell_each_other_their_heads_by_a_template() {
+    let world = World::new();
+    let ((mut hub, _hubs_gate), (mut home, _homes_gate)) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated(Speaks::PlainMatrix));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    hub.kill();
+    home.kill();
+    for server in [&mut hub, &mut home] {
+        server.set("federation.catch_up_wait_ms", 600_000).start().await;
+    }
+
+    tokio::join!(ada.say(&room, "I am back"), bob.say(&room, "So am I"));
+
+    for server in [&hub, &home] {
+        assert!(!server.log().contains("no peer confirmed our heads"));
+    }
+}

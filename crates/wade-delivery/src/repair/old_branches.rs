@@ -1,0 +1,61 @@
+//! A peer's heads that seem older than our join. The room follows no such branch, so after a lost disk
+//! it may hide our users' last events.
+
+use ruma::{EventId, OwnedEventId};
+use wade_graph::Graph;
+use wade_resync::{
+    failure::Result,
+    peer_client::{Copies, Question},
+};
+use wade_rooms::{HeadStatus, LogIndex, View};
+
+use super::round::Round;
+
+const MOST_FETCHED: usize = 8;
+
+impl Round {
+    /// Those of `heads` that seem older than our join, and are not its parents.
+    pub(super) async fn older_than_our_join(
+        &self,
+        heads: &[OwnedEventId],
+    ) -> Result<Vec<OwnedEventId>> {
+        let (boundary, all) = (self.room.status().join_boundary, heads.to_vec());
+        let sort = move |view: &View| -> Result<_> {
+            let (parents, mut old, mut lacking) =
+                (parents_of_our_join(view)?, Vec::new(), Vec::new());
+            for head in all.into_iter().filter(|head| !parents.contains(head)) {
+                match view.head_status(&head)? {
+                    HeadStatus::Known => {}
+                    HeadStatus::BelowJoin(_) => old.push(head),
+                    HeadStatus::Lacking => lacking.push(head),
+                }
+            }
+            Ok((old, lacking))
+        };
+        let (mut old, lacking) = self.room.read(sort).await?;
+        for head in lacking.into_iter().take(MOST_FETCHED) {
+            let answer = self.source(&self.peer).ask(Question::Event(head, Copies::Any)).await;
+            let events = answer.iter().flat_map(|answer| &answer.events);
+            old.extend(
+                events.filter(|it| boundary.is_after(it)).map(|it| EventId::to_owned(it.id())),
+            );
+        }
+        Ok(old)
+    }
+
+    /// Gives the room our latest event among the ancestors of `heads`.
+    pub(super) async fn recover_own_event_behind(&self, heads: Vec<OwnedEventId>) -> Result<()> {
+        if let Some(event) =
+            self.source(&self.peer).own_event_behind(&self.shared.us, heads).await?
+        {
+            self.room.recover_own_event(event, self.peer.clone()).await?;
+        }
+        Ok(())
+    }
+}
+
+fn parents_of_our_join(view: &View) -> Result<Vec<OwnedEventId>> {
+    let start = LogIndex::start_of(view.status().log_end.participation());
+    let Some(row) = view.store().log_row(view.number(), start)? else { return Ok(Vec::new()) };
+    Ok(view.event(row.event)?.prev_events().to_vec())
+}
