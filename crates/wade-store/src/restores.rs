@@ -6,18 +6,9 @@ use ruma::MilliSecondsSinceUnixEpoch;
 
 use crate::{
     Batch, Result, Store,
+    runs::SignOfLoss,
     value::{Row, params},
 };
-
-/// What this process has seen of a loss that nobody told it of.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum SignOfLoss {
-    #[default]
-    None,
-    /// It may be made up, as a client's token can be, or be from a loss of long ago.
-    Suspected,
-    Proven,
-}
 
 impl Store {
     /// Records, until the process ends, a sign that this database lacks something which the server once had.

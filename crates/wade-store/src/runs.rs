@@ -44,6 +44,16 @@ impl Loss {
     }
 }
 
+/// What this process has seen of a loss that nobody told it of.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SignOfLoss {
+    #[default]
+    None,
+    /// It may be made up, as a client's token can be, or be from a loss of long ago.
+    Suspected,
+    Proven,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
     pub(crate) start: StreamPosition,
