@@ -646,6 +646,8 @@ fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
     let mut server = ada_joins(&mut model);
     server.push(&model, &first);
     server.resync(&model);
+    let behind = server.engine.status().catching_up.expect("her earlier join shows the loss");
+    server.engine.end_catching_up(behind).unwrap();
     let ban = model.add(member(FOUNDER, ADA, "ban"));
     server.push(&model, &ban);
 
