@@ -5,7 +5,7 @@ use std::time::Duration;
 use ruma::MilliSecondsSinceUnixEpoch;
 
 use crate::{
-    Batch, Result, Store,
+    Batch, Loss, Result, Store, StreamPosition,
     runs::SignOfLoss,
     value::{Row, params},
 };
@@ -40,6 +40,13 @@ impl Store {
 
     fn raise_sign(&self, to: SignOfLoss) {
         self.loss.send_if_modified(|sign| std::mem::replace(sign, to.max(*sign)) < to);
+    }
+
+    /// The last position from before the run that first went without what was lost. A client that has been
+    /// through several losses may share less.
+    pub fn last_position_before(&self, loss: Loss) -> StreamPosition {
+        let run = self.runs.iter().find(|run| run.began() == loss.time);
+        run.map_or(loss.shared, |run| StreamPosition(run.start.0 - 1))
     }
 
     /// Whether what the server `signed` at that time is older than this database.

@@ -138,8 +138,9 @@ impl Ask {
     pub(super) fn may_be_repeated(&self, view: &View) -> Result<impl Fn(&LogEntry) -> bool> {
         let loss = self.after_loss.and_then(|since| since.loss);
         let caught_up = loss.map(|_| view.caught_up()).transpose()?.unwrap_or_default();
-        let shared = loss.map(|loss| view.mark(loss.shared)).transpose()?.flatten();
-        let shared = shared.map_or(LogIndex::MIN, |mark| mark.log_end);
+        let on_the_copy = loss.map(|loss| view.mark(view.store().last_position_before(loss)));
+        let on_the_copy =
+            on_the_copy.transpose()?.flatten().map_or(LogIndex::MIN, |mark| mark.log_end);
         let latest_lost = self.after_loss.map_or(0, |since| since.latest_lost_date);
         let (now, is_lost) = (u64::from(MilliSecondsSinceUnixEpoch::now().get()), self.is_lost());
         Ok(move |entry: &LogEntry| {
@@ -148,7 +149,7 @@ impl Ask {
                 // Or one event from the far future would keep all news out of a silent user's timelines.
                 let is_news = sent.min(now).saturating_sub(time) >= DOUBT_MS;
                 (sent < time || sent <= latest_lost && !is_news)
-                    && !view.follows_one_sent_here(&entry.event, shared).unwrap_or(false)
+                    && !view.follows_one_sent_here(&entry.event, on_the_copy).unwrap_or(false)
             };
             caught_up.is_after_row(entry.log_index)
                 || loss.is_some_and(is_old)

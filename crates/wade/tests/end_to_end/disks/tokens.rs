@@ -346,3 +346,27 @@ async fn a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_cli
         state.iter().any(|it| it["state_key"] == member && it["content"]["membership"] == "leave");
     assert!(has_left);
 }
+
+#[tokio::test]
+async fn a_message_from_between_two_losses_is_not_in_a_timeline_again_after_the_second() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let (mut token, mut shown) = (ada.token_now().await, Vec::new());
+    let mut say_and_sync = async |text| {
+        ada.say(&room, text).await;
+        let sync = ada.sync(Some(&token)).await;
+        shown.extend(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body"));
+        token = sync["next_batch"].as_str().unwrap().to_owned();
+    };
+
+    for [lost, kept] in [["One", "Two"], ["Three", "Four"]] {
+        let copy = copy_disk(&world, &mut server).await;
+        say_and_sync(lost).await;
+        go_back_to(&copy, &mut server).await;
+        say_and_sync(kept).await;
+    }
+
+    assert_eq!(shown, ["One", "Two", "Three", "Four"]);
+}
