@@ -365,6 +365,7 @@ async fn a_message_from_between_two_losses_is_not_in_a_timeline_again_after_the_
         let copy = copy_disk(&world, &mut server).await;
         say_and_sync(lost).await;
         go_back_to(&copy, &mut server).await;
+        std::fs::remove_dir_all(copy).unwrap();
         say_and_sync(kept).await;
     }
 
