@@ -44,6 +44,16 @@ impl Loss {
     }
 }
 
+/// What this process has seen of a loss that nobody told it of.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SignOfLoss {
+    #[default]
+    None,
+    /// It may be made up, as a client's token can be, or be from a loss of long ago.
+    Suspected,
+    Proven,
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
     pub(crate) start: StreamPosition,
@@ -60,6 +70,11 @@ impl Run {
     /// In milliseconds since 1970.
     pub(crate) fn began(self) -> u64 {
         self.number >> RANDOM_BITS
+    }
+
+    /// False for a run of an earlier build, whose number has no time.
+    pub(crate) fn has_begun_by(self, time: MilliSecondsSinceUnixEpoch) -> bool {
+        self.number > UNTIMED && self.began() <= time.get().into()
     }
 
     /// Oldest first.
