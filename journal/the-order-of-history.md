@@ -77,6 +77,20 @@ They lay where the branch passes the join's date, and not its depth, so the five
 
 With both mended, the same run had every message after 197 s, for most of which its scroll waited for the dead resident. Where only the last event was pushed, the syncs lacked 301 of the 1,200 before, and none afterwards. Each was run once.
 
+### The audit's first scrolls
+
+Three of fifteen runs had a first scroll with events before their ancestors. Playing the same three seeds again showed nothing. We guessed at a timeout, and paused servers during the final scrolls. One run of three then broke, though not for that reason.
+
+A user had scrolled while her server was out of the room, so every peer refused. History went on past nine "lost" messages, from our store, and the gap was settled for good. Minutes later the server was back in, and a scroll asked for those
+nine only once it had passed the 400 rows before them. So a loss now keeps its place. Each scroll that comes there asks once more, and one that is beyond it asks nothing.
+To leave the gap unsettled instead would have cost that try at every later page.
+
+Reading found two more ways, and a test shows each:
+
+- A page with an event that backfill had yet to place was given whole if backfill took over 10 s. It now ends before that event.
+- A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left. If an answer leaves out part of a frontier of up to ten events, the other servers are now asked before it is used.
+  In a wider frontier most answers leave something out only because it is shallow, so a branch that the resident lacks can still come late there.
+
 ## What a first scroll cannot know
 
 A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page

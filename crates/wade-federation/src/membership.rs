@@ -63,6 +63,8 @@ pub struct Remote {
     unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
     denied: Recent<(OwnedRoomId, OwnedEventId)>,
+    /// The events of a frontier that were in no server's page.
+    left_out: Recent<(OwnedRoomId, OwnedEventId)>,
     /// The participations for whose first scroll the resident has been asked for its heads.
     asked_for_heads: Recent<(OwnedRoomId, u32)>,
     /// The residents that know of no earlier server with our name.
@@ -98,6 +100,7 @@ impl Remote {
             unfillable,
             asked_for_heads: Recent::new(),
             denied: Recent::new(),
+            left_out: Recent::new(),
             know_only_us: Recent::new(),
             rejoin_after,
         }

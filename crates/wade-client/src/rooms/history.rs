@@ -339,14 +339,15 @@ impl Pager {
         order: &mut Order,
     ) -> Result<HistoryPage> {
         let (mut rest, mut entries) = (range.clone(), Vec::new());
-        let (mut backfills, mut passed_gaps_from) = (0, u32::MAX);
+        let (mut backfills, mut passed_gaps_from) = (0..MAX_BACKFILLS, u32::MAX);
         while !rest.is_empty() {
             let participation = row_before(rest.end).participation();
             let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
+            let start = rest.end;
             let gap = self.room.read(move |view| {
                 let gap =
                     view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
-                gap.map(|gap| view.floor_of(&gap)).transpose()
+                gap.map(|gap| view.floor_of(&gap, start)).transpose()
             });
             let gap = gap.await?;
             let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
@@ -366,27 +367,29 @@ impl Pager {
                 }
                 continue;
             };
-            if backfills == MAX_BACKFILLS {
-                // What is still coming may descend from the rest of the page.
-                if let Some((first, _)) = unplaced {
-                    rest.end = entries[first].0.next();
-                    entries.truncate(first);
-                }
-                break;
-            }
-            backfills += 1;
             let asked = Instant::now();
-            match remote.backfill(&self.room, to_fill).await? {
+            let outcome = match backfills.next() {
+                Some(_) => Some(remote.backfill(&self.room, to_fill).await?),
+                None => None,
+            };
+            match outcome {
                 // What has come may show that some of the entries belong further back.
-                Backfill::Grown => {
+                Some(Backfill::Grown) => {
                     (rest, entries, *order) = (range.clone(), Vec::new(), self.order().await?);
                 }
                 // The next request tries again, and only then passes over the gap.
-                _ if is_full || !entries.is_empty() => break,
+                Some(Backfill::Lost) if is_full || !entries.is_empty() => break,
                 // The room's creation may lie beyond it.
-                Backfill::Lost => passed_gaps_from = participation,
-                Backfill::NotYet => {
-                    time::sleep_until(asked + PAUSE_AT_GAP).await;
+                Some(Backfill::Lost) => passed_gaps_from = participation,
+                Some(Backfill::NotYet) | None => {
+                    // What is still coming may descend from the rest of the page.
+                    if let Some((first, _)) = unplaced {
+                        rest.end = entries[first].0.next();
+                        entries.truncate(first);
+                    }
+                    if entries.is_empty() && outcome.is_some() {
+                        time::sleep_until(asked + PAUSE_AT_GAP).await;
+                    }
                     break;
                 }
             }

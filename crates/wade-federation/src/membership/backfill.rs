@@ -13,7 +13,7 @@ use wade_resync::{
     fetch::Sources,
     peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient},
 };
-use wade_rooms::{Gap, History, Room, Stop, SuppliedState, View};
+use wade_rooms::{Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
 use super::{Remote, stuck_gaps::Place, told_states::learn_state};
@@ -25,6 +25,8 @@ const SLOW_PAGE: Duration = Duration::from_mins(1);
 
 pub(super) const SERVERS_TO_TRY: usize = 5;
 const DRAWN_BY_LOT: usize = 20;
+/// From so few events a page goes back several generations, and so nearly always has them all.
+const NARROW_FRONTIER: usize = 10;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -126,7 +128,9 @@ impl Remote {
         let progress = || {
             room.read(move |view| -> wade_rooms::Result<_> {
                 view.gap(participation)?
-                    .map(|gap| Ok((gap.oldest, view.floor_of(&gap)?)))
+                    .map(|gap| {
+                        Ok((gap.oldest, view.floor_of(&gap, HistoryIndex::of(LogIndex::MAX))?))
+                    })
                     .transpose()
             })
         };
@@ -159,8 +163,11 @@ impl Remote {
         else {
             return Ok(());
         };
+        // A dead server has had its minutes at a loss that was passed before.
+        let has_had_its_time = self.stuck.has_had_its_time(&place)
+            || room.read(move |view| view.has_passed_a_loss(participation)).await?;
         // What lies beyond the events that were passed has yet to be asked for.
-        let is_lost = !has_passed && (have_all_answered || self.stuck.has_had_its_time(&place));
+        let is_lost = !has_passed && (have_all_answered || has_had_its_time);
         if (has_passed
             || is_lost && has_any_answered && room.pass_lost_history(participation).await?)
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
@@ -168,7 +175,7 @@ impl Remote {
             self.fill(room, participation, gap.frontier, &place).await?;
         }
         if is_lost {
-            room.settle_history(participation).await?;
+            room.pass_unsettled_history(participation).await?;
         }
         self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
@@ -225,7 +232,15 @@ impl Remote {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
-                Ok(Some((page, source))) => {
+                Ok(Some((mut page, mut source))) => {
+                    if let Ok(first) = &page
+                        && let Some(fuller) =
+                            self.fuller_page(room, first, &frontier, unasked.as_slice()).await
+                    {
+                        // It has answered, whatever comes of the other's page.
+                        unheard.retain(|server| *server != source.server);
+                        (page, source) = (Ok(fuller.0), fuller.1);
+                    }
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
@@ -285,6 +300,42 @@ impl Remote {
         let has_passed = unusable.iter().any(|id| !self.stuck.is_passed(id));
         unusable.into_iter().for_each(|id| self.stuck.record_passed(id));
         Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed })
+    }
+
+    /// A server that lacks a branch answers with the others, and a scroll would pass the place of that one.
+    /// So if `page` leaves out some of a narrow `frontier`, this gives the best of the `others`' pages instead.
+    async fn fuller_page(
+        &self,
+        room: &Room,
+        page: &History,
+        frontier: &[OwnedEventId],
+        others: &[OwnedServerName],
+    ) -> Option<(History, PeerClient)> {
+        let left_out = |page: &History| {
+            let ids = frontier.iter().filter(|id| !page.events.contains(id));
+            let keys = ids.map(|id| (room.id().to_owned(), id.clone()));
+            Vec::from_iter(keys.filter(|key| !self.left_out.includes(key)))
+        };
+        let lacking = left_out(page);
+        if lacking.is_empty() || page.events.is_empty() || frontier.len() > NARROW_FRONTIER {
+            return None;
+        }
+        let ask = |server: &OwnedServerName| {
+            let source = self.peer_clients.source(room, server.clone());
+            async move {
+                Some((
+                    self.fetch_history(&source, frontier.to_vec(), PROMPT_PAGE).await.ok()?,
+                    source,
+                ))
+            }
+        };
+        let pages = join_all(others.iter().filter(|it| !self.silent.includes(it)).map(ask)).await;
+        let best = pages.into_iter().flatten().min_by_key(|(page, _)| left_out(page).len());
+        let best = best.filter(|(page, _)| left_out(page).len() < lacking.len());
+        if best.is_none() {
+            lacking.into_iter().for_each(|key| self.left_out.insert(key));
+        }
+        best
     }
 
     /// Gives the events of the server's answer, if any of them has been added.

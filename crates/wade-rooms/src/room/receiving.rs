@@ -135,9 +135,9 @@ impl Room {
         Ok((outcome.added > 0).then_some(history.events))
     }
 
-    /// Lets pages have all the rows before `participation`, since no server gives what may belong among them.
-    pub async fn settle_history(&self, participation: u32) -> Result<()> {
-        self.writer.call(move |engine| engine.settle(participation)).await
+    /// Lets a scroll that has asked once have all the rows before `participation`, since no server gives what may belong among them.
+    pub async fn pass_unsettled_history(&self, participation: u32) -> Result<()> {
+        self.writer.call(move |engine| engine.pass_unsettled(participation)).await
     }
 
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.

@@ -478,7 +478,7 @@ fn scroll_back_where(
         loop {
             let gap = server.view().gap(participation).unwrap();
             let edge = HistoryIndex::before(LogIndex::floor_of(participation));
-            let start = gap.map_or(edge, |gap| server.view().floor_of(&gap).unwrap()).min(end);
+            let start = gap.map_or(edge, |gap| server.view().floor_of(&gap, end).unwrap()).min(end);
             scroll.order =
                 server.view().order_from(end, Direction::Backward, scroll.order).unwrap();
             let page =

@@ -11,7 +11,7 @@ use super::{
     returns::{leaves, returns, under_full_state},
     server::{Server, Urgency},
 };
-use crate::{Display, History};
+use crate::{Display, History, Stop, full_state::full};
 
 const BOB: &str = "@bob:far";
 
@@ -121,8 +121,13 @@ impl Story {
             while let Some(gap) = server.view().gap(stay).unwrap() {
                 server.store_outliers(model, gap.frontier.clone());
                 let (events, disowned) = (gap.frontier, disowned.clone());
-                let page = History { events, disowned, ..History::default() };
-                assert_eq!(server.engine.backfill(stay, &page).unwrap().needs_state, None);
+                let mut page = History { events, disowned, ..History::default() };
+                while let Some((id, why)) = server.engine.backfill(stay, &page).unwrap().needs_state
+                {
+                    assert_eq!(why, Stop::Verdict);
+                    let state = server.make_state(model, &model[&id].before);
+                    page.states.insert(id, Some(full(state)));
+                }
                 server.run();
             }
         }

@@ -159,13 +159,22 @@ impl View {
         Ok(row.unwrap_or(LogIndex::MAX))
     }
 
-    /// How far back a page may go while `gap` is open.
-    pub fn floor_of(&self, gap: &Gap) -> Result<HistoryIndex> {
-        let field = unsettled_field(gap.oldest.participation());
-        let unsettled: Option<Option<_>> = self.store().room_field(self.number(), &field)?;
-        Ok(HistoryIndex::of(
-            unsettled.flatten().map_or(gap.oldest, |Unsettled::V1 { below, .. }| below),
-        ))
+    /// How far back a page may go from `start` while `gap` is open.
+    pub fn floor_of(&self, gap: &Gap, start: HistoryIndex) -> Result<HistoryIndex> {
+        Ok(HistoryIndex::of(match self.unsettled(gap.oldest.participation())? {
+            Some(Unsettled::V1 { below, .. }) => below,
+            Some(Unsettled::Lost { below, .. }) if start >= HistoryIndex::of(below) => below,
+            _ => gap.oldest,
+        }))
+    }
+
+    /// Whether history before `participation` has gone on without an event that may belong among its rows.
+    pub fn has_passed_a_loss(&self, participation: u32) -> Result<bool> {
+        Ok(matches!(self.unsettled(participation)?, Some(Unsettled::Lost { .. })))
+    }
+
+    fn unsettled(&self, participation: u32) -> Result<Option<Unsettled>> {
+        Ok(self.store().room_field(self.number(), &unsettled_field(participation))?.flatten())
     }
 
     /// The first of the `entries` that backfill has yet to reach, and in the gap before which participation.

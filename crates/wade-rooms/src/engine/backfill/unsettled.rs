@@ -10,10 +10,25 @@ use crate::{Result, engine::Engine};
 
 /// An event in a gap's frontier, for which no peer has been asked, may belong among the rows that backfill
 /// has added. So no page has those `below` one row, until peers' answers have come down as far as
-/// the row that had been `reached`, or the event is lost.
+/// the row that had been `reached`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Unsettled {
-    V1 { below: LogIndex, reached: LogIndex },
+    V1 {
+        below: LogIndex,
+        reached: LogIndex,
+    },
+    /// No peer gave the event when last asked. One may yet, so each scroll asks again before it goes on.
+    Lost {
+        below: LogIndex,
+        reached: LogIndex,
+    },
+}
+
+impl Unsettled {
+    fn rows(self) -> (LogIndex, LogIndex) {
+        let (Self::V1 { below, reached } | Self::Lost { below, reached }) = self;
+        (below, reached)
+    }
 }
 
 pub(crate) fn unsettled_field(participation: u32) -> String {
@@ -24,14 +39,23 @@ impl Engine {
     pub(super) fn unsettle(&mut self, mut below: LogIndex, mut reached: LogIndex) -> Result<()> {
         let saved = self.unsettled(below.participation())?;
         // A member who keeps citing old events must not keep moving the goal.
-        if let Some(Unsettled::V1 { below: earlier, reached: goal }) = **saved {
+        if let Some((earlier, goal)) = saved.map(Unsettled::rows) {
             (below, reached) = (below.max(earlier), goal);
         }
         **saved = Some(Unsettled::V1 { below, reached });
         Ok(())
     }
 
-    pub(crate) fn settle(&mut self, participation: u32) -> Result<()> {
+    /// See [`crate::Room::pass_unsettled_history`].
+    pub(crate) fn pass_unsettled(&mut self, participation: u32) -> Result<()> {
+        let saved = self.unsettled(participation)?;
+        if let Some(Unsettled::V1 { below, reached }) = **saved {
+            **saved = Some(Unsettled::Lost { below, reached });
+        }
+        Ok(())
+    }
+
+    pub(super) fn settle(&mut self, participation: u32) -> Result<()> {
         let saved = self.unsettled(participation)?;
         // Asking first spares us saving a record that has not changed.
         if saved.is_some() {
@@ -42,7 +66,7 @@ impl Engine {
 
     /// A peer's answer has brought a gap down to its `oldest` row.
     pub(super) fn settle_if_passed(&mut self, oldest: LogIndex) -> Result<()> {
-        if let Some(Unsettled::V1 { reached, .. }) = **self.unsettled(oldest.participation())?
+        if let Some((_, reached)) = self.unsettled(oldest.participation())?.map(Unsettled::rows)
             && (self.depth_at(oldest)? <= self.depth_at(reached)?
                 || oldest.0 + MOST_UNASKED < reached.0)
         {

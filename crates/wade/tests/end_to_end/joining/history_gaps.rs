@@ -1,5 +1,7 @@
 //! A scroll neither ends nor skips while what it lacks may still come.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
@@ -424,14 +426,15 @@ async fn a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come() {
     slow_gate.hold("/key/v2/server");
     bob.join(&room, hub.name()).await;
 
-    // The key comes only once the scroll has stopped for it.
+    // The key comes only once the scroll has stopped for it, and outlasted two searches.
+    let long_after = Instant::now() + Duration::from_secs(9);
     let (mut read, mut from) = (Vec::new(), Some(String::new()));
     while let Some(token) = from {
         let page =
             bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
         read.extend(texts(&page["chunk"], "/content/body"));
         from = page["end"].as_str().map(escape);
-        if page["chunk"] == json!([]) {
+        if page["chunk"] == json!([]) && Instant::now() > long_after {
             slow_gate.release();
         }
     }
@@ -467,4 +470,26 @@ async fn a_branch_that_is_newer_than_our_join_and_yet_shallower_is_fetched_in_pa
     assert!(singly < 30, "{singly} events were fetched one by one");
     let read = scroll_back(&bob, &room).await;
     assert_eq!(read.iter().filter(|body| *body == "From the far side").count(), 100);
+}
+
+#[tokio::test]
+async fn a_scroll_has_a_message_in_its_place_though_an_earlier_scroll_took_it_for_lost() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    ada.set_state(&room, "org.example.note", json!({ "body": "In the state" })).await;
+    let said = ["One", "Two", "Three"];
+    for text in said {
+        ada.say(&room, text).await;
+    }
+    gate.forbid(&["/backfill/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let first = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+    assert!(first.contains(&"In the state".into()) && !first.contains(&"One".into()));
+    gate.forbid(&[]);
+
+    let second = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+
+    assert_eq!(second, ["Three", "Two", "One", "In the state"]);
 }
