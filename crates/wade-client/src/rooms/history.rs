@@ -32,6 +32,9 @@ const MAX_LIMIT: usize = 1000;
 const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
+/// Many clients take an empty page for the end. So one whose first event awaits its place goes on for
+/// as long as the history grows, and this is enough for all that [can be awaited](View::first_unplaced).
+const MAX_BACKFILLS_FOR_A_FIRST_EVENT: usize = 30;
 /// How long a page waits for the events that the timeline has passed, and how often it looks.
 const WAIT_AT_OPEN_GAP: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -366,7 +369,11 @@ impl Pager {
                 }
                 continue;
             };
-            if backfills == MAX_BACKFILLS {
+            let most = match unplaced {
+                Some((0, _)) => MAX_BACKFILLS_FOR_A_FIRST_EVENT,
+                _ => MAX_BACKFILLS,
+            };
+            if backfills >= most {
                 // What is still coming may descend from the rest of the page.
                 if let Some((first, _)) = unplaced {
                     rest.end = entries[first].0.next();

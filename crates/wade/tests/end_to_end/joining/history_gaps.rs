@@ -475,3 +475,39 @@ async fn a_branch_that_is_newer_than_our_join_and_yet_shallower_is_fetched_in_pa
     let read = scroll_back(&bob, &room).await;
     assert_eq!(read.iter().filter(|body| *body == "From the far side").count(), 100);
 }
+
+#[tokio::test]
+async fn a_scroll_gives_no_empty_page_at_the_message_of_a_server_that_lagged_behind_our_join() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let mut last = fork.clone();
+    for first in (2000..3500).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("Meanwhile", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let lagging = pen.at_depth(20).message("Lagging", &fork);
+    for server in [&hub, &newcomer] {
+        push(&puppet, server, &[pdu(&lagging)]).await.ok();
+    }
+    newcomer.logs(&format!("added an event to the graph id={}", lagging.id())).await;
+    bob.say(&room, "Hello").await;
+    let first = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+    let from = escape(first["end"].as_str().unwrap());
+    gate.release();
+
+    let second = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={from}")).await.ok();
+
+    assert_ne!(second["chunk"], json!([]));
+}
