@@ -53,7 +53,7 @@ pub(crate) struct Rows {
     pub start: LogIndex,
 }
 
-/// A withdrawal changes rows that were cached, so the number of withdrawals is part of the key.
+/// A withdrawal changes rows that were cached, so the log's revision is part of the key.
 type BlockKey = (RoomNumber, u64, u64);
 
 struct Block {
@@ -92,7 +92,7 @@ impl Timelines {
     }
 
     fn block(&self, view: &View, number: u64, mark: Mark) -> Result<Arc<Block>> {
-        let key = (view.number(), number, mark.withdrawals);
+        let key = (view.number(), number, view.status().revision);
         let end = LogIndex((number + 1) * BLOCK_ROWS).min(mark.log_end);
         let (mut events, start) = match self.0.get(&key) {
             Some(block) if block.end >= end => return Ok(block),

@@ -31,7 +31,7 @@ pub(super) struct RoomProgress {
     pub last_late: LogIndex,
     /// The end of the rows that were passed over, if their mentions had not all been filed by then.
     unfiled_until: Option<LogIndex>,
-    withdrawals: u64,
+    revision: u64,
     /// The state in which `member` was last looked up.
     state: RoomState,
     member: Option<EventIndex>,
@@ -47,7 +47,8 @@ impl RoomProgress {
         user: &UserId,
         mark: Mark,
     ) -> Result<Self> {
-        let mut known = known.filter(|known| known.withdrawals >= mark.withdrawals);
+        let revision = view.status().revision;
+        let mut known = known.filter(|known| known.revision >= revision);
         if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
             && mentions::filed_until(view, end)? >= end
         {
@@ -84,7 +85,7 @@ impl RoomProgress {
             joined_at,
             last_late,
             unfiled_until,
-            withdrawals: mark.withdrawals,
+            revision,
             state: mark.state,
             member,
             display_name: name.map(Glob::literal),

@@ -100,7 +100,7 @@ impl Engine {
     fn withdraw(&mut self, event: &Event, row: LogRow) {
         self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
         self.buffer.batch.add_withdrawal(self.buffer.cache.number, event.id());
-        self.log.count_correction();
+        self.log.count_withdrawal();
     }
 
     /// Shows a hidden event after all. Its successors have been shown, so it goes into no timeline.

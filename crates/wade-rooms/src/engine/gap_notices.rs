@@ -20,6 +20,8 @@ const PAUSE: Duration = Duration::from_secs(5);
 pub(crate) struct GapNotices {
     /// The earliest row that clients have yet to be told of.
     untold_from: Saved<Option<LogIndex>>,
+    /// Whether all of those were late from the start, so that who reads an older row has not changed.
+    are_all_new: bool,
     paused_until: Option<Instant>,
     /// The time of this turn.
     now: Option<Instant>,
@@ -27,11 +29,18 @@ pub(crate) struct GapNotices {
 
 impl GapNotices {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self { untold_from: Saved::load(cache, "untold rows")?, paused_until: None, now: None })
+        let untold_from: Saved<Option<_>> = Saved::load(cache, "untold rows")?;
+        Ok(Self { are_all_new: untold_from.is_none(), untold_from, paused_until: None, now: None })
     }
 
     /// `row` is shown, and some client's timeline lacks it.
     pub(crate) fn owe(&mut self, row: LogIndex) {
+        self.are_all_new = false;
+        self.owe_for_new(row);
+    }
+
+    /// The same for a `row` that has just been added, and that changes no other.
+    pub(crate) fn owe_for_new(&mut self, row: LogIndex) {
         if self.untold_from.is_none_or(|first| row < first) {
             *self.untold_from = Some(row);
         }
@@ -69,7 +78,10 @@ impl Engine {
         {
             self.gap_notices.paused_until = self.gap_notices.now.map(|now| now + PAUSE);
             self.buffer.batch.add_gap_notice(self.buffer.cache.number, first_row);
-            self.log.count_correction();
+            match std::mem::replace(&mut self.gap_notices.are_all_new, true) {
+                true => self.log.count_notice(),
+                false => self.log.count_correction(),
+            }
         }
     }
 }

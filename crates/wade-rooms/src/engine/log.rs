@@ -19,6 +19,10 @@ pub(crate) struct Log {
     extent: Saved<Extent>,
     /// The last mark that was committed, and where.
     marked: (StreamPosition, Mark),
+    /// See [`crate::Status::revision`].
+    revision: u64,
+    /// Whether a withdrawal is yet to count in that.
+    is_revision_due: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,7 +44,7 @@ impl Log {
         let extent: Saved<Extent> = Saved::load(cache, "log")?;
         let marked = cache.store.mark(cache.number, StreamPosition(u64::MAX))?;
         let marked = marked.unwrap_or((StreamPosition::default(), extent.mark(state)));
-        Ok(Self { extent, marked })
+        Ok(Self { revision: extent.withdrawals, is_revision_due: false, extent, marked })
     }
 
     /// Where the next row goes.
@@ -80,7 +84,29 @@ impl Log {
 
     /// Changes the mark, for something that adds no row.
     pub(crate) fn count_correction(&mut self) {
+        self.count_notice();
+        (self.revision, self.is_revision_due) = (self.extent.withdrawals, false);
+    }
+
+    /// The same, but the revision follows only with [`Self::revise_if_due`].
+    pub(crate) fn count_withdrawal(&mut self) {
+        self.count_notice();
+        self.is_revision_due = true;
+    }
+
+    pub(crate) fn revise_if_due(&mut self) {
+        if self.is_revision_due {
+            self.count_correction();
+        }
+    }
+
+    /// Changes the mark, and not the revision.
+    pub(crate) fn count_notice(&mut self) {
         self.extent.withdrawals += 1;
+    }
+
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
     }
 
     pub(crate) fn end_import(&mut self) {

@@ -45,6 +45,7 @@ use self::{
         filled_gaps::FilledGaps,
         heads::{Bound, RoomHeads},
         held_restrictions::HeldRestrictions,
+        merge_queue::Payer,
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
         outsiders::Outsiders,
@@ -325,6 +326,10 @@ impl Engine {
         self.refresh_policy()?;
         self.close_filled_gaps();
         self.give_gap_notice_if_due();
+        // It may withdraw something in each of its turns, and each revision has unread messages counted afresh.
+        if !self.reauth.has_work() && self.merges.is_idle(&Payer::Reauthorization) {
+            self.log.revise_if_due();
+        }
         self.stop_awaiting_witnesses_if_checked();
         self.save_parts();
         let mark = self.mark();
@@ -347,6 +352,7 @@ impl Engine {
             state: self.state(),
             log_end: self.log.end(),
             untold_from: self.gap_notices.untold_from(),
+            revision: self.log.revision(),
             horizon: *self.horizon,
             local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),

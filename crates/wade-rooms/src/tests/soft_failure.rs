@@ -1,11 +1,14 @@
 //! A message is hidden because its sender was removed, and never because our state is behind.
 
+use std::collections::BTreeSet;
+
 use serde_json::json;
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
     returns::{leaves, returns, under_full_state},
+    server::Urgency,
 };
 use crate::Display;
 
@@ -304,4 +307,28 @@ fn under_partial_state_what_evades_a_ban_is_withdrawn_until_the_ban_loses() {
     let demotion = model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
     server.push(&model, &demotion);
     assert!(server.shown(Display::Quiet).contains(&too_late));
+}
+
+#[test]
+fn a_reauthorization_that_withdraws_much_has_unread_messages_counted_afresh_only_once() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    let mut last = model.add(member(BOB, BOB, "join"));
+    model.add(member(MALLORY, BOB, "ban"));
+    for _ in 0..60 {
+        last = model.add_after(message(BOB, "Spam"), &[last], &[]);
+    }
+    follow(&mut server, &model, start);
+    let mut revisions = BTreeSet::from([server.engine.status().revision]);
+
+    server.urgency = Urgency::OneTurn;
+    server.supply_state(&model, &model.order[start - 2]);
+    while server.engine.status().state.is_partial() {
+        server.take_a_turn();
+        revisions.insert(server.engine.status().revision);
+    }
+
+    assert!(!server.shown(Display::Quiet).contains(&last));
+    assert_eq!(revisions.len(), 2);
 }

@@ -47,6 +47,21 @@ fn messages_pass_missing_ones_which_come_later_unless_their_own_sender_has_passe
 }
 
 #[test]
+fn the_notice_of_a_late_message_does_not_have_unread_messages_counted_afresh() {
+    let (mut server, mut model) = in_a_conversation();
+    let [late, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);
+    [&first, &second].into_iter().for_each(|id| server.push(&model, id));
+    server.wait_for(TOO_LONG);
+    let before = server.engine.status();
+
+    server.push(&model, &late);
+
+    let after = server.engine.status();
+    assert!(after.mark.withdrawals > before.mark.withdrawals);
+    assert_eq!(after.revision, before.revision);
+}
+
+#[test]
 fn a_message_does_not_pass_its_parent_which_has_only_just_begun_to_wait_for_a_state() {
     let (mut server, mut model) = in_a_conversation();
     let (fork, start) = (model.heads(), Instant::now());

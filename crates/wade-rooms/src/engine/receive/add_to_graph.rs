@@ -81,7 +81,10 @@ impl Engine {
             self.mark_if_withheld(event)?;
         } else if display != Display::Hidden && event.state_key().is_none() {
             // A change of state reaches clients without a timeline.
-            self.gap_notices.owe(log_index);
+            match event.is_redaction() {
+                true => self.gap_notices.owe(log_index),
+                false => self.gap_notices.owe_for_new(log_index),
+            }
         }
         self.order_across_missing(event, log_index)?;
         if below_join && display == Display::Quiet {
