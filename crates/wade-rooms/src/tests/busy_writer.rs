@@ -3,13 +3,16 @@
 use std::cell::Cell;
 
 use ruma::{OwnedEventId, server_name};
+use serde_json::json;
 
 use super::{
     model::{FOUNDER, Model, member, message},
     returns::under_full_state,
     server::Server,
 };
-use crate::{Arrival, Display};
+use crate::{Arrival, Display, cache::ReadCache, engine::Engine, tuning::Tuning};
+
+const FEW_READS: Tuning = Tuning { resolution_reads: 300, ..Tuning::DEFAULT };
 
 /// Gives the engine `events` without looking at any.
 fn queue(server: &mut Server, model: &Model, events: &[OwnedEventId]) {
@@ -64,5 +67,27 @@ fn a_ban_hides_a_message_that_evades_it_in_the_same_turn() {
     server.run();
 
     assert!(!server.shown(Display::Quiet).contains(&spam));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_long_chain_of_power_levels_does_not_send_every_merge_to_the_background() {
+    let (mut server, mut model, _) = under_full_state();
+    let cache = ReadCache { tuning: &FEW_READS, ..server.engine.cache().clone() };
+    server.engine = Engine::load(cache, server.engine.identity().clone()).unwrap();
+    let mut events = Vec::new();
+    for level in 0..FEW_READS.resolution_reads {
+        events.push(model.add(model.levels(FOUNDER, json!({ "@cy:hub": level % 2 }))));
+    }
+    for user in (0..10).map(|n| format!("@user{n}:hub")) {
+        let fork = model.heads();
+        events.push(model.add(model.levels(FOUNDER, json!({}))));
+        events.push(model.add_after(member(&user, &user, "join"), &fork, &[]));
+        events.push(model.add(message(FOUNDER, "Merged")));
+    }
+
+    events.iter().for_each(|id| server.push(&model, id));
+
+    assert!(server.merges_worked_out < 4, "{} went there", server.merges_worked_out);
     server.assert_agrees(&model);
 }

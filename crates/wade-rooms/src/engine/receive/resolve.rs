@@ -199,8 +199,9 @@ impl Engine {
         let (memo, spent) = &mut self.merges.cheap_memo;
         let outcome = merge.resolve(memo, &metered, self.version);
         *spent = spent.saturating_add(reads - metered.reads_left.get());
-        // What it holds is not counted again. So it must not grow until a costly merge seems cheap.
-        if outcome.is_err() || *spent / CHEAP_MEMO_ALLOWANCES > reads {
+        // What it holds is not counted again, so a long chain of power levels sends only the first few
+        // merges to the background. But it must not grow until a costly merge seems cheap.
+        if *spent / CHEAP_MEMO_ALLOWANCES > reads {
             self.merges.cheap_memo = Default::default();
         }
         match outcome {
