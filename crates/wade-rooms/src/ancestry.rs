@@ -13,7 +13,9 @@ use ruma::MilliSecondsSinceUnixEpoch;
 use wade_graph::{Event, EventHash, EventIndex, Pdu};
 use wade_store::rooms::{EventMeta, LogIndex};
 
-use crate::Result;
+use crate::{Result, join_boundary::seems_newer};
+
+const SHORT_WALK: usize = 16;
 
 /// The stored events of a room, as its writer or a reader sees them.
 pub(crate) trait StoredEvents {
@@ -40,7 +42,23 @@ pub(crate) fn parents(event: &Pdu) -> impl Iterator<Item = EventHash> {
 }
 
 /// Whether `event` is `ancestor` or descends from it. Neither need be stored.
-pub(crate) fn descends(
+pub(crate) fn descends<E: StoredEvents>(events: E, event: &Pdu, ancestor: &Pdu) -> Result<Descent> {
+    descends_within(E::MOST_READ, events, event, ancestor)
+}
+
+/// The same, for a question that is asked of thousands of events in a row. If `ancestor` is both deeper and
+/// later than `event`, it takes a false depth and a false time for the answer to be yes, and the walk is short.
+pub(crate) fn plausibly_descends<E: StoredEvents>(
+    events: E,
+    event: &Pdu,
+    ancestor: &Pdu,
+) -> Result<Descent> {
+    let most = if seems_newer(ancestor, event) { SHORT_WALK } else { E::MOST_READ };
+    descends_within(most, events, event, ancestor)
+}
+
+fn descends_within(
+    most_read: usize,
     mut events: impl StoredEvents,
     event: &Pdu,
     ancestor: &Pdu,
@@ -50,7 +68,7 @@ pub(crate) fn descends(
     }
     let mut later = Side::default();
     later.reach_parents(&mut events, event)?;
-    search(events, later, ancestor, |_, _| true)
+    search(most_read, events, later, ancestor, |_, _| true)
 }
 
 /// Whether any of `heads` is `ancestor` or descends from it.
@@ -63,33 +81,34 @@ pub(crate) fn any_descends(
 }
 
 /// The same, by a way on which every event but `ancestor` itself `may_be_passed`.
-pub(crate) fn any_descends_through(
-    mut events: impl StoredEvents,
+pub(crate) fn any_descends_through<E: StoredEvents>(
+    mut events: E,
     heads: impl IntoIterator<Item = EventIndex>,
     ancestor: &Pdu,
     may_be_passed: impl FnMut(&Event, &EventMeta) -> bool,
 ) -> Result<Descent> {
     let mut later = Side::default();
     heads.into_iter().try_for_each(|head| later.reach(&mut events, head))?;
-    search(events, later, ancestor, may_be_passed)
+    search(E::MOST_READ, events, later, ancestor, may_be_passed)
 }
 
 /// Goes back from both ends together, the newest event first. The graph has no cycle, so nothing
 /// that is found behind `ancestor` can lead to it.
-fn search<E: StoredEvents>(
-    mut events: E,
+fn search(
+    most_read: usize,
+    mut events: impl StoredEvents,
     mut later: Side,
     ancestor: &Pdu,
     mut may_be_passed: impl FnMut(&Event, &EventMeta) -> bool,
 ) -> Result<Descent> {
-    let (mut behind, mut reads) = (Side::default(), 0..E::MOST_READ);
+    let (mut behind, mut reads) = (Side::default(), 0..most_read);
     behind.reach_parents(&mut events, ancestor)?;
     while !later.reached.contains(&ancestor.hash()) {
         let Some((rank, (event, meta))) = later.unvisited.pop_last() else {
             let is_whole = later.missing.iter().all(|it| behind.reached.contains(it));
             return Ok(if is_whole { Descent::No } else { Descent::Unknown });
         };
-        behind.go_back_to(&mut events, rank)?;
+        behind.go_back_to(&mut events, rank, most_read)?;
         if !behind.reached.contains(&event.hash()) && may_be_passed(&event, &meta) {
             if reads.next().is_none() {
                 return Ok(Descent::Unknown);
@@ -136,8 +155,13 @@ impl Side {
         Ok(())
     }
 
-    fn go_back_to<E: StoredEvents>(&mut self, events: &mut E, rank: Rank) -> Result<()> {
-        while self.reached.len() < E::MOST_READ
+    fn go_back_to(
+        &mut self,
+        events: &mut impl StoredEvents,
+        rank: Rank,
+        most: usize,
+    ) -> Result<()> {
+        while self.reached.len() < most
             && let Some(newest) = self.unvisited.last_entry().filter(|it| *it.key() >= rank)
         {
             let (event, _) = newest.remove();

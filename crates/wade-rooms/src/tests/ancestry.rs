@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Arrival, View,
-    ancestry::{Descent, StoredEvents, descends},
+    ancestry::{Descent, StoredEvents, descends, plausibly_descends},
 };
 
 /// A wide graph in which every depth and time is drawn at random.
@@ -98,4 +98,17 @@ fn a_way_that_is_too_long_is_unknown() {
     assert_eq!([ask(&line[100], &line[0]), ask(&line[100], &beside)], [Descent::Yes, Descent::No]);
     let last = line.last().unwrap();
     assert_eq!([ask(last, &line[0]), ask(last, &beside)], [Descent::Unknown; 2]);
+}
+
+#[test]
+fn a_walk_towards_an_event_that_seems_newer_is_short_and_one_towards_an_older_is_not() {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    let chain = Vec::from_iter((0..100).map(|n| model.add(message(FOUNDER, &n.to_string()))));
+    let mut server =
+        Server::founding(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "other", &model);
+    model.order[1..].iter().for_each(|id| server.push(&model, id));
+    let (view, older, newer) = (server.view(), &model[&chain[50]].event, &model[&chain[99]].event);
+
+    assert_eq!(plausibly_descends(&view, older, newer).unwrap(), Descent::Unknown);
+    assert_eq!(plausibly_descends(&view, newer, older).unwrap(), Descent::Yes);
 }

@@ -22,7 +22,7 @@ use wade_store::{
 use super::{authorize::AuthMode, heads::Heads, senders_who_were_out::HiddenRows};
 use crate::{
     Result,
-    ancestry::{Descent, descends},
+    ancestry::{Descent, plausibly_descends},
     cache::ReadCache,
     engine::{
         Engine,
@@ -109,7 +109,7 @@ impl Engine {
         let Some(exit) = state.event(&self.buffer, sender)? else { return Ok(false) };
         Ok(self.would_pass_if_joined(event, state)?
             && (is_removal(&exit) || self.has_only_left(sender, state)?)
-            && descends(&mut self.buffer, &exit, event)? == Descent::Yes)
+            && plausibly_descends(&mut self.buffer, &exit, event)? == Descent::Yes)
     }
 
     /// From now on `row` is that of any event that has soft-failed against the `corrected` state.
