@@ -20,8 +20,10 @@ impl<'a> Conflict<'a> {
     pub(super) fn between<G: Graph>(graph: &G, states: &'a [State]) -> Result<Self, G::Error> {
         let mut conflict = Self { states, holders: BTreeMap::new() };
         let (all, none) = (conflict.all_inputs(), Inputs::with_capacity(states.len()));
-        for (input, &state) in states.iter().enumerate().skip(1) {
-            states[0].visit_diff(graph, state, Prefix::ALL, &mut |change| {
+        // The oldest may be that of a server which lags far behind, and so differ much from all the rest.
+        let typical = states.get(states.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        for (input, &state) in states.iter().enumerate() {
+            typical.visit_diff(graph, state, Prefix::ALL, &mut |change| {
                 let (old, new) =
                     (holding(change.slot, change.old), holding(change.slot, change.new));
                 conflict.holders.entry(old).or_insert_with(|| all.clone()).remove(input);
