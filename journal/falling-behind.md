@@ -120,3 +120,6 @@ Witnesses were asked first, and they are the busiest servers. Neighbours list th
 One run followed, of sixty servers on six cores of a full machine, with the surge scaled to 698 a second (seed 39401). We stopped it, without a verdict, five minutes after the surge.
 One server had taken 621 MiB, and sends were still being retried: the busiest server had refused 66,000 attempts and dropped 22,000. With an equal share of the cores it has
 a fifth of all sends, and our guess is that their retries then keep it down. To shed those before they cost a read is the next thing to try.
+
+On five cores (seed 76002) 12 to 15% of all CPU went in reading the standings of new events back from SQLite. A room that is behind makes large commits, which are flushed at once,
+and each event is then looked up by its ten children. So 2 MiB of such short records are now cached on SQLite too.

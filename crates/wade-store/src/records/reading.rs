@@ -28,7 +28,10 @@ impl Store {
         number: u64,
     ) -> Result<Option<Vec<u8>>> {
         let (mut found, cache) = self.remembered(|memory| {
-            (memory.changes.records.get(&(table, room, number)).cloned(), memory.cache.clone())
+            (
+                memory.changes.records.get(&(table, room, number)).cloned(),
+                memory.cache_of(table).cloned(),
+            )
         })?;
         if found.is_none() {
             let layout = table.layout();
@@ -87,7 +90,7 @@ impl Store {
                 let record = memory.changes.records.get(&(table, room, number));
                 record.map(|record| found.insert(number, record.clone())).is_none()
             });
-            memory.cache.clone()
+            memory.cache_of(table).cloned()
         })?;
         let layout = table.layout();
         let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));

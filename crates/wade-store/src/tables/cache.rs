@@ -1,8 +1,11 @@
-//! Rows of the rooms' tables, kept in memory when the database is across a network.
+//! Rows of the rooms' tables, kept in memory.
 //!
 //! A room's writer looks up an event's auth events one after the other. SQLite answers from the
 //! kernel's cache of pages, but on PostgreSQL each would cost a round trip, and a busy room would
-//! fall behind (`journal/two-databases.md`).
+//! fall behind (`journal/two-databases.md`). So there it has rows of all kinds.
+//!
+//! On SQLite it has only blocks of short records. A room that is behind makes large commits, which are
+//! flushed at once, and then has each new event's standing read about ten times (`journal/falling-behind.md`).
 //!
 //! Only this process writes, and only in a flush, which then replaces what it has changed here.
 //! A reader reserves an entry *before* it asks the database. A flush cancels the reservation, so
@@ -27,6 +30,8 @@ use crate::{Result, numbers::RoomNumber};
 
 /// Enough for all of a room with 400,000 state events, and for what it adds in an hour or so.
 const BYTES: u64 = 320 << 20;
+/// Enough for the hashes, standings and rows of the log of some 25,000 events.
+const SHORT_RECORDS_BYTES: u64 = 2 << 20;
 
 /// A row that holds one record is read with its neighbours, as SQLite would read their page. Events
 /// that came together are shown together, and a state's nodes are written together.
@@ -71,11 +76,19 @@ pub(crate) struct RowCache(Cache<Key, Rows, ByBytes>);
 
 impl Default for RowCache {
     fn default() -> Self {
-        Self(Cache::with_weighter(BYTES as usize / 1024, BYTES, ByBytes))
+        Self::of(BYTES)
     }
 }
 
 impl RowCache {
+    fn of(bytes: u64) -> Self {
+        Self(Cache::with_weighter(bytes as usize / 1024, bytes, ByBytes))
+    }
+
+    pub(super) fn for_short_records() -> Self {
+        Self::of(SHORT_RECORDS_BYTES)
+    }
+
     /// Those of the blocks `numbers` that exist. `read` is asked once, for the runs of blocks in
     /// which some are not here.
     pub(crate) fn blocks(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{
-    Changes,
+    Changes, Table,
     cache::{Block, Query, RowCache},
     flush,
     ids::{Ids, SweepStep},
@@ -45,6 +45,8 @@ pub(crate) struct Memory {
     pub(crate) ids: Ids,
     /// Only for a database across a network.
     pub(crate) cache: Option<Arc<RowCache>>,
+    /// That same cache, or else a small one.
+    short_records: Arc<RowCache>,
 }
 
 /// How a commit's changes were written.
@@ -62,7 +64,9 @@ impl Memory {
     pub(crate) fn load(database: &dyn Database) -> Result<Self> {
         let cache = database.is_remote().then(Arc::default);
         let (position, ids) = (StreamPosition::default(), Ids::load(database, cache.as_deref())?);
-        let mut memory = Self { position, changes: Changes::default(), weight: 0, ids, cache };
+        let short_records = cache.clone().unwrap_or_else(|| RowCache::for_short_records().into());
+        let mut memory =
+            Self { position, changes: Changes::default(), weight: 0, ids, cache, short_records };
         for row in database.query("SELECT position, changes FROM recent ORDER BY position", &[])? {
             let (position, changes): (_, Option<Packed<Changes>>) = Row::read(row)?;
             let changes = changes.map(|Packed(changes)| changes).unwrap_or_default();
@@ -73,6 +77,12 @@ impl Memory {
             );
         }
         Ok(memory)
+    }
+
+    /// Where the blocks of `table` are cached, if anywhere.
+    pub(crate) fn cache_of(&self, table: Table) -> Option<&Arc<RowCache>> {
+        let has_short_records = table.layout().records_per_block > 1;
+        self.cache.as_ref().or(has_short_records.then_some(&self.short_records))
     }
 
     /// Writes a commit's row, or else flushes its changes and all before them.
@@ -90,7 +100,7 @@ impl Memory {
         let (mut sweep_step, mut blocks) = (None, Vec::new());
         if weight.is_none() {
             to.execute("DELETE FROM recent", &[])?;
-            let keep = |block| blocks.extend(self.cache.is_some().then_some(block));
+            let keep = |block: Block| blocks.extend(self.cache_of(block.0).and(Some(block)));
             flush::flush(&self.changes, changes, to, keep)?;
             let added = self.changes.hashes().chain(changes.hashes()).count();
             // Twice as fast as they come, so that it ends.
@@ -105,10 +115,10 @@ impl Memory {
 
     /// What was written is on disk.
     pub(crate) fn follow(&mut self, changes: Changes, written: Written) {
-        if let Some(cache) = self.cache.as_ref().filter(|_| written.weight.is_none()) {
+        if written.weight.is_none() {
             let swept = written.sweep_step.iter().flat_map(SweepStep::fingerprints);
             let queries = self.changes.queries().chain(changes.queries());
-            cache.follow(written.blocks, queries.chain(swept.map(Query::Swept)));
+            self.short_records.follow(written.blocks, queries.chain(swept.map(Query::Swept)));
         }
         written.sweep_step.into_iter().for_each(|sweep_step| self.ids.swept(sweep_step));
         changes.hashes().for_each(|(room, index, hash)| self.ids.add(room, index, hash));
