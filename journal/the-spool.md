@@ -51,6 +51,12 @@ These are single runs, with data on tmpfs, on three cores of a busy machine.
 origins for 40 s from the return. Their events were fetched only in the pauses, and in half a minute the timeline gained 9 s on the room. Now a page counts only if most of it
 went into the graph, or queues are still coming. The same run was level after 36 s, in 178 MiB, before those origins were back.
 
+**Going on past a page that the room took in part.** The first test to fill a server's share of the spool showed it. Later events used up the room's quota, and the spool
+then gave up 34 events at each retry. A page of which anything was taken is now offered again from its first refusal.
+
+**A hundred generations under partial state.** A newcomer's events wait a few seconds for their senders' member events. Those in the spool began that wait only afterwards,
+so the waits added up. A newcomer's room is now given a thousand generations.
+
 ## Pulls
 
 These were changed together, and not measured apart.

@@ -37,6 +37,9 @@ use self::feeder::Feeder;
 /// An event is near the heads if it is at most this many generations past them. That is a few seconds
 /// of the busiest room, which is more than live events overtake each other by.
 const NEAR: u64 = 100;
+/// The same under partial state. Most events then wait a few seconds for their senders' member events,
+/// and the heads with them. If the next were spooled meanwhile, they would begin that wait only afterwards.
+const NEAR_FOR_A_NEWCOMER: u64 = 10 * NEAR;
 
 /// Where depth has stopped growing, so many milliseconds count as a generation.
 const GENERATION_MS: u64 = 50;
@@ -239,7 +242,8 @@ fn has_its_parents(view: &View, event: &Pdu, earlier: &[Verified]) -> Result<boo
 
 /// The last place that is near the room's heads.
 fn reach(view: &View) -> Result<u64> {
-    let furthest = |most: u64, &head| Ok(most.max(place(&*view.event(head)?) + NEAR));
+    let near = if view.status().state.is_partial() { NEAR_FOR_A_NEWCOMER } else { NEAR };
+    let furthest = |most: u64, &head| Ok(most.max(place(&*view.event(head)?) + near));
     view.status().heads.iter().try_fold(0, furthest)
 }
 

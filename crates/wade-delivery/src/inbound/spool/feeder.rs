@@ -5,6 +5,7 @@
 //! so that it searches for what they lack, and shows messages past that if it does not come.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, Once,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -184,7 +185,7 @@ impl Feeder {
         }
     }
 
-    /// Offers the room each event once. If it refuses any, gives how many were pending then, and stops
+    /// Offers the room each event. If it refuses any, gives how many were pending then, and stops
     /// early once half of those are gone: the refused events are older than the rest.
     async fn offer_all(self: &Arc<Self>) -> Option<usize> {
         let (mut status, mut pending_at_refusal) = (self.room.watch(), None);
@@ -255,10 +256,15 @@ impl Feeder {
             Ok((page, read(next, u64::MAX, 1)?.first().map(|it| it.key)))
         };
         let (page, next) = self.room.read(read).await?;
-        let count = page.len();
+        let mut refused = BTreeSet::from_iter(page.iter().map(|it| it.key));
         let taken = self.room.receive_spooled(page).await?;
-        taken.iter().for_each(|it| self.usage.refund(&it.origin, it.event.size()));
-        self.cursor.lock().after_last_page = next;
-        Ok(Offered { taken: taken.len(), refused: count - taken.len() })
+        for Spooled { key, event, origin } in &taken {
+            refused.remove(key);
+            self.usage.refund(origin, event.size());
+        }
+        // Those that were taken may have made room for the rest, which later events would only wait for.
+        let again = refused.first().copied().filter(|_| !taken.is_empty());
+        self.cursor.lock().after_last_page = again.or(next);
+        Ok(Offered { taken: taken.len(), refused: refused.len() })
     }
 }

@@ -3,6 +3,7 @@
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use serde_json::json;
 use wade_graph::Verified;
+use wade_limits::members;
 use wade_protocol::heads;
 
 use crate::{
@@ -127,7 +128,7 @@ async fn a_server_that_is_out_of_memory_lets_few_events_wait_in_it_and_loses_non
     scene.push_queue(1, &chain).await;
 
     let pending = scene.used("member_pending").await;
-    assert!(pending <= wade_limits::members::PENDING.light as f64, "{pending}");
+    assert!(pending <= members::PENDING.light as f64, "{pending}");
     scene.push_queue(0, &chain).await;
     scene.shows_in_order(&chain).await;
 }
@@ -149,4 +150,45 @@ async fn a_peer_that_has_restarted_is_told_that_a_long_gap_has_nothing_of_its_ow
 
     push(peer, server, &[pdu(&pen.message("Lost with its disk", &last))]).await.ok();
     assert_ne!(lacks_own_events().await, false);
+}
+
+#[tokio::test]
+async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_loses_nothing() {
+    let scene = Scene::new(4096).await;
+    let Scene { server, ada, room, peers: [greedy, modest], .. } = &scene;
+    let pen = Pen::of(greedy, server, ada, room).await;
+    let other = Pen::of(modest, server, ada, room).await;
+    let withheld = pen.clone().at_depth(20).message("Withheld", &ada.say(room, "Hi").await);
+    let (padding, share) = (json!({ "padding": "x".repeat(60_000) }), members::SPOOLED_BYTES.each);
+    let (mut last, mut acknowledged) = (withheld.clone(), withheld.clone());
+    let refusal = loop {
+        let next = |_| {
+            let pen = pen.clone().at_depth(last.depth().max(1000) + 1);
+            last = pen.event("org.example.large", None, padding.clone(), last.id().as_str());
+            pdu(&last)
+        };
+        let answer = push(greedy, server, &Vec::from_iter((0..50).map(next))).await;
+        if answer.status != 200 {
+            break answer;
+        }
+        acknowledged = last.clone();
+        assert!(scene.used("member_spooled_bytes").await <= share as f64);
+    };
+
+    refusal.refused(429, "M_LIMIT_EXCEEDED");
+    assert!(scene.used("member_spooled_bytes").await > 0.9 * share as f64);
+    let beside = other.at_depth(last.depth()).message("Beside", acknowledged.id().as_str());
+    push(modest, server, &[pdu(&beside)]).await.ok();
+
+    push(greedy, server, &[pdu(&withheld)]).await.ok();
+    for tenths in (0..10).rev() {
+        let is_below =
+            async || scene.used("member_spooled_bytes").await as usize <= share / 10 * tenths;
+        eventually("the spool empties", async || is_below().await.then_some(())).await;
+    }
+    eventually("nothing waits", async || (scene.used("member_pending").await == 0.0).then_some(()))
+        .await;
+    for event in [acknowledged, beside] {
+        ada.event(room, &escape(event.id().as_str())).await.ok();
+    }
 }
