@@ -24,7 +24,7 @@ So the heaviest holder is refused first, and a light one never.
 - What would free memory is never refused. Events that lack nothing have their overdraft, and a member's fetched events are shelved sooner.
 
 It slows only what waits in rooms. Resolutions, caches and clients count towards the budget, but have only their own fixed bounds.
-Nor does it take back what has been acknowledged, so joins that were staged while memory was plentiful still swell when their parent comes.
+Nor does it take back what has been acknowledged, so joins are [charged in advance](bugs/joins-that-waited-for-a-crowd-were-charged-too-little.md) for what they take when their parent comes.
 
 We meant to read the limit with `sysinfo`. It gives no cgroup's limit without `/proc/meminfo`, which our own systemd unit hides with `ProcSubset=pid`.
 

@@ -10,7 +10,8 @@ Eight members could have had 58,000 of them wait before one was refused.
 The overdraft, for events that lack nothing, is as it was. With it, about 14,500 can wait.
 
 **What failed.** To add that weight in any case. A member could push joins on a parent that it sent only afterwards, and so overrun the room's total and keep honest servers' events out (`joins_that_begin_to_wait_all_at_once_use_up_nobody_elses_quota`).
-Joins that are staged like that are still charged too little.
+So every pushed change of state weighs two more from the start, and fewer can be staged. With all that eight members could stage, memory grew by 262 MiB before and by 124 after
+(`members_who_stage_joins_behind_a_withheld_parent_hold_up_nobody`).
 
 **The tests.** The same, unchanged, which now grows by about 110 MiB on that machine, and `a_server_whose_joins_wait_in_thousands_is_refused_and_others_are_not`.
 

@@ -31,8 +31,8 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 
 /// Each room's events that wait for others, by the server that gave them to us. An event weighs one
 /// for each kibibyte that it has, and two for each missing event that it makes us look for. A unit
-/// takes about 1.5 KiB of memory. A share holds a minute of the busiest room. A change of state that
-/// waits for the heads to be fewer weighs seven more, while its server is within this quota.
+/// takes up to 4 KiB of memory. A share holds a minute of the busiest room. A change of state weighs
+/// two more, or seven if it waits for the heads to be fewer, while its server is within this quota.
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 

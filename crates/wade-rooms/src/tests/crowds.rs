@@ -82,13 +82,18 @@ fn a_server_whose_joins_wait_in_thousands_is_refused_and_others_are_not() {
 #[test]
 fn joins_that_begin_to_wait_all_at_once_use_up_nobody_elses_quota() {
     let (mut model, joins, [mut server, _]) = a_crowd(1);
+    let rogues = [server_name!("rogue"), server_name!("second"), server_name!("third")];
+    for user in rogues.map(|server| format!("@owner:{server}")) {
+        let join = model.add(member(&user, &user, "join"));
+        server.push(&model, &join);
+    }
     let withheld = [model.add_after(message(MALLORY, "Withheld"), &joins, &[])];
     let unsent = model.add_after(message(FOUNDER, "Unsent"), &joins, &[]);
     let honest = model.add_after(message(FOUNDER, "Honest"), &[unsent], &[]);
     for batch in 0..280 {
         let users = (0..50).map(|n| format!("@puppet{batch}x{n}:rogue"));
         let joins = users.map(|it| model.sign_after(member(&it, &it, "join"), &withheld, &[]));
-        server.engine.receive(joins.collect(), server_name!("rogue"), Arrival::Pushed).unwrap();
+        server.engine.receive(joins.collect(), rogues[batch % 3], Arrival::Pushed).unwrap();
         server.run();
     }
 

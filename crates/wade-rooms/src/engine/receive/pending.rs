@@ -278,6 +278,7 @@ impl Pending {
         }
         let growth = weight(&waiting.event).saturating_sub(old);
         self.quotas.add(&mut waiting.charge, growth);
+        self.quotas.charge_for_staging(&mut waiting.charge, &waiting.event);
         if arrival == Arrival::Pushed && !std::mem::replace(&mut waiting.is_ready, true) {
             match self.waiters.contains_key(&id) {
                 true => self.ready.push_woken(id.clone()),

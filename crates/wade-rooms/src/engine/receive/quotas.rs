@@ -15,8 +15,10 @@ use crate::{Arrival, Destinations, Error, Result, cache::ReadCache};
 /// own, and requests to other servers.
 pub(super) const MISSING_WEIGHT: usize = 2;
 
-/// What a pushed change of state adds to its weight once it waits for the heads to be fewer. Only a flood
-/// makes many such, and each then takes several times the memory that its size suggests.
+/// What a pushed change of state adds to its weight. Thousands can be staged behind one withheld parent, and
+/// when that comes they take three times the memory that their size suggests, too late to be refused.
+const STAGING_WEIGHT: usize = 2;
+/// What it adds in all, once it waits for the heads to be fewer. Only a flood makes many such.
 const CROWDING_WEIGHT: usize = 7;
 
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
@@ -212,13 +214,22 @@ impl Quotas {
         self.update_total();
     }
 
-    /// For an `event` that waits for the heads to be fewer. It may be called again.
-    /// Nothing is added beyond the payer's quota, since that would use up the others' shares.
+    /// For an `event` that has been pushed. Like the next, it may be called again.
+    pub(super) fn charge_for_staging(&mut self, charge: &mut Charge, event: &Pdu) {
+        self.surcharge_state(charge, event, STAGING_WEIGHT);
+    }
+
+    /// For an `event` that waits for the heads to be fewer.
     pub(super) fn charge_for_crowding(&mut self, charge: &mut Charge, event: &Pdu) {
+        self.surcharge_state(charge, event, CROWDING_WEIGHT);
+    }
+
+    /// Nothing is added beyond the payer's quota, since that would use up the others' shares.
+    fn surcharge_state(&mut self, charge: &mut Charge, event: &Pdu, extra: usize) {
         let (own, all) = (self.members.of(&charge.payer), self.members.in_all());
         let has_room = members::PENDING.allows(own, all);
         if charge.account == Account::Member && event.state_key().is_some() && has_room {
-            self.add(charge, (weight(event) + CROWDING_WEIGHT).saturating_sub(charge.weight));
+            self.add(charge, (weight(event) + extra).saturating_sub(charge.weight));
         }
     }
 

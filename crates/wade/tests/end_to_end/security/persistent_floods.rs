@@ -36,6 +36,25 @@ async fn members_who_keep_pushing_joins_on_one_parent_hold_up_nobody() {
 }
 
 #[tokio::test]
+async fn members_who_stage_joins_behind_a_withheld_parent_hold_up_nobody() {
+    let victim = Victim::new().await;
+    let (members, room) = (join_all((0..8).map(|_| Member::join(&victim))).await, &victim.room);
+    let (head, to) = (victim.ada.say(room, "Go on").await, victim.server.name());
+    let withheld = another_join(&members[0], room, &head, 30);
+    let stage = async |by: &Member| {
+        let joins = || (0..50).map(|_| another_join(by, room, &withheld.0, 31));
+        while push(&by.server, to, joins()).await.status == 200 {}
+    };
+    let attack = async {
+        join_all(members.iter().map(stage)).await;
+        push(&members[0].server, to, [withheld.clone()]).await.ok();
+        // They swell as the room looks at them.
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    };
+    victim.withstands(attack).await;
+}
+
+#[tokio::test]
 async fn members_and_outsiders_who_keep_pushing_every_kind_of_junk_hold_up_nobody() {
     let victim = Victim::new().await;
     let Victim { world, room, ada, .. } = &victim;
