@@ -46,8 +46,8 @@ All on six cores of a busy machine, with data on tmpfs and the newcomer under `p
 - **Heads are resolved once a turn** for memberships that conflict with nothing. The prototype did that for all state. Levels, join rules and
   a server's last member still take effect at once, since they decide soft failure and which heads are set aside, and they are rare.
   `doubtful_heads` is still quadratic in at most 128 heads, but now runs once a turn.
-- **The writer keeps its memo**, for eight allowances of reads. It is dropped after a resolution that ran out, or each further attempt would get
-  further, until a costly merge ran on the writer.
+- **The writer keeps its memo**, for eight allowances of reads. At first it was also dropped after a resolution that ran out. A long chain of power levels
+  then sent every merge to the background, one at a time, and in `late-surprise` the graph fell 87 s behind.
 - **The resync yields for 5 s**, by when the user has spoken. Packing a snapshot still yields for a minute, since a resident has joins to answer.
 
 ## Among plain peers it is not enough
@@ -59,15 +59,15 @@ after about 190 s. Profiles showed three costs that had nothing to do with the r
 |---|---|---|
 | The record of our user's message was read from disk twice for each of 2,400 destinations. | 33% at first | It is read once for the message. |
 | Each fetched answer sorted all fetched events, to find some to shelve. | 70% at the end | That is done once a turn. |
-| Each gap notice counted as a withdrawal, so unread messages were counted afresh from the join. | 25% after three minutes | Not changed. |
+| Each gap notice counted as a withdrawal, so unread messages were counted afresh from the join. | 25% after three minutes | It no longer does. |
 
 Without the first two it held 516 MiB when the state began to come, and 827 MiB two minutes later, with 112,000 of 400,000 events stored. Memory also grew
-by about 4 MiB a second during the refusal, and we have not found out where. It had 5,500 sockets, so idle outgoing connections are now parked
+by about 4 MiB a second during the refusal: those were pending events, at 5 KiB each, behind a graph that hardly moved. It had 5,500 sockets, so idle outgoing connections are now parked
 without hyper's buffers. That has not been measured by itself.
 
 ## A slower machine
 
-A trial build also kept the unread counts at a gap notice, and the memo after a resolution that ran out. Neither change is in the product. With it, seeds 55001 to 55003 ran on a machine of 32 cores where 736b8f4 took 122 s for `one-core-join`, twice its usual time. Data was on disk.
+A trial build also kept the unread counts at a gap notice, and the memo after a resolution that ran out. With it, seeds 55001 to 55003 ran on a machine of 32 cores where 736b8f4 took 122 s for `one-core-join`, twice its usual time. Data was on disk.
 I ran `raid` and `late-surprise` on other cores beside the new build, and nothing beside the old. That was a mistake: the virtual cores then waited for the host's,
 and the two cannot be compared. Under that load the new build took 191 s and 483 MiB, and was heard after 5.9 s. The other two seeds were stopped
 after 175 s of load, before it had ended. `raid` had not ended its load after 415 s, and a newcomer in `late-surprise` was killed. No run reached a verdict.
@@ -77,4 +77,19 @@ after 175 s of load, before it had ended. `raid` had not ended its load after 41
 In the run of 46 s, the resync's own threads had 31% of the core, and storing and committing about 23%. So some 25 s are the state itself, as it is checked
 today. The other 21 s are live traffic and keys, and grow with the time taken. A core that is half as fast therefore takes far more than twice as long.
 
-In one short raid on an intermediate build (seed 52001), the invited newcomer held 118 honest messages and did not show them. That breaks `saved`, and is not traced.
+## Messages that were held and not shown
+
+In one short raid (seed 52001) the invited newcomer held 118 honest messages and did not show them. That run's logs are gone, but a founder that is cut off and
+keeps speaking while the newcomer joins gives the same verdict, with 740. Its messages are shallower than the join, so a scroll must first fetch the history
+between, to know their place. After three backfills it gave an empty page with a token, and the lab's client, like many, took that for the end.
+A page that has no event yet now goes on fetching, and the same run hides none. We did not teach the lab to go on, since users' clients would still stop.
+
+## A re-authorization after a raid
+
+One newcomer was still re-authorizing 230 s after a raid of 40 s (seed 52002). Profiles at different times showed three costs:
+
+| | share of its CPU | now |
+|---|---|---|
+| Each withdrawal had its user's unread messages counted afresh. | up to 51% | That is done once, at the end. The notice of a late message causes none. |
+| For each of a banned raider's messages it walked 1,024 events, to see whether the ban followed it. | up to 39% | It walks 16 if the message is both deeper and later than the ban. |
+| A resolution compared every state with the oldest, which was that of a server far behind. | up to 26% | It compares them with the median. |
