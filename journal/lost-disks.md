@@ -137,14 +137,14 @@ After an empty disk nothing on our side names a room. A plain peer calls only wh
 Typing names no event at which to ask for the state, and to ask about each of our accounts would tell any stranger their names.
 
 Nor does anything on our side tell a user who comes back after an empty disk from one who joins a new server's first room. If the resident lags, its state does not either. Only another peer's heads do, so every
-first message after every first join would have to wait for them, and for a timeout if one peer is silent. A newcomer must speak at once, so the message may not follow the lost one (`an_emptied_server_signs_in_a_room_that_it_was_in`).
+first message after every first join would have to wait for them, and for a timeout if one peer is silent. A newcomer must speak at once, so the message may not follow the lost one (`a_message_after_an_empty_disk_follows_its_senders_last`).
 
 ### A plain peer's backlog
 
 After a start, a room's first request waits for up to 30 s while a plain peer's backlog is fetched. We tried giving that only as long as a silent peer has, since ruling 13 holds sends only when we
 know of a loss. But take two servers that start with equal disks, and whose peer names heads that lead to a long backlog. One was merely off. The other has an old disk, and its user's last message is at
 the far end of that backlog. Standard Matrix walks only backwards and cannot ask for a sender's events, so they hear the same until that message comes. If the first signs sooner, so does the second,
-and its user's next message does not follow their last, for good, though that was in reach (`an_old_disk_signs_before_a_plain_peers_backlog`). That is worse than the wait, so we took it out.
+and its user's next message does not follow their last, for good, though that was in reach (`an_old_disk_signs_only_after_a_plain_peers_backlog`). That is worse than the wait, so we took it out.
 
 ## What clients and bridges keep
 

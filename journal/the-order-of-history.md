@@ -62,7 +62,7 @@ is needed for a long branch. Its late event had a row already, a hidden one, so 
 
 **A first page skipped a message from just before the join,** in three of six joins among 1,750 plain peers and a Wade server with a thin uplink. That run was not repeated, so its cause is not known. Three ways to skip one are now closed:
 
-- The message is on a branch that only the resident's heads lead to (`a_first_scroll_lacks_a_side_branch`).
+- The message is on a branch that only the resident's heads lead to (`a_first_scroll_has_a_side_branch`).
 - By reading, a full page that saw a missing parent was given all the same if backfill then failed, or took over 10 s.
 - By reading, its key takes over 3 s. We took that for the likeliest, but could not make the old build skip one: it passed `a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come`,
   with long pages and with pages of one event. So that test is only a guard. A key that misses the second try too is still passed.

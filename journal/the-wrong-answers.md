@@ -42,8 +42,8 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W31 | B | A member's false state at an invented parent closes honest messages to users who left later. | Fixed if a witness tells; else P8 | `a_later_leave_in_a_false_state_closes_no_honest_message` |
 | W32 | B | The same opens a postdated message to a later user. | Fixed | `a_later_join_in_a_false_state_opens_no_message_from_a_fast_clock` |
 | W33 | B | Our own state stands in across a gap, so a user whose join is about to lose reads the other side. | Fixed | `a_join_that_is_about_to_lose_opens_no_message_from_the_other_side_of_a_partition` |
-| W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_not_used` |
-| W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `a_device_that_was_lost_with_a_disk_stays_with_peers` |
+| W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_used` |
+| W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `peers_learn_that_a_device_was_lost_with_a_disk` |
 | W42 | B | A member's lie about the state before an old event has us reject that event. | Fixed | `a_witness_takes_out_a_later_leave_that_is_beside_our_join_too` |
 | W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901, which still fails). | **Open**, and not reproduced |  |
 | W45 | X | A redacted copy stays blank if only a server that is out of the room has the content. | Fixed | `content_is_sought_from_a_server_that_has_since_been_put_out` |
@@ -85,7 +85,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W95 | X | A kick that withdraws an invite can be in a sync twice. | Fixed | `an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one` |
 | W97 | C | After a private stay that ended under partial state, an invited user never sees a message that crossed their join (8300463). | Fixed | `a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted` |
 | W99 | E | A first scroll has an event before its ancestor, on a branch that is found late or over 2,000 events back. | Fixed | `a_first_scroll_is_in_order_though_a_branch_is_found_after_its_ancestors` |
-| W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_lacks_a_side_branch` |
+| W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_has_a_side_branch` |
 | W102 | E | Every scroll is out of order if an event between the two is never given to us. | Fixed | `a_late_message_comes_before_a_descendant_beyond_an_event_that_never_comes` |
 | W103 | E | A page taken from our incomplete store puts later scrolls out of order. | Fixed | `a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store` |
 | W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | **Partly open**: a backlog that stands still, or has no witness's event | `a_gap_stays_open_however_long_its_backlog_takes` |
@@ -94,9 +94,9 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | **Partly open**: beyond 10,000 replies where history was not always shared | `a_thread_is_counted_in_full_however_long_the_others_on_its_page_are` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | **Not reproduced** |  |
-| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | **Partly open**: a key that Wade did not make | `an_emptied_server_signs_in_a_room_that_it_was_in` |
+| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | **Partly open**: a key that Wade did not make | `a_message_after_an_empty_disk_follows_its_senders_last` |
 | W117 | G | The same in a room that the restored backup lacks. | **Partly open**: a shallow branch on which others have answered | `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
-| W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_does_not_ask_a_failed_peer_again` |
+| W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_asks_a_failed_peer_again_before_it_signs` |
 | W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | **Partly open**: after both an hour and 4,096 strangers | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
 | W151 | A | History after an earlier stay ignores the states that we know, so it asks a peer or uses an estimate. | Fixed | `no_state_is_asked_for_where_history_follows_an_earlier_stay` |
 | W160 | X | Beyond 2,000 events, an only copy that came with a failed or repeated join may not be passed on. | Fixed for the 2,000 events before the join, and the state at the join before | `a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large` |

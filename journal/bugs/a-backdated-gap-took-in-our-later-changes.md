@@ -7,6 +7,6 @@ either reached us, and could never read the answer, though every peer told the t
 
 **The fix.** Ours stands in only if it is not the later of the two. A peer gains nothing, since it could tell the same state for an event with a true date.
 
-**The tests.** `a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follow_it`, and the story `an_invented_parent_hides_messages_from_a_member_who_left`.
+**The tests.** `a_backdated_gap_does_not_put_our_later_changes_before_the_messages_that_follow_it`, and the story `an_invented_parent_hides_no_message_from_a_member_who_left`.
 
 **The cost.** None. A peer that lies about that state can still put our later changes into it.

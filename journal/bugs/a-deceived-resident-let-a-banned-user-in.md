@@ -20,7 +20,7 @@ And a later server took the messages that a page lacked for lost, and in the end
 `a_short_history_stands_in_for_a_silent_witness` and `a_later_server_is_given_no_page_that_lacks_what_awaits_the_witnesses`.
 
 **The cost.** If a witness is dead, silent or will not tell the state, and the history is too long to fetch or is not served, joins through us get 404 for two minutes after our state is full
-(`a_dead_witness_keeps_a_new_room_closed`). Later servers get no history from us for as long, and a restart begins the two minutes again. A witness that needs over 2 s costs a joiner a try.
+(`a_dead_witness_does_not_keep_a_new_room_closed`). Later servers get no history from us for as long, and a restart begins the two minutes again. A witness that needs over 2 s costs a joiner a try.
 With a plain witness that answers, later servers get no history for 30 s, or for a minute beside a silent member, unless a server asks to join.
 
 **What is left.** After the two minutes the lie stands, until a witness is heard. And a liar can pass off a server that has left as a member, which is then sent what is said. Only
@@ -28,4 +28,4 @@ silence until the witnesses are heard would prevent that, and the liar is sent t
 
 A backfilled message has no state, so it is withheld from old members too. In `wild` (seed 9707) that outlasts the audit, and counts against `saved` though the message is held.
 We tried giving it to a server whose join seems older than the message. But for the servers that were there before us only the join's own depth and time say so. A resident that had
-backdated its join and hidden a stricter setting could then read what we fetch back of an earlier stay, and did so in the story `a_liar_reads_what_we_fetch_back`. So we took that out again.
+backdated its join and hidden a stricter setting could then read what we fetch back of an earlier stay, and did so in the story `a_liar_cannot_read_what_we_fetch_back`. So we took that out again.

@@ -10,7 +10,7 @@ had a supplied state. That could be the parent of our join, whose state it then 
 which we work that state out, since correcting those is how a witness or the whole history corrects it. Where history has expired or was imported, the first state that we keep takes its place.
 The rule is in [state_at_join.rs](../../crates/wade-rooms/src/engine/partial_state/state_at_join.rs).
 
-**The tests.** Those in `tests/false_pasts.rs`, and the story `a_false_past_rejects_our_join`.
+**The tests.** Those in `tests/false_pasts.rs`, and the story `a_members_false_past_does_not_reject_our_join`.
 
 **The cost.** If the witnesses' state rests on an event that the rest of the room rejects, we go on counting it until the whole history shows that. A state event that is about to be rejected costs a search of those that cite it.
 

@@ -17,7 +17,7 @@ and `in_a_closed_room_the_witnesses_are_awaited_for_much_longer`.
 **The cost.** If nobody else answers for that long, beginning before the join is confirmed, one member's denial has our users leave. A restart begins the wait again.
 
 **A hole in it.** Any denial kept a join unconfirmed. So a member that had denied ours from the start could have our users leave whenever the witnesses were away for half an hour, even after months.
-Now only a witness's denial does. The others are still asked, and handed the join (the story `a_member_that_always_denied_makes_a_settled_user_leave`). The price is that a user stays joined only at home
+Now only a witness's denial does. The others are still asked, and handed the join (the story `a_member_that_always_denied_cannot_make_a_settled_user_leave`). The price is that a user stays joined only at home
 if a resident confirms their join for an hour, passes its parents to nobody, and is then lost. That was already so if nobody denied the join.
 
 ## What failed

@@ -11,7 +11,7 @@ unless the present state allows the kick, so nobody gains a power that they lack
 **What failed.** At first the join had to follow the kick itself. Then a user who had come back left again when a second kick from the same stay turned up with a later date. And one whose change of profile
 had crossed a kick left for good, though its sender was being demoted.
 
-**The tests.** Those in [tests/kicks.rs](../../crates/wade-rooms/src/tests/kicks.rs), and the story `a_join_that_a_resident_kept_undoes_a_kick`.
+**The tests.** Those in [tests/kicks.rs](../../crates/wade-rooms/src/tests/kicks.rs), and the story `a_join_that_a_resident_kept_undoes_no_kick`.
 
 **The cost.** A new record for each room. Other servers count the user in until our leave reaches them, and so do we
 while our state is partial. A kick that an older build took in is not noted. A join that follows the one that the kick ended, such as a change of profile, still undoes a kick that it crosses, as on any server.

@@ -6,6 +6,6 @@
 
 **The fix.** The answer is sieved as it comes, and takes the memory of one event and no disk. Two that outlast their turn of 20 s may go on for ten minutes.
 
-**The test.** The story `a_large_room_is_not_joined_again_after_an_empty_disk`.
+**The test.** The story `a_large_room_is_joined_again_after_an_empty_disk`.
 
 **The cost.** A stranger can have us read up to 1 GiB that it sends, three answers at a time.

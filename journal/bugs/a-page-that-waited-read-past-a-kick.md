@@ -6,6 +6,6 @@
 
 **Fix.** A row that came after the membership was read is judged by the membership as it is then.
 
-**Test.** The story `a_page_that_waits_reads_past_a_kick`.
+**Test.** The story `a_page_that_waits_ends_at_its_readers_kick`.
 
 **Cost.** One more read for each such row.

@@ -6,6 +6,6 @@
 
 **The fix.** A receipt or typing counts too. A server that sends nothing at all cannot be seen to lack anything (limit 4).
 
-**The test.** The story `a_plain_server_that_lost_a_ban_is_not_told_again`.
+**The test.** The story `a_plain_server_that_lost_a_ban_is_told_again`.
 
 **The cost.** One more read for each such EDU from a user who is not in the room.

@@ -6,6 +6,6 @@
 
 **The fix.** The room notes each event before a policy server sees it, and removes the note when the event is sent. An event with a note is no sign of a loss.
 
-**The test.** The story `a_policy_server_makes_us_believe_that_we_lost_our_disk`.
+**The test.** The story `a_message_that_a_policy_server_refused_is_no_sign_of_a_lost_disk`.
 
 **The cost.** One more commit for each message in a room with a policy server, and a row for each that it refuses.

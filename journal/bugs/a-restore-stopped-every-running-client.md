@@ -13,7 +13,7 @@ A lazy client is sent all members if there are up to 2,000. An event that comes 
 `org.riverbendcommons.lost_token`, for a client that would rather drop its rooms.
 
 **The tests.** `a_lost_token_gets_a_restored_room_once_that_has_caught_up_and_nothing_twice`, `what_comes_back_long_after_a_lost_token_was_answered_is_not_in_a_timeline_again`,
-and with matrix-js-sdk the story `a_restore_stops_every_running_client`.
+and with matrix-js-sdk the story `a_running_client_goes_on_after_a_restore`.
 
 **The cost.** Tokens are five characters longer, and a room has one more field. Such a client's syncs read two fields for each room with news, its first waits up to 30 s for peers,
 and a backdated event costs it a gap. It may get to-device messages twice.

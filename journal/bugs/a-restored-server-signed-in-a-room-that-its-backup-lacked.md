@@ -7,7 +7,7 @@ which the founder's server showed as a head.
 
 **The fix.** For an hour after the start that follows a restore, every room that we come into is behind too, and signs nothing until it has caught up (ruling 13).
 
-**The test.** The story `a_restored_server_signs_in_a_room_that_it_joined_since`.
+**The test.** The story `a_message_follows_its_senders_last_in_a_room_joined_since_the_backup`.
 
 **The cost.** In that hour the first send after any such join waits as in a restored room: 10 s with a silent peer, 30 s or more in a large room, and for the operator if no peer answers at all.
 A new table notes the restore, and each first join reads it.

@@ -8,7 +8,7 @@ while we were out of the room. After our return the message stayed hidden.
 **The fix.** A sender who is out by their own leave is noted too, with that leave. At the end of a resync their messages are shown if they cite
 a join that follows that leave and now counts. To treat them like those who were never admitted would also show what they backdated to an earlier stay while they were out.
 
-**The test.** The story `a_return_does_not_show_a_message_whose_senders_join_came_back`, which has such a backdated message too.
+**The test.** The story `a_return_shows_a_message_whose_senders_join_came_back`, which has such a backdated message too.
 
 **The cost.** A new record for each room, of at most 64 users. It does not cover what an older build soft-failed.
 

@@ -14,8 +14,8 @@ and each path that a membership could take needed a case of its own.
 - If its sender's join had only lost, they must have been let in or invited since. A message that comes after a first invite was always shown.
 - Nobody may have removed its sender since the join that it cites, and the power levels of both times must allow it, unless we have seen the earlier ones lose.
 
-**The tests.** Those in [tests/hidden_while_out.rs](../../crates/wade-rooms/src/tests/hidden_while_out.rs), and the stories `a_return_shows_a_message_that_evaded_a_mute` and
-`a_return_does_not_show_a_kicked_users_message_whose_join_came_back`.
+**The tests.** Those in [tests/hidden_while_out.rs](../../crates/wade-rooms/src/tests/hidden_while_out.rs), and the stories `a_return_shows_no_message_that_evaded_a_mute` and
+`a_return_shows_a_kicked_users_message_whose_join_came_back`.
 
 **The cost.** One record for each room, in place of two. It has up to 2,048 rows, and is written whole when it changes. It is filled once from the rows before an older build's last soft failure.
 

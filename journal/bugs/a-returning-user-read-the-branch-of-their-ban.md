@@ -10,7 +10,7 @@ Both syncs, `/messages`, `/event`, `/context`, search and notifications ask the 
 
 The provenance of the state would not do as the test. In a busy room nearly every event has an assumed state somewhere behind it, so the server's other returning users would read nothing. And a resident's own messages shed it after a while.
 
-**The tests.** Those in `tests/assumed_members.rs`, and the story `a_returning_user_reads_the_branch_of_their_ban`, which tries each of those ways.
+**The tests.** Those in `tests/assumed_members.rs`, and the story `a_returning_user_cannot_read_the_branch_of_their_ban`, which tries each of those ways.
 
 **The cost.** Where history is not shared, a returning user reads what crossed their new join only once its state is known, as a newcomer does. If no peer ever tells that state, they never do.
 

@@ -6,6 +6,6 @@
 
 **The fix.** A receipt does too. We look at the event that it names, and at the state before that. Receipts have their own turn, once an hour for each room, since one for an old event shows nothing.
 
-**The test.** The story `a_silent_room_is_not_joined_again_after_an_empty_disk`.
+**The test.** The story `after_an_empty_disk_a_receipt_brings_us_back_to_a_silent_room`.
 
 **The cost.** The first 64 KiB of a plain server's EDUs are parsed twice. A stranger can have us ask it for a state by a receipt, as it could by an event, and within the same bounds.

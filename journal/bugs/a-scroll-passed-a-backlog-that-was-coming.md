@@ -11,7 +11,7 @@ A scroll backwards always has the latest order, and its token says which rows it
 
 **The tests.** `a_gap_stays_open_while_it_is_filled_from_either_end`, `what_comes_from_the_older_end_is_before_the_news_at_once`, `a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others`,
 `a_scroll_has_each_message_once_though_one_that_it_began_with_moves_into_a_gap`,
-and the stories `a_scroll_passes_a_gap_that_is_being_filled` and `an_invented_parent_stops_a_scroll`.
+and the stories `a_scroll_waits_at_a_gap_that_is_being_filled` and `a_scroll_passes_an_invented_parent`.
 
 **The cost.** A member that serves ancestors without end holds up a scroll for eight minutes, where it was 20 s. So does one whose message has an invented parent, a great depth and a date in the future, while others talk.
 A token of `/messages` has two more numbers, and four more each time that rows move past it.

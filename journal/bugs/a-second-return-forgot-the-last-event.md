@@ -7,7 +7,7 @@ In another their server had lost its disk and joined again, and they had been ba
 
 **The fix.** A last event is replaced only by a later event of that user which is known to follow it. If the room counted our users in at our first join, that join stands for the last event of each who has not spoken since.
 
-**The tests.** `a_resident_is_given_the_leave_that_has_undone_the_first_return`, `a_message_follows_one_from_before_an_empty_disk_across_a_further_return` and the story `a_second_return_forgets_the_leave`.
+**The tests.** `a_resident_is_given_the_leave_that_has_undone_the_first_return`, `a_message_follows_one_from_before_an_empty_disk_across_a_further_return` and the story `a_message_after_a_second_return_follows_its_senders_last`.
 
 **The cost.** The last event of a user who never comes back does not expire.
 

@@ -7,7 +7,7 @@ The user got 503 after 30 s, and not a refusal.
 
 **The fix.** We look every 0.7 s.
 
-**The test.** The story `a_join_beside_a_ban_is_not_answered`.
+**The test.** The story `a_join_beside_a_ban_is_answered`.
 
 ## What failed
 

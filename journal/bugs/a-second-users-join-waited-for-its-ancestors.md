@@ -9,10 +9,10 @@ The resident judges it as any other, and here it counts at once. If the resident
 So the room has only one join, unlike when we [signed a second](a-second-users-join-waited-and-failed.md#what-failed).
 
 **The tests.** `so_does_one_who_joins_through_a_member_that_the_first_did_not_name`, `a_member_that_lacks_our_heads_is_given_the_join_on_its_own`
-and the story `a_second_join_waits_for_its_ancestors`.
+and the story `a_second_join_does_not_wait_for_its_ancestors`.
 
 **The cost.** Up to 0.3 s, and one more round trip if the resident refuses. That attempt counts against its limit on joins, and Synapse logs an error for it. A resident that only pretends to refuse
-holds two signed joins. It could before too, since we then join through the next server, and either way it can undo a kick (the story `a_join_that_a_resident_kept_undoes_a_kick`).
+holds two signed joins. It could before too, since we then join through the next server, and either way it can undo a kick (the story `a_join_that_a_resident_kept_undoes_no_kick`).
 Synapse keeps only one of the two (`further_joins` of the interop tests).
 
 **What is left.** If each side lacks the other's latest events, and the resident's are slow to come, the join still waits. No request tells us which of our events it has.

@@ -9,7 +9,7 @@ that was not stored because it lacked an auth event. And it kept the four ancest
 users as they are now come first.
 
 **The tests.** `a_message_behind_a_parent_that_lacks_an_auth_event_waits_for_a_witness`, `later_branches_that_lack_a_join_do_not_hide_that_a_message_follows_it` and the story
-`a_silent_servers_key_keeps_a_newcomer_from_reading`.
+`a_newcomer_reads_without_a_silent_servers_key`.
 
 At first the search only went round such an event, so a user read a message that followed their ban, though that was pending here. Now the parents of a message show nothing if the search meets one
 (`a_message_without_a_state_is_kept_from_a_user_whose_ban_lacks_an_auth_event`). Its auth events still count.

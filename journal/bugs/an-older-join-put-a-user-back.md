@@ -9,7 +9,7 @@ A join that lost is on a side branch, so no later member event cites it.
 **The fix.** The exit is also carried over any join that we knew before the participation began, and that does not follow it. Under full state resolution decides, as before.
 At first that took a join which we had stored before the exit, and so missed a return through a resident that lacked the exit.
 
-**The tests.** The stories `an_older_join_puts_a_user_back` and `a_later_join_that_lost_puts_a_user_back`.
+**The tests.** The stories `an_older_join_that_lost_puts_no_user_back` and `a_later_join_that_lost_puts_no_user_back`.
 
 **The cost.** If that join does win over the exit, its user is out until the state is full.
 

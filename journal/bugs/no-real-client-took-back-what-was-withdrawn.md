@@ -11,6 +11,6 @@ A redaction cannot be undone. So an event is spared if it is back already, or co
 redaction, whose target is also sent again if it is in the state. We do not wait for full state to redact: an event that is hidden is not withdrawn a second time when that agrees.
 
 **The tests.** `what_a_banned_user_slipped_into_a_partial_state_is_withdrawn`, `under_partial_state_it_is_sent_events_at_once_and_is_later_told_what_is_withdrawn`, and with matrix-js-sdk
-the story `a_real_client_goes_on_showing_what_was_withdrawn`. The followers of the end-to-end tests and of the simulator now take their state from standard fields alone.
+the story `a_real_client_stops_showing_what_was_withdrawn`. The followers of the end-to-end tests and of the simulator now take their state from standard fields alone.
 
 **The cost.** A timeline can have up to 1,000 redactions beyond its limit. For any more it is `limited`. A bridge that has passed a redaction on cannot take it back.

@@ -8,7 +8,7 @@ Yet a user who was kicked, or banned after our join, could add messages to the h
 **The fix.** [One rule](../which-old-events-are-history.md) takes the place of both. It covers every kind of event, and any number of them.
 
 **Tests.** `the_backlog_of_a_user_who_has_left_is_shown`, `a_true_message_beside_the_ban_and_our_join_is_shown`, those in `tests/vouching.rs`, and the stories
-`a_banned_user_adds_a_name_to_history` and `a_user_who_is_banned_after_our_join_adds_to_history`.
+`a_banned_user_adds_no_name_to_history` and `a_user_who_is_banned_after_our_join_adds_nothing_to_history`.
 
 **The cost.** New fields of the room, which are empty in older databases. A kicked user's true message is now hidden like a banned user's, if nobody has built on it.
 One that was shown under partial state is withdrawn until backfill proves it an ancestor of our join. A user who has left, or has been muted, can add to a backlog while our state is partial.

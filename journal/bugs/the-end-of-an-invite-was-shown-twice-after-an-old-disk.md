@@ -6,6 +6,6 @@
 
 **The fix.** Such a client is given the end of an invite or a knock from outside as state, and never in a timeline.
 
-**The test.** The story `the_end_of_an_invite_is_shown_twice_after_an_old_disk`.
+**The test.** The story `the_end_of_an_invite_is_shown_once_despite_an_old_disk`.
 
 **The cost.** That goes for later ones too, until the client syncs afresh.

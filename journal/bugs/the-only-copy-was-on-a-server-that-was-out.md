@@ -14,7 +14,7 @@ A server whose join failed gives a server back the events that it has signed its
 [spread](../spreading-events.md) once it has joined.
 
 **The tests.** `a_banned_server_is_asked_for_an_event_that_no_member_has`, `servers_that_have_gone_are_asked_in_turn_after_a_while_and_their_denials_count_for_nothing`
-and the story `a_failed_join_keeps_the_only_copy`.
+and the story `the_only_copy_is_given_back_after_a_failed_join`.
 
 **The cost.** A server that has gone learns the IDs of such events, and so that the room is in use. It gets no event by that. A long search makes twice as many requests.
 Listing those servers reads every member's entry, at most once in 10 s and 10 ms for each member, which is half an hour in the largest room.

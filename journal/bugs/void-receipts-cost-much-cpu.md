@@ -6,6 +6,6 @@
 
 **The fix.** Receipts are not parsed in a room that their sender is not in. The others are checked 500 in a read.
 
-**The test.** The story `a-strangers-receipts-cost-much-cpu`, which holds a stranger's receipts, and a member's for users who are not in the room, to the cost of reading them.
+**The test.** The story `void-receipts-cost-little-more-than-reading-them`, which holds a stranger's receipts, and a member's for users who are not in the room, to the cost of reading them.
 
 **The cost.** None. Receipts that count are still a row each.

@@ -21,7 +21,7 @@ macro_rules! known_issues {
     };
 }
 
-/// Stories of bugs that are fixed.
+/// Stories that must hold, each named for what it checks.
 macro_rules! fixed {
     ($folder:ident: $($name:ident,)*) => {
         mod $folder {$(
@@ -58,27 +58,6 @@ fn play(name: &str) {
     assert_eq!(output.status.code(), Some(0), "the story could not be told");
 }
 
-// What no server can know after a lost disk. These stories hold it to the outcome that we chose.
-fixed! { unnoticed_losses:
-    a_room_in_which_nobody_reads_is_not_joined_again,
-    an_old_disk_is_shown_as_current,
-}
-
-fixed! { disks:
-    a_device_that_was_lost_with_a_disk_stays_with_peers,
-    a_restored_server_does_not_ask_a_failed_peer_again,
-    an_emptied_server_signs_in_a_room_that_it_was_in,
-    a_plain_server_that_lost_a_ban_is_not_told_again,
-    a_large_room_is_not_joined_again_after_an_empty_disk,
-    a_policy_server_makes_us_believe_that_we_lost_our_disk,
-    a_real_client_goes_on_showing_what_was_withdrawn,
-    a_restore_stops_every_running_client,
-    a_restored_server_signs_before_it_has_its_own_events,
-    the_end_of_an_invite_is_shown_twice_after_an_old_disk,
-    three_names_keep_a_restored_server_from_signing,
-    three_names_make_a_restored_server_sign_while_it_is_behind,
-}
-
 known_issues! { reviews:
     a_delegate_blanks_a_message_for_good
         => "plain servers keep the message without its content",
@@ -88,21 +67,6 @@ known_issues! { reviews:
         => "the invite waited for full state",
 }
 
-fixed! { liars:
-    a_false_past_rejects_our_join,
-    a_liar_has_us_let_a_banned_user_in,
-    a_liar_has_us_open_history_to_a_newcomer,
-    an_invented_parent_hides_messages_from_a_member_who_left,
-}
-
-fixed! { witnesses:
-    a_dead_witness_keeps_a_new_room_closed,
-}
-
-fixed! { stand_ins:
-    an_event_counts_that_cites_made_up_power_levels,
-}
-
 known_issues! { scripted_peers:
     a_join_over_a_slow_link_takes_over_3_s
         => "the join over the slow link took over 3 s",
@@ -110,75 +74,83 @@ known_issues! { scripted_peers:
         => "the room with the keyless event stays partial",
 }
 
-fixed! { unproven:
-    a_room_goes_on_without_a_change_that_synapse_cannot_store,
-    a_room_goes_on_without_a_change_whose_key_only_a_member_has,
-    a_state_with_very_many_keyless_events_is_not_used,
-    one_members_denial_does_not_overturn_a_past_in_a_dead_servers_name,
-}
-
-fixed! { costs:
-    a_strangers_receipts_cost_much_cpu,
-    waiting_acls_cost_cpu_for_each_message,
-}
-
-fixed! { failed_joins:
-    a_failed_join_keeps_the_only_copy,
-}
-
-fixed! { denials:
-    a_member_that_always_denied_makes_a_settled_user_leave,
-}
-
-fixed! { kept_joins:
-    a_join_that_a_resident_kept_undoes_a_kick,
-}
-
-fixed! { further_joins:
-    a_join_beside_a_ban_is_not_answered,
-    a_second_join_waits_for_its_ancestors,
-}
-
-fixed! { reading:
-    a_first_scroll_lacks_a_side_branch,
-    a_page_that_waits_reads_past_a_kick,
-    a_scroll_passes_a_gap_that_is_being_filled,
-    an_invented_parent_stops_a_scroll,
-}
-
 known_issues! { backlogs:
     a_send_after_a_restart_waits_for_a_plain_peers_backlog
         => "the first send waited for the backlog",
 }
 
-fixed! { restarts:
-    a_send_after_a_restore_waits_for_a_shallow_head,
-    a_restored_server_signs_in_a_room_that_it_joined_since,
-    a_returning_user_reads_the_branch_of_their_ban,
-    a_second_return_forgets_the_leave,
-    a_silent_room_is_not_joined_again_after_an_empty_disk,
-    an_old_disk_signs_before_a_plain_peers_backlog,
+fixed! { disks:
+    after_an_empty_disk_a_message_brings_us_back_and_typing_does_not,
+    an_old_disk_passes_for_current_while_no_peer_answers,
+    peers_learn_that_a_device_was_lost_with_a_disk,
+    a_restored_server_asks_a_failed_peer_again_before_it_signs,
+    a_message_after_an_empty_disk_follows_its_senders_last,
+    a_plain_server_that_lost_a_ban_is_told_again,
+    a_large_room_is_joined_again_after_an_empty_disk,
+    after_an_empty_disk_a_receipt_brings_us_back_to_a_silent_room,
+    a_message_that_a_policy_server_refused_is_no_sign_of_a_lost_disk,
+    a_restored_server_signs_only_once_it_has_its_own_events,
+    the_end_of_an_invite_is_shown_once_despite_an_old_disk,
+    three_names_cannot_keep_a_restored_server_from_signing,
+    three_names_cannot_make_a_restored_server_sign_while_it_is_behind,
+    a_send_after_a_restore_does_not_wait_for_a_shallow_head,
+    a_message_follows_its_senders_last_in_a_room_joined_since_the_backup,
+    an_old_disk_signs_only_after_a_plain_peers_backlog,
 }
 
-fixed! { lost_joins:
-    a_later_join_that_lost_puts_a_user_back,
-    a_return_does_not_show_a_kicked_users_message_whose_join_came_back,
-    a_return_does_not_show_a_message_whose_senders_join_came_back,
-    a_return_shows_a_message_that_evaded_a_mute,
-    an_older_join_puts_a_user_back,
+fixed! { interop:
+    a_real_client_stops_showing_what_was_withdrawn,
+    a_running_client_goes_on_after_a_restore,
 }
 
-fixed! { newcomers:
-    a_liar_reads_what_we_fetch_back,
-    a_silent_servers_key_keeps_a_newcomer_from_reading,
+fixed! { liars:
+    a_members_false_past_does_not_reject_our_join,
+    a_liar_cannot_have_us_let_a_banned_user_in,
+    a_liar_cannot_have_us_open_history_to_a_newcomer,
+    a_liar_cannot_read_what_we_fetch_back,
+    no_event_counts_that_cites_made_up_power_levels,
+    a_member_that_always_denied_cannot_make_a_settled_user_leave,
+    a_join_that_a_resident_kept_undoes_no_kick,
 }
 
-fixed! { lost_history:
-    a_lost_event_hides_what_a_banned_user_truly_said,
+fixed! { dead_servers:
+    a_dead_witness_does_not_keep_a_new_room_closed,
+    a_room_goes_on_without_a_change_whose_key_only_a_member_has,
+    a_state_with_very_many_keyless_events_is_used,
+    one_members_denial_does_not_overturn_a_past_in_a_dead_servers_name,
+    a_newcomer_reads_without_a_silent_servers_key,
+}
+
+fixed! { delivery:
+    void_receipts_cost_little_more_than_reading_them,
+    waiting_acls_are_not_read_again_for_each_message,
+    a_room_goes_on_without_a_change_that_synapse_cannot_store,
+    the_only_copy_is_given_back_after_a_failed_join,
+}
+
+fixed! { joins:
+    a_join_beside_a_ban_is_answered,
+    a_second_join_does_not_wait_for_its_ancestors,
+    a_message_after_a_second_return_follows_its_senders_last,
+    a_later_join_that_lost_puts_no_user_back,
+    an_older_join_that_lost_puts_no_user_back,
+}
+
+fixed! { reading:
+    a_first_scroll_has_a_side_branch,
+    a_page_that_waits_ends_at_its_readers_kick,
+    a_scroll_waits_at_a_gap_that_is_being_filled,
+    a_scroll_passes_an_invented_parent,
+    an_invented_parent_hides_no_message_from_a_member_who_left,
+    a_returning_user_cannot_read_the_branch_of_their_ban,
+    a_return_shows_a_kicked_users_message_whose_join_came_back,
+    a_return_shows_a_message_whose_senders_join_came_back,
+    a_return_shows_no_message_that_evaded_a_mute,
 }
 
 fixed! { backdating:
-    a_backdated_event_delays_full_state,
-    a_banned_user_adds_a_name_to_history,
-    a_user_who_is_banned_after_our_join_adds_to_history,
+    a_lost_event_does_not_hide_what_a_banned_user_truly_said,
+    a_backdated_event_does_not_delay_full_state,
+    a_banned_user_adds_no_name_to_history,
+    a_user_who_is_banned_after_our_join_adds_nothing_to_history,
 }
