@@ -74,7 +74,7 @@ fn first_scroll_is_in_order(seed: u64) -> bool {
 
 #[test]
 fn so_it_is_on_the_first_scroll() {
-    (0..200).for_each(|seed| assert!(first_scroll_is_in_order(seed), "seed {seed}"));
+    for_seeds(200, |case| assert!(first_scroll_is_in_order(case.seed)));
 }
 
 /// In one room of a thousand, backfill comes upon a branch when it is past the fork already.
