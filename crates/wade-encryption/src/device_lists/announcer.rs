@@ -39,6 +39,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Keeps the reminders after a start from crowding out room keys.
 const PAUSE_PER_REMINDER: Duration = Duration::from_millis(10);
 
+/// While a room is being joined, plain peers get only what Synapse would send (ruling 10, open as
+/// Synapse does). So after a start in mid-resync the reminders wait this long.
+const WAIT_AFTER_PARTIAL_START: Duration = Duration::from_secs(30);
+
 /// Why a user's list is looked at.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Occasion {
@@ -104,6 +108,7 @@ impl Announcer {
 
     /// Tells the servers of `rooms` that their copies of our members' lists may be wrong.
     async fn have_lists_fetched_afresh(&self, rooms: Vec<Room>) -> Result<()> {
+        let is_joining = rooms.iter().map(Seen::of).any(|it| it.is_partial && it.local_members > 0);
         let mut users = BTreeSet::new();
         for room in rooms {
             match room.read(members_whose_lists_may_be_wrong).await {
@@ -112,6 +117,9 @@ impl Announcer {
                     tracing::warn!(room = %room.id(), %error, "its members cannot be read")
                 }
             }
+        }
+        if is_joining {
+            sleep(WAIT_AFTER_PARTIAL_START).await;
         }
         for user in users {
             let (rooms, owner) = (self.rooms.clone(), user.clone());
