@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, UInt, api::Direction,
 };
-use tokio::time;
+use tokio::time::{self, Instant};
 use wade_limits::reading::BACKFILLS;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
@@ -225,7 +225,8 @@ impl Remote {
     }
 
     /// Has the room judge up to `limit` of the events `from` and their ancestors, and gives those among
-    /// them that it cannot. `None` if the servers that answer have none.
+    /// them that it cannot. `None` if no server has any, or none but those that have been
+    /// [out of reach for minutes](super::stuck_gaps).
     async fn fetch_excerpt(
         &self,
         room: &Room,
@@ -248,27 +249,33 @@ impl Remote {
             }
         };
         let (mut unasked, mut asking) = (servers.clone().into_iter(), FuturesUnordered::new());
-        let (mut unheard, mut last_failure) = (servers.clone(), None);
+        let (mut unheard, mut last_failure, began) = (servers.clone(), None, Instant::now());
+        let is_given_up = |server: &OwnedServerName| self.stuck.is_given_up(room.id(), server);
         loop {
             asking.extend(unasked.next().map(ask));
             let is_any_denial = unheard.len() < servers.len();
             match time::timeout(HEAD_START, asking.next()).await {
                 Ok(None) => break,
-                Err(_) if is_any_denial && unheard.iter().all(|it| self.silent.includes(it)) => {
-                    break;
-                }
+                Err(_) if is_any_denial && unheard.iter().all(is_given_up) => break,
                 Err(_) => {}
-                Ok(Some((Ok(Some(unusable)), _))) => return Ok(Some(unusable)),
                 Ok(Some((Err(failure), _))) if !is_denial(&failure) => {
                     self.silent.note(&failure);
                     last_failure = Some(failure);
                 }
-                Ok(Some((_, server))) => unheard.retain(|it| *it != server),
+                Ok(Some((outcome, server))) => {
+                    self.stuck.record_answer(room.id(), &server);
+                    if let Ok(Some(unusable)) = outcome {
+                        return Ok(Some(unusable));
+                    }
+                    unheard.retain(|it| *it != server);
+                }
             }
         }
         if unheard.is_empty() {
             from.iter().for_each(|id| self.denied.insert((room.id().to_owned(), id.clone())));
         }
-        last_failure.filter(|_| unheard.len() == servers.len()).map_or(Ok(None), Err)
+        unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
+        let is_lost = unheard.len() < servers.len() && unheard.iter().all(is_given_up);
+        last_failure.filter(|_| !is_lost).map_or(Ok(None), Err)
     }
 }

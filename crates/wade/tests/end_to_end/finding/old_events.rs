@@ -300,3 +300,28 @@ async fn an_old_event_is_redacted_whether_that_came_before_the_join_or_after() {
         assert_eq!(bob.event(room, id).await.ok()["content"], json!({}));
     }
 }
+
+/// The room's other server denies all of the history.
+#[tokio::test]
+async fn paging_back_from_an_old_event_does_not_end_while_the_resident_is_out_of_reach() {
+    let scene = Scene::new(Speaks::PlainMatrix).await;
+    let (ids, Scene { gate, bob, room, .. }) = (scene.long_past(1).await, &scene);
+    scene.bob_joins().await;
+    let (mut from, mut bodies) = (scene.context(&ids[240]).await["start"].take(), Vec::new());
+    gate.answer_some(|request| request.contains("/backfill/").then_some((502, "")));
+
+    loop {
+        let token = escape(from.as_str().expect("history has ended"));
+        let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=30&from={token}")).await;
+        if page.status >= 500 {
+            break;
+        }
+        bodies.extend(texts(&page.body["chunk"], "/content/body"));
+        from = page.ok()["end"].take();
+    }
+    gate.release();
+
+    bodies.extend(scene.scroll("b", &from).await);
+    bodies.reverse();
+    assert_eq!(bodies, numbers(0..237));
+}
