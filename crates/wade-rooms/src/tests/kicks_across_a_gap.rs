@@ -142,3 +142,23 @@ fn a_change_that_may_precede_its_senders_kick_stays_if_the_kicks_parent_is_lost(
     assert!(state.contains(&kick) && !model.current().values().any(|id| *id == change));
     assert!(state.contains(&change));
 }
+
+/// Cy's join is our head before the gap. It is set aside at her ban, and counts again at her return.
+#[test]
+fn a_closing_after_a_gap_does_not_undo_the_return_of_whoever_sent_our_last_head() {
+    let (mut server, mut model, _) = under_full_state();
+    let cy = "@cy:near";
+    let join = model.add(member(cy, cy, "join"));
+    model.add(message(FOUNDER, "Lost"));
+    let ban = model.add(member(FOUNDER, cy, "ban"));
+    [&join, &ban].into_iter().for_each(|id| server.push(&model, id));
+    server.supply_state(&model, &ban);
+
+    let closing = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    for later in [member(FOUNDER, cy, "leave"), member(cy, cy, "join"), closing] {
+        let id = model.add(later);
+        server.push(&model, &id);
+    }
+
+    assert!(server.whole(&model, server.engine.status().state.known()) == model.current());
+}

@@ -248,3 +248,33 @@ fn a_room_can_be_joined_whose_levels_replace_an_odd_value_that_is_redacted() {
     let auth = server.engine.stored_authorizers(join).unwrap();
     assert_eq!(server.engine.check_cited(join, &auth).unwrap(), Ok(()));
 }
+
+/// The first raises a level that a redaction keeps. Nothing is stripped from the second.
+#[test]
+fn no_witness_makes_a_change_count_that_fails_by_what_we_hold() {
+    for (change, is_redacted) in [(json!({"ban": 100}), true), (json!({"invite": 100}), false)] {
+        let (mut server, model, [_, change]) =
+            given(FOUNDER, json!({}), RoomVersion::V10, [json!({}), change], [is_redacted; 2]);
+        let listed = EventHash::of(&change).into_iter().collect();
+
+        server.engine.hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
+        server.run();
+
+        assert!(!model[&change].accepted && !counts(&server, &model, &change));
+    }
+}
+
+#[test]
+fn a_redacted_change_that_a_witness_has_vouched_for_falls_if_its_intact_copy_is_not_allowed() {
+    let fields = [json!({"invite": 100}), json!({"invite": 0, "note": "New"})];
+    let (mut server, model, [_, change]) =
+        given(FOUNDER, json!({}), RoomVersion::V10, fields, [false, true]);
+    let listed = EventHash::of(&change).into_iter().collect();
+    server.engine.hear_on_levels(&listed, "hub".try_into().unwrap()).unwrap();
+    server.run();
+    assert!(counts(&server, &model, &change));
+
+    server.store_outliers(&model, [change.clone()]);
+
+    assert!(!model[&change].accepted && !counts(&server, &model, &change));
+}

@@ -369,6 +369,10 @@ impl Server {
 
     pub(super) fn make_state(&mut self, model: &Model, state: &WholeState) -> State {
         self.store_outliers(model, state.values().cloned());
+        self.state_of_stored(state)
+    }
+
+    pub(super) fn state_of_stored(&mut self, state: &WholeState) -> State {
         let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
         let reference = self.engine.status().reference_state;
         let edits =

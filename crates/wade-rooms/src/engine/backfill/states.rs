@@ -71,7 +71,12 @@ impl Engine {
         known: impl Fn(&Event, &EventMeta) -> Option<FullState>,
     ) -> Result<()> {
         let mut states_after = HashMap::new();
+        let keeps_seals = auth.participation() == self.log.participation() && self.may_be_made_up();
         for event in events {
+            if keeps_seals && self.seals.on(event).is_some() {
+                auth.states.insert(event.index, Err((event.id().to_owned(), Stop::Visibility)));
+                continue;
+            }
             let known = known(event, &self.buffer.meta(event.index)?).map(FullState::state);
             let before = self.after_parents(event, &states_after)?.or_else(|why| known.ok_or(why));
             let after = match before {

@@ -79,9 +79,9 @@ impl Engine {
     }
 
     /// The events that have or await a supplied state, and their stored ancestors, unless those are
-    /// too many.
+    /// too many, or must not be merged with a sealed past.
     fn past_of_supplied_states(&mut self) -> Result<Option<Vec<Arc<Event>>>> {
-        if self.log.join_boundary().depth > MOST_DERIVED as u64 {
+        if self.log.join_boundary().depth > MOST_DERIVED as u64 || self.may_be_made_up() {
             return Ok(None);
         }
         let mut events = BTreeSet::from_iter(self.awaiting_a_state()?);

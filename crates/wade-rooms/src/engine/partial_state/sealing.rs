@@ -53,7 +53,13 @@ impl Engine {
         Ok(meta.under_full_state.is_some() && !is_told_anew)
     }
 
-    /// Whether that is so of a parent of `event`, whose state must then come from a peer.
+    /// Whether the present participation may rest on a made-up past, beside one that is sealed. A state
+    /// that was worked out from the events of both would show the sealed one to its members.
+    pub(crate) fn may_be_made_up(&self) -> bool {
+        self.seals.unconfirmed().next().is_some() && !self.unproven.all.is_empty()
+    }
+
+    /// Whether [`Self::has_sealed_state`] is so of a parent of `event`, whose state must then come from a peer.
     pub(crate) fn follows_sealed_state(&mut self, event: &Pdu) -> Result<bool> {
         for parent in event.prev_events() {
             if let Some(parent) = self.buffer.find(parent)?

@@ -50,9 +50,7 @@ impl Engine {
         for bridge in Vec::from_iter(self.outlived.keys().copied()) {
             let its_row = self.buffer.meta(bridge)?.log_index;
             if its_row.is_some_and(|it| it < row && it.participation() == row.participation()) {
-                let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
-                let bridge = self.buffer.event(bridge)?;
-                self.drop_outlived_by(&bridge, &bridge, heads, new)?;
+                self.drop_if_outlived(&*self.buffer.event(bridge)?, event, heads)?;
             }
         }
         if event.slot().is_some_and(|slot| is_power_event(event, slot))
@@ -63,6 +61,24 @@ impl Engine {
                 if descends(&mut self.buffer, event, &bridge)? != Descent::No {
                     self.drop_outlived_by(&bridge, event, heads, heads.with_states().collect())?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// For an `event` that has come to count later than `bridge`. The power event may follow that too.
+    fn drop_if_outlived(&mut self, bridge: &Event, event: &Event, heads: &mut Heads) -> Result<()> {
+        if !seems_newer(bridge, event) {
+            return Ok(());
+        }
+        let others = heads.indexes().filter(|&head| head != event.index && head != bridge.index);
+        for latest in Vec::from_iter([bridge.index].into_iter().chain(others.take(MOST_BRIDGES))) {
+            let latest = self.buffer.event(latest)?;
+            if heads.contains(event.index)
+                && descends(&mut self.buffer, &latest, bridge)? != Descent::No
+            {
+                let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
+                self.drop_outlived_by(bridge, &latest, heads, new)?;
             }
         }
         Ok(())

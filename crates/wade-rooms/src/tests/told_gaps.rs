@@ -1,0 +1,110 @@
+//! Random rooms of which we miss a quarter, while a witness tells the state after each gap.
+
+use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::{Draft, HistoryVisibility, Membership};
+
+use super::{
+    cases::{Case, for_seeds},
+    history_states::visibility,
+    latecomers::{MALLORY, ada_joins},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, topic},
+    oracle::WholeState,
+    server::Server,
+};
+
+const USERS: [&str; 3] = [MALLORY, "@bo:far", "@cy:near"];
+
+fn any_deed(model: &Model, rng: &mut StdRng) -> Draft {
+    let [user, other] = [(); 2].map(|()| *USERS.choose(rng).unwrap());
+    let actor = if rng.random() { FOUNDER } else { other };
+    let rule = json!({"join_rule": if rng.random_bool(0.7) { "public" } else { "invite" }});
+    match rng.random_range(0..12) {
+        0..3 => member(user, user, "join"),
+        3 => member(actor, user, "leave"),
+        4 => member(actor, user, "ban"),
+        5 => model.levels(FOUNDER, json!({user: 50})),
+        6 => topic(user, "Lathes"),
+        7 => draft(FOUNDER, "m.room.join_rules", Some(""), rule),
+        8 => visibility(if rng.random() { "joined" } else { "shared" }),
+        _ => message(FOUNDER, "Hello"),
+    }
+}
+
+/// The room never forks. `check` is given each event that reaches us, once it has its state.
+fn play(case: &Case, check: impl Fn(&Server, &Model, &OwnedEventId)) {
+    let mut model = Model::new(*RECENT_VERSIONS.choose(&mut case.rng()).unwrap(), 1);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    for mut rng in case.steps(60) {
+        let id = model.add(any_deed(&model, &mut rng));
+        if !model[&id].accepted || rng.random_bool(0.25) {
+            continue;
+        }
+        server.push(&model, &id);
+        server.store_outliers(&model, model[&id].event.authorizers(model.oracle.version));
+        for _ in &model.order {
+            let status = server.engine.status();
+            let is_pending = server.view().log_entry(index_of(&server, &id)).unwrap().is_none();
+            let asked = status.boundary_events.keys().next();
+            let Some(at) = asked.or(is_pending.then_some(&id)) else { break };
+            server.supply_state(&model, at);
+        }
+        server.ask_a_witness(&model);
+        if rng.random_bool(0.1) {
+            server.restart();
+        }
+        check(&server, &model, &id);
+    }
+    model.order.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+    server.assert_agrees(&model);
+}
+
+fn index_of(server: &Server, id: &OwnedEventId) -> wade_graph::EventIndex {
+    server.view().find(id).unwrap().unwrap().index
+}
+
+#[test]
+fn the_state_is_the_rooms_own_while_gaps_are_open() {
+    for_seeds(40, |case| {
+        play(case, |server, model, last| {
+            // The gap may have let its server in. It then counts once a member cites it (ruling 3).
+            if !server.engine.status().heads.contains(&index_of(server, last))
+                && !server.view().is_in_room(model[last].event.sender().server_name()).unwrap()
+            {
+                return;
+            }
+            let state = server.whole(model, server.engine.status().state.known());
+            assert_eq!(model.numbers(&state), model.numbers(&model[last].after));
+        });
+    });
+}
+
+#[test]
+fn no_server_is_given_a_message_that_it_may_not_read_while_gaps_are_open() {
+    for_seeds(40, |case| {
+        play(case, |server, model, _| {
+            for (number, id) in model.order.iter().enumerate() {
+                for user in USERS.into_iter().filter(|_| model[id].event.state_key().is_none()) {
+                    let is_given = server.serves(user.split_once(':').unwrap().1, id);
+                    assert!(!is_given || may_read(model, user, number), "{user} reads {number}");
+                }
+            }
+        });
+    });
+}
+
+fn may_read(model: &Model, user: &str, number: usize) -> bool {
+    let is_joined = |state: &WholeState| {
+        let member = state.get(&("m.room.member".into(), user.to_owned()));
+        member.is_some_and(|id| model[id].event.membership() == Some(Membership::Join))
+    };
+    let before = &model[&model.order[number]].before;
+    let setting = before.get(&("m.room.history_visibility".into(), String::new()));
+    let is_shared = setting
+        .is_none_or(|id| HistoryVisibility::set_by(&model[id].event) >= HistoryVisibility::Shared);
+    is_joined(before)
+        || is_shared && model.order[number..].iter().any(|id| is_joined(&model[id].after))
+}
