@@ -17,6 +17,7 @@ mod old_events;
 mod pebble;
 mod person;
 mod policy_servers;
+mod private_rooms;
 mod rejoins;
 mod repair;
 mod restricted_joins;

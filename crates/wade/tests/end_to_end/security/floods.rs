@@ -332,3 +332,19 @@ async fn what_a_member_pushed_to_us_alone_is_not_broadcast_when_it_joins_again()
     };
     assert!(!json!(victim.withstands(attack).await).to_string().contains(&junk));
 }
+
+#[tokio::test]
+async fn a_member_that_has_filled_its_share_of_the_spool_is_refused_and_holds_up_nobody() {
+    let victim = Victim::new().await;
+    let (honest, hostile) = (Member::join(&victim).await, Member::join(&victim).await);
+    let (Quota { name, each, .. }, room) = (members::SPOOLED_BYTES, &victim.room);
+    let at_most = 2 * each / 63_000;
+
+    let make = || orphan(&hostile, room, FAR_AHEAD);
+    let taken =
+        victim.withstands(until_refused(&hostile.server, &victim, (10, at_most), make)).await;
+
+    let spooled = victim.metric(&format!("wade_limit_used{{limit=\"{name}\"}}")).await as usize;
+    assert!(taken < at_most && (each / 2..=each).contains(&spooled), "{taken}, {spooled}");
+    an_early_message_is_taken(&victim, &honest).await;
+}

@@ -57,22 +57,55 @@ async fn a_resident_cannot_make_our_user_leave_while_a_later_member_counts_the_j
     is_denied(&resident, &home, &room, 20).await;
 }
 
-#[tokio::test]
-async fn a_resident_without_power_over_our_user_cannot_make_them_leave() {
-    let world = World::new();
+/// The same as [`with_a_confirmed_join`], but our user is as powerful as the resident's.
+async fn among_equals(world: &World, speaks: Speaks) -> (Member, Member, String) {
     let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
     home.set("federation.rejoin_after_s", 1);
-    let (resident, home) = tokio::join!(Member::new(&world, Speaks::PlainMatrix), home.started());
+    let (resident, home) = tokio::join!(Member::new(world, speaks), home.started());
     let home = Member::of(home, gate).await;
     let levels = json!({ "users": { &resident.user.id: 100, &home.user.id: 100 } });
     let options = json!({ "preset": "public_chat", "room_version": "11", "power_level_content_override": levels });
     let room = resident.user.create_room(options).await;
     home.user.join(&room, resident.name()).await;
     home.server.logs("the room's servers count our join").await;
+    (resident, home, room)
+}
+
+async fn templates_ignore_our_join(resident: &Member, home: &Member, room: &str) {
+    let join = home.user.state(room).await[&("m.room.member".into(), home.user.id.clone())].clone();
+    resident.gate.falsify("/make_join/", move |offer| {
+        offer["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != join);
+    });
+}
+
+async fn says_that_we_are_out(resident: &Member, home: &mut Member, room: &str) {
+    templates_ignore_our_join(resident, home, room).await;
+    resident.gate.falsify(".heads/", |answer| answer["is_caller_out"] = json!(true));
+    home.server.crash_and_restart().await;
+    home.server.logs("nobody has our join in their graph").await;
+}
+
+#[tokio::test]
+async fn a_resident_without_power_over_our_user_cannot_make_them_leave() {
+    let world = World::new();
+    let (resident, home, room) = among_equals(&world, Speaks::PlainMatrix).await;
 
     resident.gate.forbid(&["/make_join/", "/state_ids/"]);
-
     is_denied(&resident, &home, &room, 20).await;
+
+    templates_ignore_our_join(&resident, &home, &room).await;
+    resident.gate.forbid(&["/state_ids/"]);
+    is_denied(&resident, &home, &room, 20).await;
+}
+
+#[tokio::test]
+async fn a_resident_without_power_over_our_user_gains_nothing_by_saying_that_we_are_out() {
+    let world = World::new();
+    let (resident, mut home, room) = among_equals(&world, Speaks::Wade).await;
+
+    says_that_we_are_out(&resident, &mut home, &room).await;
+
+    is_denied(&resident, &home, &room, 5).await;
 }
 
 /// A new join would begin with whatever state the resident gives.
@@ -80,11 +113,7 @@ async fn a_resident_without_power_over_our_user_cannot_make_them_leave() {
 async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
     let world = World::new();
     let (resident, home, room) = with_a_confirmed_join(&world).await;
-    let join =
-        home.user.state(&room).await[&("m.room.member".into(), home.user.id.clone())].clone();
-    resident.gate.falsify("/make_join/", move |offer| {
-        offer["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != join);
-    });
+    templates_ignore_our_join(&resident, &home, &room).await;
     resident.gate.forbid(&["/make_join/", "/state_ids/"]);
     is_denied(&resident, &home, &room, 1).await;
 
@@ -94,7 +123,7 @@ async fn a_resident_cannot_make_us_join_again_once_our_join_is_confirmed() {
 }
 
 #[tokio::test]
-async fn nor_can_it_by_saying_that_we_are_out() {
+async fn a_resident_cannot_make_us_join_again_by_saying_that_we_are_out() {
     let world = World::new();
     let (mut home, gate) = world.behind_a_gate(Speaks::Wade);
     home.set("federation.rejoin_after_s", 1);
@@ -102,16 +131,9 @@ async fn nor_can_it_by_saying_that_we_are_out() {
     let (mut home, room) = (Member::of(home, gate).await, resident.user.create_public_room().await);
     home.user.join(&room, resident.name()).await;
     home.server.logs("the room's servers count our join").await;
-    let join =
-        home.user.state(&room).await[&("m.room.member".into(), home.user.id.clone())].clone();
-    resident.gate.falsify("/make_join/", move |offer| {
-        offer["event"]["auth_events"].as_array_mut().unwrap().retain(|id| *id != join);
-    });
-    resident.gate.falsify(".heads/", |answer| answer["is_caller_out"] = json!(true));
 
-    home.server.crash_and_restart().await;
+    says_that_we_are_out(&resident, &mut home, &room).await;
 
-    home.server.logs("nobody has our join in their graph").await;
     leaves_and_does_not_join_again(&resident, &home).await;
 }
 
