@@ -117,4 +117,6 @@ is the machine's load average.
 - [The simulator](the-simulator.md)
 - [What the simulator counts as a failure](simulator-sweeps.md)
 - [Checking from outside](checking-from-outside.md)
+- [What the audit's runs decided](the-audits-runs.md)
+- [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)

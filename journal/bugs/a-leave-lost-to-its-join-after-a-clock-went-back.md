@@ -1,6 +1,6 @@
 # A leave lost to its join after a clock went back
 
-**How it showed.** In [the audit](../../lab/audit/RUNS.md#at-3bb8483). A server's clock went back four hours between a user's join and her leave. At the next fork the join won.
+**How it showed.** In [the audit](../the-audits-runs.md). A server's clock went back four hours between a user's join and her leave. At the next fork the join won.
 
 **The cause.** Resolution orders two memberships that cite the same power levels by their dates, and we dated an event by our clock. That was always so where the levels have not changed.
 Since our users' memberships cite the join's levels while a state of an earlier stay is unchecked, it was also so where they have.

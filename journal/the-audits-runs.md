@@ -1,0 +1,37 @@
+# What the audit's runs decided
+
+[The audit](../lab/audit/README.md) plays stories against real servers, and judges the record from outside. For many builds we mended each cause that it showed, and played new seeds.
+Every run and cause up to `ff0458ab` is in that commit's `lab/audit` folder.
+
+## Mending cases did not move the rate
+
+| build | runs | kept every promise | new causes |
+|---|---|---|---|
+| `0fcd0f4`, with drafts of the harness | 107 | 35 | |
+| `b767602` | 17 | 11 | |
+| `0f8c1e7` | 51 | 39 | 5 |
+| `d1e0a19` | 17 | 14 | 1 |
+| `a9e4472` | 51 | 34 | 3 |
+| `671050e` | 17 | 15 | 0 |
+| `e817ffb` | 51 | 39 | 2 |
+| `9c0cf46`, with three more stories | 20 | 11 | 3 |
+| `03458dc` | 40 | 25 | 3 |
+| `3bb8483` | 30 | 22 | 5 |
+| `12ef853` | 40 | 26 | 2 |
+| `e710f4e` | 32 | 23 | 0 |
+
+After the first fixes about three runs in ten still broke a promise, build after build. The causes were new each time, but they fell into a few kinds, and each kind had one guess behind it.
+So we replaced the guesses by rules.
+
+| check | what kept happening | rule |
+|---|---|---|
+| `may-read` | A message was shown before its state was known, and the missing parent was the reader's ban, or made their join lose. | [Who reads follows from a state](who-reads.md). |
+| `may-read`, in `liars` | The state before an invented parent was a member's word, or our own present one. | [Witnesses come first](told-states.md). |
+| `sync-forwards`, `descends`, `send-at-once` | A user came back through a resident that had not heard of their leave. | [Settle one stay before the next](rejoining.md). |
+| `scroll-order`, `first-scroll` | A side branch was found after the page in which it belonged. | [No page before its order is known](the-order-of-history.md). |
+
+## What we learnt about the method
+
+- A seed does not decide the timing, so a violation that does not recur on its seed says little. Each cause needs a test of the engine.
+- On an overloaded machine the runs say nothing about waits, though stalls are not counted. They still show leaks, losses and wrong order.
+- The checks were wrong several times, mostly where resolution put back a join that had lost. Each was corrected only after its history had been read, and the self-test had to catch what is spoiled for it.
