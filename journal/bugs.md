@@ -38,7 +38,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | `83b55de` |
 | the same | The settings said "Unable to load email addresses": ruma leaves an empty list out. | `the_empty_list_of_addresses_is_there_for_elements_settings` | the same |
 | the simulator, with forgeries | An event whose state had been assumed was offered again, and leaving the pending list ended the search for its state. The room stayed partial for ever. | `an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again` | `4fd185a` |
-| random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `so_they_do_if_some_states_are_unavailable_for_a_while` | `a2091b4` |
+| random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `a_partial_join_ends_right_though_some_states_are_unavailable_for_a_while` | `a2091b4` |
 | a run with a wrong clock | A newcomer whose clock was slow fetched minutes of the past before it showed news. The join's parents now correct its time. | `a_newcomer_whose_clock_is_slow_shows_news_without_fetching_the_past` | `ea59eb1` |
 | reading, as an attacker | An outsider could name a head and have us ask it for the gap, in a request that names our own heads. | `an_outsider_that_names_a_head_is_asked_nothing` | `b7daf84` |
 | the same | A second invite erased the record that a user had declined, so a resident could put them in. | `a_second_invite_does_not_help_a_resident_to_put_in_a_user_who_has_declined` | `da60549` |
@@ -53,7 +53,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, 6 of 9,000 seeds | A server that was out named its heads to peers that no longer follow them up, and kept the only copy of an event. | `a_server_that_was_kicked_hands_over_a_head_that_only_it_has` | `d03fc59` |
 | simulator, 3 of 9,000 seeds | A branch that a lost event had cut off never reached a plain server that joined later. | `a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later` | `d03fc59` |
 | simulator, with quarrels | An author's copy without content was final, though it had only counted us out for a kick that was then undone. | `a_message_gets_its_content_though_its_own_server_first_withholds_it` | `b2a3cf9` |
-| simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | `d03fc59` |
+| simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `an_emptied_server_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | `d03fc59` |
 | simulator, with forgeries | What partial state had rejected stayed hidden if we joined again before the state was full. | `a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin` | `9f2ff41` |
 | the same | What full state had rejected was accepted by the partial state of a later join, and never withdrawn. | `what_full_state_has_rejected_is_not_shown_after_a_rejoin` | `9f2ff41` |
 | simulator, with crashes | A resident saved a joiner's key after its join, and after a crash nobody could verify that join. | | |
@@ -69,7 +69,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `our_own_moderator_sets_no_power_levels_until_the_witnesses_are_heard` | |
 | simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
 | simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |
-| simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule` | |
+| simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `a_server_that_left_is_owed_the_heads_if_its_return_has_lost_to_a_change_of_the_join_rule` | |
 | reading, as an attacker | A witness from outside could list any server into a private room during partial state. | `a_witness_from_outside_cannot_list_anybody_into_a_private_room` | |
 | the same | A token was checked only when a request's head arrived, though its body may take two minutes and a sync ten. It is checked again after the body, and before a read is answered. That check is of the device, since refusing a token that has been refreshed meanwhile would log its client out. | `security/ended_sessions.rs` | |
 | the same | A peer's 401 was kept from clients, but not the error code that goes with it. | `another_server_cannot_tell_our_users_that_their_sessions_have_ended` | |
@@ -82,14 +82,14 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | `raid`, seed 8401 | Messages that came 2 to 3 s after a join passed a missing parent after 200 ms, though the user had long been reading. Their senders' earlier messages then never reached a sync. | `once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any` | |
 | the same | History could show a rejected message of a user whose join had lost to the closing of the room. The state at our join had no line for that user, and so the join that the message cited stood in. In that run a stand-in's wrong state was most likely the cause. | `history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room` | |
 | Complement, `TestJumpToDateEndpoint` | Just after a join, a jump to a date before it found nothing. The last row of the log was taken for the latest, and it was the join's parent. | `a_date_between_the_last_message_and_a_fresh_join_leads_back_to_that_message` | |
-| simulator, with `visibility` | A participation that ended under partial state left a guessed state in charge of who may see a message. The true one was not asked for if the message's parent had come after it, nor after a restart. | `so_it_does_if_its_parent_came_later_in_that_participation`, `until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again` | |
+| simulator, with `visibility` | A participation that ended under partial state left a guessed state in charge of who may see a message. The true one was not asked for if the message's parent had come after it, nor after a restart. | `a_branch_keeps_its_own_visibility_if_its_parent_came_later_in_an_unfinished_participation`, `until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again` | |
 | the same | Messages were shown early by a state that had stood still since we left, or on a branch from before our join, and were then seen despite the history visibility. | `a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it` | |
-| the same | A message stayed without its content: its author had got it back redacted after a lost disk, so nobody else was asked; or the search was dropped because one commit failed; or a commit failed, was on the disk, and the cache kept the redacted copy. | `so_it_does_if_its_own_server_has_no_content_either`, `content_that_such_a_commit_has_restored_is_shown` | |
+| the same | A message stayed without its content: its author had got it back redacted after a lost disk, so nobody else was asked; or the search was dropped because one commit failed; or a commit failed, was on the disk, and the cache kept the redacted copy. | `a_message_gets_its_content_from_another_server_if_its_own_has_none_either`, `content_that_a_commit_has_restored_is_shown_though_the_commit_reported_a_failure` | |
 | simulator, with `join-rules` | A leave or ban that was shown from outside the room was shown again when the graph brought it. | `a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come` | |
-| the same | A client that missed the absence between two participations kept old state, if its sync found the new one partial. | `so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence` | |
+| the same | A client that missed the absence between two participations kept old state, if its sync found the new one partial. | `lazy_and_eager_clients_are_told_of_the_members_after_an_absence_that_ends_under_partial_state` | |
 | the same | A user whose join had lost to a join rule, and who left and was then let in, counted as removed, so their messages stayed hidden. | `so_it_does_if_he_has_left_of_his_own_accord_in_between` | |
 | simulator | A rejoin turned the heads into tips, of which only 32 from each server were kept. The rest were never passed on, and would have changed the state. | `a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip` | |
-| random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `so_it_is_whatever_the_forks_and_the_clocks` | |
+| random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `each_event_is_shown_once_and_then_in_its_real_order_whatever_the_forks_and_the_clocks` | |
 | the same | Under partial state, an event whose full state we knew from an earlier participation was asked about without end, since each answer was ignored. | the same | |
 | an audit on real machines | After an old or an empty disk, peers kept devices that were lost with it, since we announced only changes that we knew of. | `end_to_end/encryption/lost_disks.rs` | |
 | simulator, with history for the invited | The join feed brought history without content that its resident was not allowed, and nothing sought it. | `history_that_the_join_feed_brought_without_its_content_gets_it` | |
@@ -98,13 +98,13 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator | After a gap was filled, our next event still cited our last one from before it. That merge with the past undid a change of topic. | `our_next_event_does_not_cite_our_last_one_once_a_gap_after_that_is_filled` | |
 | simulator | A join that was made again was pushed to us before the resident's answer, and so continued the participation that nobody counted. The room stayed partial. | `a_join_that_is_made_again_may_be_pushed_to_us_before_the_resident_has_answered` | |
 | simulator | Events that came with a join that failed, or as history before a rejoin, were never passed on. | `what_came_with_a_join_that_failed_is_a_tip_once_another_has_succeeded` | |
-| writing a test | A witness took an event out of the state at our join, and the resident, which could have shown it to be true, was never asked. | `nor_for_good_if_it_has_no_key_to_give_and_the_history_is_short` | |
-| simulator, with `join-rules` and `old-parents` | Resolution dropped a join, and the state then had only an older leave, or none. That was taken for leaving by choice, so the user's server was never told. | `or_if_we_had_counted_that_join_before_it_lost` | |
+| writing a test | A witness took an event out of the state at our join, and the resident, which could have shown it to be true, was never asked. | `a_witness_without_the_key_cannot_take_a_dead_servers_events_out_of_a_short_history_for_good` | |
+| simulator, with `join-rules` and `old-parents` | Resolution dropped a join, and the state then had only an older leave, or none. That was taken for leaving by choice, so the user's server was never told. | `a_server_that_left_is_owed_the_heads_if_we_had_counted_its_return_before_that_lost` | |
 | the same | Messages stayed soft-failed: against an invite that had crossed the sender's join, in a participation that ended before the sender was let in, or against a leave that had come first across two gaps. | `a_message_is_shown_though_our_state_has_only_an_invite_that_crossed_its_senders_join`, `so_it_does_if_he_is_let_in_while_we_are_out`, `a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps` | |
 | simulator, with `scroll-back` | History ended at a lost event, and was not shown at all once every peer was dead, though we held it. | `history_goes_on_from_what_we_hold_and_past_a_lost_event` | |
 | the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
 | simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
-| simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `so_does_one_that_fell_between_the_last_sync_and_the_leave` | |
+| simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `a_notice_that_fell_between_the_last_sync_and_the_leave_comes_with_the_next_join` | |
 | simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again` | |
 | simulator, seed 10,161,616 | A banned user's message that was shown early under partial state stayed shown if the state before it never came. | `what_a_banned_user_got_shown_under_partial_state_is_withdrawn_though_its_parent_is_lost` | |
 | simulator, with a liar | A deceived resident kept its doubtful power levels out of our join, and our first message cited them. | `a_message_does_not_rest_on_newer_levels_than_the_resident_put_into_our_join` | |
@@ -112,4 +112,4 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | Complement, `TestUnbanViaInvite`, in one run of seven | A user who was banned before their client's first sync was never told. The room was just missing. | `a_first_sync_tells_of_a_kick_or_a_ban_until_the_room_is_forgotten` | |
 | simulator | An event that was accepted under partial state and then rejected was neither a head nor a tip, and reached no other server. | `an_event_that_only_full_state_rejects_is_a_tip` | |
 | simulator | An event that lacked an auth event stopped being a tip once its child was stored, though history could not lead a later member to it. | `an_event_whose_auth_event_is_lost_stays_a_tip_though_its_child_is_stored` | |
-| simulator | After an empty disk, a second user's restricted join did not count at home if its authoriser was dead, though we had signed it. | `so_is_a_second_user_though_nobody_has_the_authorisers_key` | |
+| simulator | After an empty disk, a second user's restricted join did not count at home if its authoriser was dead, though we had signed it. | `an_emptied_server_is_reminded_of_a_second_user_though_nobody_has_the_authorisers_key` | |

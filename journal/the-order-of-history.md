@@ -39,7 +39,7 @@ their ancestors. They now stay in the later gap.
 At first a scroll kept the order with which it began, except for moves among rows that backfill had just reached. When we had the simulator compare each
 user's first scroll with the graph, 14 of 500 seeds had an event before its ancestor: a page that backfilled had read its first rows too soon. With the present rule none of 1,250 had.
 
-The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
+The random test, `each_event_is_shown_once_and_then_in_its_real_order_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
 
 ## No page before its order is known
 

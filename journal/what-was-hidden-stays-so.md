@@ -35,4 +35,4 @@ Answers still count for an event that was only [held back](which-old-events-are-
 ## What failed
 
 We deleted the rule that treats whatever an unlisted server pushes under partial state as unanchored, since the new test hides the same messages. But it also lets a resync end without the state
-before a banned user's backdated event (`nor_for_what_a_banned_user_has_backdated_and_followed_with_news`), so it is back.
+before a banned user's backdated event (`full_state_does_not_wait_for_what_a_banned_user_has_backdated_and_followed_with_news`), so it is back.

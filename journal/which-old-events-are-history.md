@@ -44,7 +44,7 @@ We withdrew a change of name that had been in a sync timeline under partial stat
 A client takes a state event in its timeline for state, so that was two corrections for nothing. Such an event is now [kept out of the timeline](bugs/a-banned-users-change-of-name-stayed.md) in the first place. What a banned user sends as news while our state is partial stays.
 
 Under partial state we note only the news that cites an old event, and not all that follows it. If the sender of that news then proved to be kicked, nothing vouched, though a member had answered it or our second join descended from it.
-So in that case the commit that makes the state full reads the rows from there on, and backfill looks through such news (`so_has_one_who_answers_the_end_of_a_long_branch_while_our_state_is_partial`,
+So in that case the commit that makes the state full reads the rows from there on, and backfill looks through such news (`a_member_who_answers_the_end_of_a_long_branch_under_partial_state_vouches_for_all_of_it`,
 `a_second_join_vouches_through_what_came_as_news_after_the_first`).
 
 ## Whether it still stands

@@ -14,4 +14,4 @@ They are pending when the state is full. If anybody else's event follows one, it
 **What the first fix broke.** It also passed over events that were shown and were to stay so. A kicked user's true change of name was withdrawn, and came back when somebody built on it.
 Seed 3099 of `a_partial_join_and_a_resync_equal_having_been_there_all_along` showed that, and now always runs. Now a shown event is passed over only if it would be held back anyway.
 So a banned user can still cause the wait, with a change of name, a redaction, or, if their server is still listed, a message that is dated after our join. To leave that shown without its state would keep it there for good.
-From any other server such a message [is held back](a-banned-server-wrote-to-a-newcomer.md), and so causes no wait (`nor_for_what_a_banned_user_has_backdated_and_followed_with_news`).
+From any other server such a message [is held back](a-banned-server-wrote-to-a-newcomer.md), and so causes no wait (`full_state_does_not_wait_for_what_a_banned_user_has_backdated_and_followed_with_news`).

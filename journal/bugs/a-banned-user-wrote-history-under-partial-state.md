@@ -10,7 +10,7 @@ our join bans its sender, or has closed the room to a sender whom it lacks and w
 and from the state events at which backfill resumes after a lost one. At first this [hid true messages too](true-messages-were-taken-for-backdated.md).
 
 **Tests.** `what_a_banned_user_backdates_under_partial_state_is_not_in_the_history`, `what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_first`,
-`so_it_is_behind_an_event_that_cannot_be_stored`, `what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost`, `an_outsider_adds_nothing_to_the_history_of_a_closed_room_but_a_guest_does`.
+`what_a_banned_user_truly_said_is_shown_behind_an_event_that_cannot_be_stored`, `what_a_banned_user_truly_said_is_shown_behind_an_event_that_is_lost`, `an_outsider_adds_nothing_to_the_history_of_a_closed_room_but_a_guest_does`.
 
 **The cost.** New fields of the room, which are empty in older databases. Such a message is shown until the state is full. An honest message of a user who was then banned, or whose join crossed the closing, is hidden
 if our join does not descend from it, for as long as the current state keeps its sender out.

@@ -15,6 +15,6 @@ One that follows our join, or what has come since, is news whatever it claims. A
 ## What is left
 
 An event that is dated after our join is news, and stays, as on Synapse. To keep all such news out of the timeline would hide the messages that cross our join, which a newcomer must see at once.
-Only a message from a server that is not listed [is withdrawn at full state](a-banned-server-wrote-to-a-newcomer.md) (`so_is_what_she_dates_after_our_join`). It comes back if the ban loses in resolution.
+Only a message from a server that is not listed [is withdrawn at full state](a-banned-server-wrote-to-a-newcomer.md) (`what_a_banned_user_pushes_under_partial_state_is_withdrawn_though_she_dates_it_after_our_join`). It comes back if the ban loses in resolution.
 
 The rule has changed since: [what was hidden or redacted stays so](../what-was-hidden-stays-so.md).

@@ -7,6 +7,6 @@
 **The fix.** That is needed only for a message from an earlier participation, where our new resident may merely lack those levels.
 Levels count as lost only if the line of the present ones passes them by, and not if it is too long to follow.
 
-**The tests.** `so_it_is_once_a_closing_and_a_mute_have` and `a_mute_has_not_lost_because_the_levels_have_often_changed_since`.
+**The tests.** `a_message_is_shown_once_a_closing_and_a_mute_have_both_lost` and `a_mute_has_not_lost_because_the_levels_have_often_changed_since`.
 
 **The cost.** A message stays hidden if the levels have changed over 32 times between their loss and its sender's return.

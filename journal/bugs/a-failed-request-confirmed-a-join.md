@@ -6,6 +6,6 @@
 
 **The fix.** A server that does not answer that question confirms nothing in that round.
 
-**The test.** `so_they_do_if_the_others_fail_at_first_to_say_whether_we_are_out`.
+**The test.** `a_user_whose_join_was_set_aside_joins_again_though_the_others_fail_at_first_to_say_so`.
 
 **The cost.** Such a join is watched for longer.

@@ -9,7 +9,7 @@ Entries that seem newer than the message were left out, but its depth and date a
 Entries from before our join are exempt, since all that we know rests on those. When a gap is filled in a room whose history has not always been shared, clients get a gap notice. The rule is in
 `view/hearsay.rs`, which [a later rule](../who-reads.md) replaced. It is about our own users. A server is still served by the state as told, since the liar could as well pass the messages on to it.
 
-**The tests.** `a_message_without_a_state_is_kept_from_a_user_whom_a_mere_member_puts_into_the_state_before_it`, `a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message` and `nor_does_the_join_with_which_our_server_came`.
+**The tests.** `a_message_without_a_state_is_kept_from_a_user_whom_a_mere_member_puts_into_the_state_before_it`, `a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message` and `our_own_first_join_in_a_false_state_opens_no_honest_message`.
 For what must stay open, `a_later_change_of_name_in_a_false_state_closes_nothing` and `a_slow_clock_hides_nothing_that_is_known_to_follow_a_join`.
 
 **The cost.** A message whose slow clock dates it before a reader's join is kept from them while a true gap lies between the two (`a_slow_clock_hides_nothing_that_follows_a_join_by_a_witnesses_word`).

@@ -10,7 +10,7 @@ the state before it, like any other. That state still had the banned user in.
 **The test.** `a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_is_full`.
 
 **The cost.** Until then a peer must get such a message from somebody else. If we leave first, that verdict may never come. The message is then still withheld, since a peer would keep a redacted copy
-(`nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged`).
+(`a_message_that_a_forgery_had_rejected_is_not_given_redacted_after_a_rejoin`).
 
 ## What is left
 

@@ -12,5 +12,5 @@ Test: `a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events`.
 **Cost.** A false join that forges only other members' events stands while the creator's server is silent.
 
 **Later.** A creator's server that had left denied the event honestly, so there the attack still worked. Its denial no longer counts
-once a proven event has taken it out of the room. Test: `nor_can_it_if_the_creator_had_left`. In such a room, a false join that forges
+once a proven event has taken it out of the room. Test: `a_former_member_cannot_overturn_a_true_join_though_the_creator_had_left`. In such a room, a false join that forges
 only other members' events stands.

@@ -7,6 +7,6 @@
 **Fix.** When that commit fails, the token ends in `D` and the number of the first message that was left out, and acknowledges only those before it.
 Numbers begin again once an inbox is empty, but such messages are after the token's position, so an old token cannot acknowledge them.
 
-**Test.** `so_can_one_with_any_amount_waiting`.
+**Test.** `a_device_with_any_amount_of_messages_waiting_can_sync_on_a_full_disk`.
 
 **Cost.** A further part in some tokens, which an earlier build would refuse.

@@ -10,6 +10,6 @@ A page of `/backfill` that would have it is refused until then, or the asker wou
 So is one with a message that our partial state cannot decide on, as where history is not shared and the asker's members are omitted (`no_page_of_history_passes_over_a_message_that_only_full_state_can_decide_on`).
 A scroll that no other server helps then waits for our resync, for up to two minutes.
 
-**The test.** `so_it_does_if_the_full_state_before_the_message_is_known_already`.
+**The test.** `shared_history_closes_to_a_server_that_seems_out_though_the_messages_full_state_is_known`.
 
 **The cost.** A server that has truly come back must get those messages from another peer, or from us later.

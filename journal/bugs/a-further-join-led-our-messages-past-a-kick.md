@@ -8,9 +8,9 @@ our present state stood in for the one before their join. Our next message cited
 **The fix.** Our state does not stand in while one of the join's 64 nearest ancestors is a pending leave or ban of another server's user. A public room with shared history is exempt, since that server could join again,
 unless another of those pending ancestors sets the join rules or the history visibility.
 
-**The tests.** `a_further_join_does_not_lead_our_messages_past_a_kick_that_waits`, `nor_in_an_open_room_whose_closing_waits_behind_the_kick`.
+**The tests.** `a_further_join_does_not_lead_our_messages_past_a_kick_that_waits`, `a_further_join_does_not_lead_our_messages_past_a_closing_that_waits_behind_a_kick`.
 
-**The cost.** Such a join waits for that event, and fails with 503 if it takes over 30 s (`a_further_join_does_not_wait_for_such_a_kick`). That happens through the first user's resident or a server that they named, which are [not offered our own heads](a-second-users-join-waited-for-its-ancestors.md).
+**The cost.** Such a join waits for that event, and fails with 503 if it takes over 30 s (`a_further_join_does_not_wait_for_another_servers_pending_kick`). That happens through the first user's resident or a server that they named, which are [not offered our own heads](a-second-users-join-waited-for-its-ancestors.md).
 If the event gets no further, a peer is asked for the state after it: once the search for its key has failed, or else after about two minutes.
 
 **What is left.** A kick that we have not fetched yet [closes nothing](../giving-on-a-guess.md#what-no-rule-mends). A pending ACL does not end a public room's exemption (`a_further_join_does_not_lead_our_messages_past_an_acl_that_waits`).

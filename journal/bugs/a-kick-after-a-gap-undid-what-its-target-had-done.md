@@ -7,7 +7,7 @@ If the ban and the topic were in the gap too, that parent was our head from the 
 
 **The fix.** A head that is in another head's state has lost no race. And a head from before a gap is compared with the state after the event that follows the gap.
 
-**The tests.** `a_kick_after_a_gap_leaves_what_its_target_did_before_the_gap` and `and_what_they_did_during_it`.
+**The tests.** `a_kick_after_a_gap_leaves_what_its_target_did_before_the_gap` and `a_kick_after_a_gap_leaves_what_its_target_did_during_the_gap`.
 
 **The cost.** One look-up in each head's state before a change of state is set aside. If a kick's parent is missing, and the kick has crossed both our head and a change by its target that we lack, we keep that change until the gap is filled.
 

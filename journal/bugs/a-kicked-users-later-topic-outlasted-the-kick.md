@@ -9,7 +9,7 @@ Nobody else knew that state, and all took this server's word for it.
 **The fix.** The guess leaves out those changes by the kick's target that are neither shallower nor earlier than the kick. Resolution then weighs them against it. Other users' changes need no such care,
 since the kick takes no right from them. A change also stays [unless the kick was allowed just before it](a-new-moderator-undid-older-changes.md), so whoever backdates a kick could do the same on old parents.
 
-**The test.** `such_a_kick_undoes_only_what_its_target_has_changed_since`.
+**The test.** `a_kick_whose_parent_we_are_refused_undoes_only_what_its_target_has_changed_since`.
 
 **The cost.** Up to 256 events are read for such a kick.
 

@@ -6,6 +6,6 @@
 
 **The fix.** Counting extends each receipt in the same way. The message is still pushed, since the user has not seen it.
 
-**The tests.** `so_it_does_if_they_come_after_it`.
+**The tests.** `a_receipt_covers_the_late_messages_that_belong_before_it_though_they_come_after_it`.
 
 **The cost.** Two more reads for a count, while a late message lies beyond the user's receipt.

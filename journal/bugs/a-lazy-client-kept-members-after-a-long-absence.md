@@ -6,6 +6,6 @@
 
 **The fix.** The ends of the last 64 participations are kept. Only users whom the room had then are corrected against one.
 
-**The tests.** `so_it_is_however_long_the_absence_was`.
+**The tests.** `clients_are_told_what_became_of_the_members_however_long_the_absence_was`.
 
 **The cost.** When the state turns full, a returning user's lazy client gets every member who has changed since. In a large room that can be thousands.

@@ -7,7 +7,7 @@
 **The fix.** Its members are compared with those at our join. Nearly every such state in a busy room differs, so only these differences count: any, if history is not shared; and otherwise a join of the event's sender, of a user who is banned,
 or on a server that has no member any more. Such a state is checked at once, and by itself (`decides_who_reads`).
 
-**The tests.** `so_is_one_whose_members_decide_who_reads_a_message`, `a_state_whose_members_decide_who_reads_gets_a_question_of_its_own`.
+**The tests.** `a_supplied_state_whose_members_decide_who_reads_a_message_is_checked`, `a_state_whose_members_decide_who_reads_gets_a_question_of_its_own`.
 
 **The cost.** A whole list from each plain witness for each such state. In a large and busy room whose history is not shared, that is most of them.
 

@@ -16,8 +16,8 @@ A server that comes back from a long silence with a page has its two minutes ane
 
 The first screen comes with the join, and waits for nothing. So a resident leaves out of it what was said under a strict setting that the newcomer cannot see.
 
-**The tests.** `nor_does_he_on_the_first_screen_which_comes_with_the_join`, `a_newcomer_does_not_read_what_was_said_under_a_setting_that_lost`, `nor_does_he_if_the_request_for_a_state_fails_at_first`, `nor_does_he_if_the_peer_then_fails_to_give_the_page_again`,
-`nor_does_he_if_a_peer_that_knows_no_state_gives_the_page_again`, `a_peer_that_owes_the_states_is_asked_each_time_though_the_room_has_many_servers`,
+**The tests.** `the_secrets_of_a_lost_setting_are_kept_from_the_first_screen_which_comes_with_the_join`, `a_newcomer_does_not_read_what_was_said_under_a_setting_that_lost`, `the_secrets_of_a_lost_setting_are_kept_though_the_request_for_a_state_fails_at_first`, `the_secrets_of_a_lost_setting_are_kept_though_the_peer_fails_to_give_the_page_again`,
+`the_secrets_of_a_lost_setting_are_kept_though_a_peer_that_knows_no_state_gives_the_page_again`, `a_peer_that_owes_the_states_is_asked_each_time_though_the_room_has_many_servers`,
 `a_server_that_was_given_up_and_gives_a_page_has_its_minutes_for_the_states_once`,
 `a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_page`, `in_a_large_room_states_are_asked_for_only_where_we_had_a_user`.
 

@@ -7,7 +7,7 @@
 **The fix.** If a removal kept them out when the message came, they must now be joined or invited, or the room be public. To find the removal behind their own knocks and leaves, we look at
 the state that was in force when each of those came, which its row has.
 
-**The tests.** `so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents`, `so_it_does_if_he_first_hides_the_kick_behind_knocks_that_do_not_cite_it` and `so_it_does_if_he_declines_an_invite_by_citing_that_stay`.
+**The tests.** `a_kicked_users_message_stays_hidden_though_his_knock_cites_a_stay_on_old_parents`, `a_kicked_users_message_stays_hidden_though_he_hides_the_kick_behind_knocks` and `a_kicked_users_message_stays_hidden_though_he_declines_an_invite_by_citing_a_made_up_stay`.
 
 **The cost.** In a room that is not public, a kicked user's true message stays hidden if their new invite had lost when it came, and counts again only after they have left.
 

@@ -6,7 +6,7 @@
 
 **The fix.** When the state turns full, the cursor of each member that may have seemed out goes back to our join, and it is pushed our events again.
 
-**The test.** `and_to_a_server_that_only_seemed_to_be_out`.
+**The test.** `the_end_of_a_resync_sends_a_message_to_a_server_that_only_seemed_to_be_out`.
 
 **The cost.** A server of which partial state knew a user who was not joined is sent our events since the join twice. If we stop in the second in which the state turns full, it is left to repair as before.
 

@@ -6,6 +6,6 @@
 
 **The fix.** We take the newest of them that is in a timeline. We look back over 16 member events. If there is none among so many, the timeline is cut at the client's token.
 
-**The tests.** `nor_is_a_message_that_came_before_a_ban_which_has_been_shown` and `nor_is_it_however_many_invites_have_been_declined_since`.
+**The tests.** `a_message_from_before_a_ban_is_in_no_timeline_once_the_ban_has_been_shown` and `a_message_from_before_a_shown_ban_is_in_no_timeline_however_many_invites_are_declined_since`.
 
 **The cost.** Such a timeline is `limited`.

@@ -6,6 +6,6 @@
 
 **The fix.** A join ends a pause that began while we were out, and the pauses start again from a second. So it does for the searches that wait on disk, also if it comes during one of their rounds, which can take minutes.
 
-**The tests.** `its_content_is_sought_as_soon_as_we_are_back_in_the_room` and `so_it_is_if_we_return_during_a_round_of_the_searches_on_disk`.
+**The tests.** `a_messages_missing_content_is_sought_as_soon_as_we_are_back_in_the_room` and `missing_content_is_sought_at_once_if_we_return_during_a_round_of_the_searches_on_disk`.
 
 **The cost.** After a return, each open search is tried again at once.

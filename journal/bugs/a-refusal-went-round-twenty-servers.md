@@ -7,6 +7,6 @@ and refuse only the join were therefore all tried, one after another.
 
 **The fix.** No join is sent after the deadline.
 
-**The test.** `nor_for_each_server_that_gives_a_template_and_then_refuses_the_join`.
+**The test.** `a_refusal_does_not_wait_for_each_server_that_gives_a_template_and_then_refuses_the_join`.
 
 **The cost.** A server that would let the user in is not tried, if those that refuse have used up the time.

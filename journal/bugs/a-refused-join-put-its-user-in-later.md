@@ -8,7 +8,7 @@
 and in a room that we know the user counts as having left. No join is signed for a deactivated account, and one that is closed during a join leaves
 at the end of it. A suspended account is not joined on a reminder.
 
-**The test.** `a_resident_cannot_put_a_user_in_later_by_a_join_that_it_failed`, `nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite_and_its_end`,
+**The test.** `a_resident_cannot_put_a_user_in_later_by_a_join_that_it_failed`, `a_resident_cannot_put_a_user_in_by_an_unanswered_join_that_it_overtook_with_an_ended_invite`,
 `an_account_that_is_closed_during_a_join_is_not_left_in_the_room`.
 
 **The cost.** A new table, with a row for each user and room where that has happened.

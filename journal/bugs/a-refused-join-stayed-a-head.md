@@ -11,7 +11,7 @@ If the room would let its user in, the way from that head must lead through no s
 If the room would not, the descendant may also have reached us before the join did.
 
 **The test.** `a_refused_join_that_a_member_has_merged_does_not_count_after_an_unban`. `a_shallow_join_counts_whether_or_not_a_member_has_merged_it` shows that an honest join still counts, also under partial state.
-Across a gap there are `a_member_cannot_keep_a_shallow_join_out_by_a_false_state_after_it`, `a_refused_join_that_was_merged_across_a_gap_does_not_count_after_an_unban` and `nor_does_one_that_reaches_us_after_the_merge`.
+Across a gap there are `a_member_cannot_keep_a_shallow_join_out_by_a_false_state_after_it`, `a_refused_join_that_was_merged_across_a_gap_does_not_count_after_an_unban` and `a_refused_join_that_reaches_us_after_its_merge_does_not_count_after_an_unban`.
 
 **The cost.** A walk over the events that have come since such a join, and over up to 1,000 before it if the room would refuse it.
 

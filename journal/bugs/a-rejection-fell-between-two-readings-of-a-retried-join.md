@@ -7,6 +7,6 @@ after which any other would end it. A rejection that was recorded between the tw
 
 **The fix.** Both come from one reading.
 
-**The test.** `so_does_one_that_comes_just_as_that_join_is_tried_again`.
+**The test.** `a_rejection_ends_an_unanswered_join_just_as_that_is_tried_again`.
 
 **The cost.** None.

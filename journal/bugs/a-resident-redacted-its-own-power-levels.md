@@ -7,7 +7,7 @@
 
 **The fix.** It is sought whoever sent it, also if we did and have since lost the disk. What was rejected is judged again when the whole event comes, as before.
 
-**Tests.** `nor_with_power_levels_that_it_has_sent_itself`, `a_change_that_was_rejected_for_a_redacted_copy_counts_once_the_intact_one_has_come`.
+**Tests.** `a_resident_cannot_leave_a_newcomer_with_its_own_power_levels_redacted`, `a_change_that_was_rejected_for_a_redacted_copy_counts_once_the_intact_one_has_come`.
 
 **The cost.** A setting of the resident's that has truly been redacted is asked for during an hour after the join, as any other server's is.
 

@@ -7,7 +7,7 @@ And a client whose connection had once been forgotten was told of the withdrawal
 
 **The fix.** A listed room that the client may have is sent as soon as it has a withdrawal, wherever the window is. A room that the user was never in before the connection was forgotten has no notices when it first comes.
 
-**The tests.** `so_it_is_if_it_has_synced_with_the_room_behind_its_window`, `a_resumed_sliding_sync_is_told_of_no_withdrawal_from_before_its_user_joined`.
+**The tests.** `a_sliding_sync_is_told_of_a_withdrawal_behind_its_window_though_a_restart_has_come_between`, `a_resumed_sliding_sync_is_told_of_no_withdrawal_from_before_its_user_joined`.
 
 **The cost.** Such a room comes once from outside the window. Each answer looks up the withdrawals of each room behind the window that has changed.
 

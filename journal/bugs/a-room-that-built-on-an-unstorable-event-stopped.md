@@ -9,7 +9,7 @@ it, and every state that listed it was then unusable.
 **The fix.** One that we have asked for is taken in its redacted form, which Synapse can store and which keeps the state right. If
 redaction does not remove the flaw, the room goes on without it, as without an event that no key verifies.
 
-**The tests.** `one_that_others_have_built_on_is_taken_in_its_redacted_form`,
+**The tests.** `an_unstorable_event_that_others_have_built_on_is_taken_in_its_redacted_form`,
 `the_room_goes_on_without_a_cited_one_that_redaction_does_not_mend`, and against real Synapse
 `no_event_that_a_member_pushes_to_us_cuts_synapse_off`.
 

@@ -8,7 +8,7 @@
 The resident judges it as any other, and here it counts at once. If the resident refuses it, as it does if it lacks those heads, it is sent the join on the template's parents.
 So the room has only one join, unlike when we [signed a second](a-second-users-join-waited-and-failed.md#what-failed).
 
-**The tests.** `so_does_one_who_joins_through_a_member_that_the_first_did_not_name`, `a_member_that_lacks_our_heads_is_given_the_join_on_its_own`
+**The tests.** `a_second_user_speaks_at_once_after_joining_through_a_member_that_the_first_did_not_name`, `a_member_that_lacks_our_heads_is_given_the_join_on_its_own`
 and the story `a_second_join_does_not_wait_for_its_ancestors`.
 
 **The cost.** Up to 0.3 s, and one more round trip if the resident refuses. That attempt counts against its limit on joins, and Synapse logs an error for it. A resident that only pretends to refuse

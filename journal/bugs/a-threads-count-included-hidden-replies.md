@@ -6,7 +6,7 @@
 
 **The fix.** A reply is counted only once it has been read and found visible.
 
-**The test.** `nor_does_a_threads_count_tell_how_much_was_said`.
+**The test.** `a_threads_count_does_not_tell_a_user_how_much_was_said_while_they_were_out`.
 
 **The cost.** Counting reads each reply, where it read a row of the index. The threads of one page share 10,000 such reads, and each further thread gets 200, so a longer one is then counted short
 (`a_thread_is_counted_in_full_however_long_the_others_on_its_page_are`).

@@ -11,7 +11,7 @@ or if both are over a day after the loss. One that comes back just so is shown t
 
 At first the date also had to have come. One event from the far future then kept a server whose clock was 3 s fast out of that client's timelines for good.
 
-**The tests.** `nor_if_a_fast_clock_has_dated_it`, `a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline`.
+**The tests.** `what_comes_back_after_a_lost_token_is_not_in_a_timeline_again_though_a_fast_clock_dated_it`, `a_day_after_the_loss_a_fast_clock_keeps_nothing_out_of_a_timeline`.
 
 **The cost.** Tokens are 14 characters longer. If a client has been shown a postdated event and then loses its token, then until that date, and for a day at most, other servers' events that it does not sync at once come in gaps.
 

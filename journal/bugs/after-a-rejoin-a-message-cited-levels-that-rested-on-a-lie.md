@@ -11,7 +11,7 @@ it still cites the older levels. It used to give up both precautions at once.
 Our users' own memberships then cite what the join cites too. At first they cited the state at the new join, which has the change, so a new name or a second user's join fell, with every later message.
 They do so only if the join's levels are, or descend from, those of the membership that they replace. Otherwise the old membership could win a resolution.
 
-**The tests.** `a_message_counts_though_its_sender_has_tried_to_change_the_levels_on_a_false_state`, `so_does_one_that_follows_a_new_membership`,
+**The tests.** `a_message_counts_though_its_sender_has_tried_to_change_the_levels_on_a_false_state`, `a_message_that_follows_a_new_membership_counts_after_a_return_on_a_false_state`,
 `a_second_user_returns_though_our_rejoin_cites_levels_that_have_lost_a_race`.
 
 **The cost.** None. A message that the older levels do not allow cites the present ones, as before.

@@ -7,10 +7,10 @@ A server that had taken in the message together with the fork then gave it to th
 
 **The fix.** A stay opens no message that is both deeper and later than the exit that ended it.
 
-**The tests.** `nor_for_a_server_whose_ban_a_merge_had_erased`, `nor_if_its_user_had_been_there_before` and `nor_once_that_ban_is_lifted`.
+**The tests.** `what_follows_a_ban_is_not_for_the_banned_server_though_a_merge_had_erased_the_ban`, `what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_been_there_before` and `what_follows_an_erased_ban_is_not_for_the_banned_server_once_the_ban_is_lifted`.
 
 **The cost.** A removed server gets only a redacted copy of a message from a branch that never had its user's last stay, if that is deeper and later than the user's exit. Changes of state are given as before.
 So it does if its user joined after the message, and their exit claims both a lower depth and an earlier date. A server that is in the room is not affected.
 
 **What is left.** A user chooses the date of their own leave. If that is later than the message, the undone stay still opens it: `a_postdated_leave_does_not_let_a_stay_that_a_merge_undid_open_a_later_message` is expected to fail.
-A ban that precedes the message closes it all the same (`nor_if_its_user_was_banned_after_a_postdated_leave`).
+A ban that precedes the message closes it all the same (`what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_postdated_their_leave`).

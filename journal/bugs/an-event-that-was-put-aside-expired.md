@@ -7,6 +7,6 @@
 **The fix.** A sweep also keeps the events that some peer has refused. At first it stopped at the first of them, so one message that an honest peer
 could not take kept all our users' later ones in that room on the disk, for good.
 
-**The tests.** `retention::so_does_one_that_a_peer_has_failed_on`, `a_message_that_a_peer_has_failed_on_keeps_no_later_one_on_the_disk`.
+**The tests.** `retention::our_message_outlasts_its_age_while_a_peer_fails_on_it`, `a_message_that_a_peer_has_failed_on_keeps_no_later_one_on_the_disk`.
 
 **The cost.** A peer that never takes it keeps it on the disk, and a few bytes of the outbox for each later event. One that refuses 1,024 keeps all our users' later events in that room, as a dead one does.

@@ -11,7 +11,7 @@ With a few hundred names, even a join that lacked nothing was refused.
   So they get no trust that a push would not. Once the join is in, the rest is a member's.
 - Strangers have no overdraft any more. Beyond the pool, an event is taken if it goes straight into the graph, and is otherwise refused.
 
-**The tests.** `it_is_taken_with_its_ancestors_if_its_join_comes_by_no_other_way` and `nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing`.
+**The tests.** `a_newcomers_message_is_taken_with_its_ancestors_after_a_flood_if_its_join_comes_no_other_way` and `outsiders_do_not_keep_out_a_newcomers_join_that_lacks_nothing`.
 
 **The cost.** One request to the sender for each refused transaction, which counts as 32 KiB that its address has pushed. While the pool is full, a stranger's event that needs a costly merge is refused until that is done,
 and for good if it fails its own auth events, since no merge is worked out for such an event.

@@ -11,6 +11,6 @@ an event that one of them replaced, the exit stands in the partial state. Under 
 so our next event merges it.
 
 **The test.** `a_leave_is_not_undone_by_another_users_join`, `a_leave_or_a_kick_that_the_next_users_resident_lacks_still_counts`,
-`so_does_a_leave_that_a_return_has_lost_to_in_a_later_participation`.
+`a_leave_that_a_return_has_lost_to_still_counts_in_a_later_participation`.
 
 **The cost.** A new record for each room. A kick that had lost in resolution while we were out keeps its user out until the state is full.

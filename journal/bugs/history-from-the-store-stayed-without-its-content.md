@@ -6,7 +6,7 @@
 
 **The fix.** It is also sought for what history takes from the store, and for a page that fails after part of it was added.
 
-**The test.** `so_does_history_that_was_held_without_its_content_before_it_was_added`. The page that fails halfway has none.
+**The test.** `history_that_was_held_without_its_content_before_it_was_added_gets_it`. The page that fails halfway has none.
 
 **The cost.** Such a scroll waits for the content as any other does, for up to 10 s.
 

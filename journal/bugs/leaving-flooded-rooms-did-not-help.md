@@ -6,6 +6,6 @@
 
 **The fix.** A user's share is first divided between the rooms that they are in and those that they have left.
 
-**The test.** `nor_does_a_flood_in_rooms_that_the_user_has_left`.
+**The test.** `a_flood_in_rooms_that_a_user_has_left_expires_nothing_in_their_others`.
 
 **The cost.** The rooms that a user has left can still take half of their share, until they are purged.

@@ -9,8 +9,8 @@ did not follow its lost one.
 told even after a successor has committed more. A standby notices if the count of commits goes down. Either leaves a row in `wade_losses` and
 ends the present term, and whoever opens the rooms next does all that `wade restored` does.
 
-**The test.** `a_process_that_finds_commits_lost_goes_on_as_after_a_restore`, `so_does_a_standby_that_has_seen_those_commits`,
-`and_a_successor_that_hears_of_the_loss_only_after_it_has_taken_over`.
+**The test.** `a_process_that_finds_commits_lost_goes_on_as_after_a_restore`, `a_standby_that_has_seen_the_lost_commits_goes_on_as_after_a_restore`,
+`a_successor_that_hears_of_lost_commits_after_taking_over_goes_on_as_after_a_restore`.
 
 **The cost.** Two small tables, and one more statement in a takeover. After such a loss, sends wait as they do after a restore, and one-time keys are discarded.
 If every process that knew ends before it reaches the database again, nobody knows.

@@ -6,6 +6,6 @@
 
 **The fix.** It is also checked if it rejects any event, or if its power levels or history visibility are not ours.
 
-**The test.** `so_is_one_that_rejects_a_message_or_has_other_settings`.
+**The test.** `a_supplied_state_that_rejects_a_message_or_has_other_settings_is_checked`.
 
 **The cost.** More whole lists from plain witnesses, chiefly after scrolling back past a change of either.

@@ -9,6 +9,6 @@
 **Why either is enough.** Whoever sees an event may read the state there, as with `/context`. A topic that a newcomer was given as state is no secret when it changes, though its event is hidden from them.
 To ask for the earlier event alone would also take `prev_content` from most member events in a timeline, and Element would show a new display name as a join. So timelines are unchanged.
 
-**The test.** `nor_does_the_state_that_a_change_has_replaced`.
+**The test.** `the_state_that_a_change_has_replaced_shows_a_user_nothing_from_while_they_were_out`.
 
 **The cost.** State that came with our join lacks these fields on that route until its history has been fetched, even if history is shared.

@@ -8,10 +8,10 @@
 If the hash then fits, we have that event as it was sent, and the rules are run on it (`wade-graph/src/auth/stripped_levels.rs`). Nothing is stored or shown.
 To overlook the stripped fields would have been simpler, but would let a moderator raise `invite` on Wade alone.
 
-**Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_whichever_levels_are_redacted`, `one_that_raises_or_removes_such_a_level_does_not`.
+**Tests.** `a_change_that_keeps_a_level_above_its_sender_counts_whichever_levels_are_redacted`, `a_change_that_raises_or_removes_a_level_above_its_sender_fails_whichever_levels_are_redacted`.
 
 **What the first fix broke.** A moderator could hash levels with `invite` at 100, send only their redacted form, which is allowed, and then "keep" that value, on Wade alone.
-So the stripped levels count only if their sender had the rank to set them (`nor_one_that_keeps_what_a_moderator_has_only_hashed`).
+So the stripped levels count only if their sender had the rank to set them (`a_change_fails_that_keeps_a_level_which_a_moderator_has_only_hashed`).
 A moderator who truly kept them looks the same within one event's auth events.
 
 **The cost.** One hash for a change of the levels that fails, and up to eleven more if it or the earlier ones are redacted. We now agree with the servers that had the event as it was sent, and so no longer with a Synapse that has only the redacted form.
@@ -24,7 +24,7 @@ The same cure works, with the fields of the earlier levels. We first took it out
 But ruling 2 is about verdicts on the same event, and Synapse accepts the one that the hash proves. So in just those cases the comparison now has Synapse judge the event as it was sent.
 
 What follows such a change goes by its redacted form, in which anybody may invite. On Synapse a moderator gets that by sending the whole event and redacting it. So the copy counts only if its sender may send redactions
-(`nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted`). If they may not, and somebody else has redacted it, it is still rejected.
+(`a_redacted_copy_of_levels_fails_if_its_sender_could_not_have_redacted_them`). If they may not, and somebody else has redacted it, it is still rejected.
 To store the event as it was sent would be worse: a newcomer lacks the redaction, and would reject all that only the redacted form allows.
 
 **What is left.** A moderator keeps `invite` at 100 while the founder lowers it on a fork. When the two are merged, her change raises it as it was sent, and loses. Its redacted copy only removes it, and wins.

@@ -9,7 +9,7 @@ Those that answer are asked for the state first. While the call lasts nobody els
 
 To ask many for the state at once was not built. When an outage of our own ended, they would all answer together.
 
-**The tests.** `the_one_server_that_is_not_silent_is_asked_for_the_first_state_within_ten_minutes`, `so_it_is_after_an_outage_and_among_servers_that_deny_the_state`,
+**The tests.** `the_one_server_that_is_not_silent_is_asked_for_the_first_state_within_ten_minutes`, `the_one_helpful_server_is_asked_in_time_after_an_outage_and_among_servers_that_deny_the_state`,
 `a_server_that_misses_the_roll_call_is_still_asked_for_the_state` and `after_two_silent_servers_a_roll_call_finds_the_one_that_is_up`.
 
 **The cost.** A room that has no state, and whose requests keep timing out, sends each of its servers a small request for every timeout, and has up to 128 more connections open for Wade servers and as many for plain ones.

@@ -15,9 +15,9 @@ room, and its user could neither see it nor take it back.
 - A knock without an answer is sent again for a week, also after a restart. It is the same event: a new one could follow a refusal that has yet to reach us.
 
 **The tests.** `an_invite_that_overtakes_the_answer_to_a_knock_is_shown`, `a_refusal_that_overtakes_the_answer_to_a_knock_ends_it`,
-`an_invite_that_overtakes_the_answer_to_a_rejection_is_shown`, `so_is_one_that_comes_while_a_rejection_fails`,
-`a_knock_that_a_crash_cuts_short_is_shown_and_can_be_taken_back`, `so_is_a_knock_whose_answer_is_lost`,
-`such_a_knock_can_be_taken_back_while_the_resident_is_away`.
+`an_invite_that_overtakes_the_answer_to_a_rejection_is_shown`, `an_invite_that_comes_while_a_rejection_fails_is_shown`,
+`a_knock_that_a_crash_cuts_short_is_shown_and_can_be_taken_back`, `a_knock_whose_answer_is_lost_is_shown_and_can_be_taken_back`,
+`an_unanswered_knock_can_be_taken_back_while_the_resident_is_away`.
 
 **The cost.** A new table and a new column, and two more commits for each knock and rejection. A knock that was reported as failed can appear later, as a join can. If the first resident
 fails a rejection and a second takes it, the user is shown the leave that was signed first.

@@ -15,4 +15,4 @@ One that was shown under partial state is withdrawn until backfill proves it an 
 Beyond 1,000 events from each of 256 senders, one that is held back returns only by being anchored, and not by its sender's return.
 
 **A hole in the fix.** A puppet whose way in was too long to follow was taken for an honest stranger, and so was one whose restricted join the banned user had authorized.
-`nor_one_at_the_end_of_many_guests_or_names` and `nor_one_whose_restricted_join_she_has_authorized` hold both.
+`a_banned_user_adds_nothing_at_the_end_of_many_guests_or_names` and `a_banned_user_adds_no_guest_whose_restricted_join_she_has_authorized` hold both.

@@ -11,7 +11,7 @@ the very invite or knock that the user ended, or [a join that we gave up](a-reje
 resident has taken is given to our own room too. If the graph brings it late, it does not replace a later leave that the user has been shown.
 
 **The test.** `a_knock_is_taken_back_through_the_server_that_took_it`, `a_rejection_reaches_the_room_after_its_outage_and_our_crash`,
-`such_a_rejection_does_not_end_a_later_invite`, `an_invite_or_a_knock_ends_though_our_last_member_has_left_since_it_came`,
+`a_rejection_that_reaches_the_room_late_does_not_end_a_later_invite`, `an_invite_or_a_knock_ends_though_our_last_member_has_left_since_it_came`,
 `a_knock_and_a_rejection_during_partial_state_are_in_our_own_full_state`, `a_rejection_that_the_graph_brings_late_does_not_replace_a_later_one`.
 
 **The cost.** A new table, and a request an hour to a dead inviter's server.

@@ -7,7 +7,7 @@
 **The fix.** The state before the event must agree. If it has them out, and none of their later member events is a join, the event is not for them.
 Nor is it for a server whose only join has lost. History without a state is given to a removed server only if the end of a user's stay is both deeper and later.
 
-**The tests.** `what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_saw_them_go`, `nor_for_a_server_whose_join_has_lost` and
+**The tests.** `what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_saw_them_go`, `what_follows_the_loss_of_a_servers_join_is_not_for_that_server` and
 `history_without_a_state_is_given_only_redacted_to_a_server_that_had_left`.
 
 **The cost.** A look-up in the state for each event that a former member reads.

@@ -11,8 +11,8 @@
 **The fix.** A message is hidden only while the current state shuts its sender out too, and only in a participation whose ancestry backfill has followed without a break.
 Those that nothing else hides are listed, and are shown as soon as either ends or they prove to be ancestors. The walk that proves it goes through all the rows that were noted, however old.
 
-**Tests.** `a_ban_that_loses_in_resolution_hides_nothing`, `nor_does_a_closing_that_is_undone`, `a_lost_event_does_not_hide_the_older_history_of_a_banned_user`,
-`nor_does_a_long_way_from_our_join_to_where_a_side_branch_left`, `nor_does_a_frontier_that_an_older_build_has_saved`, and the story `a_lost_event_does_not_hide_what_a_banned_user_truly_said`.
+**Tests.** `a_ban_that_loses_in_resolution_hides_nothing`, `a_closing_that_is_undone_hides_nothing`, `a_lost_event_does_not_hide_the_older_history_of_a_banned_user`,
+`a_long_way_from_our_join_to_a_side_branch_hides_no_history_of_a_banned_user`, `a_frontier_that_an_older_build_has_saved_hides_no_history_of_a_banned_user`, and the story `a_lost_event_does_not_hide_what_a_banned_user_truly_said`.
 
 **The cost.** A new field of the room. Backdated messages are shown once their sender is unbanned or the room is opened. The rule does not apply to a join by an older build,
 and ends for good when backfill gives up on an ancestor, even one that only lacks its key. The list holds 1,000 messages from each of 256 senders, and further ones were shown until [the rule was replaced](../which-old-events-are-history.md).

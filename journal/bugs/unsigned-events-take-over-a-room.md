@@ -9,6 +9,6 @@ the creator's name, under a key that nobody has. It then listed them as the stat
 name only if we have never had the room's full state. `without_unlisted` takes those that the state at our join does not rest on out of every other
 supplied state, with all that cites them. An event is now unproven too if only its supplier lists its key, or if we know its server and not that key.
 
-**Tests.** `a_later_join_adds_no_unproven_event_to_a_room_whose_state_we_have`, `nor_can_it_be_listed_in_a_later_state`.
+**Tests.** `a_later_join_adds_no_unproven_event_to_a_room_whose_state_we_have`, `what_came_without_proof_in_a_failed_join_cannot_be_listed_in_a_later_state`.
 
 **The cost.** In a room with a single witness, all of a dead server's state is held as unproven, and that list is saved whole.

@@ -8,6 +8,6 @@
 cannot be worked out, and not only where history visibility varies.
 
 **The tests.** `a_message_that_was_shown_early_is_withdrawn_only_if_it_is_rejected`, `a_forgery_that_partial_state_had_accepted_is_withdrawn` and
-`so_it_is_if_a_lie_about_its_parents_state_is_corrected`, which an earlier fix had made to pass.
+`an_accepted_forgery_is_withdrawn_if_a_lie_about_its_parents_state_is_corrected`, which an earlier fix had made to pass.
 
 **The cost.** After a participation that ended under partial state, the state at its join and at each of its boundary events is fetched.

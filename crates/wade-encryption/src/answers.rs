@@ -139,7 +139,7 @@ mod tests {
 
     #[tokio::test]
     #[should_panic(expected = "known issue: many answers crowd out a larger one")]
-    async fn even_if_it_is_also_larger_for_each_user() {
+    async fn hostile_answers_leave_room_for_an_honest_one_that_is_larger_for_each_user() {
         assert!(outlasts_a_crowd(1).await, "known issue: many answers crowd out a larger one");
     }
 }

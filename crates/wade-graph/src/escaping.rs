@@ -141,7 +141,7 @@ mod tests {
     }
 
     #[test]
-    fn it_makes_no_difference_how_a_body_is_cut() {
+    fn a_body_is_rewritten_alike_however_it_is_cut() {
         let through = |rewriter: Rewriter, text: &str, size| {
             let mut writer = rewriter.writing_to(Vec::new());
             text.as_bytes().chunks(size).for_each(|chunk| writer.write_all(chunk).unwrap());

@@ -146,7 +146,7 @@ mod tests {
     }
 
     #[test]
-    fn it_agrees_with_the_specification_where_there_is_a_canonical_form() {
+    fn encoding_agrees_with_the_specification_where_there_is_a_canonical_form() {
         let cases = [
             r#" { "b" : [ 1 , { "z" : null , "a" : true } , [ ] , { } ] , "a" : -7 } "#,
             r#"{"\u65e5":1,"本":2,"a\"":"\\","a":"]}\u0000\/","a!":0,"":""}"#,

@@ -241,7 +241,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_a_flood_in_rooms_that_the_user_has_left() {
+    fn a_flood_in_rooms_that_a_user_has_left_expires_nothing_in_their_others() {
         let mut rooms = flood("@ada:home", 20);
         rooms[1..].iter_mut().for_each(|room| room.is_left = true);
         assert_ne!(choose(&rooms, 100_000_000, 200_000_000).unwrap().0, 0);
@@ -249,7 +249,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue: a flood in a user's other rooms lowers a room's share")]
-    fn nor_does_a_flood_in_the_users_own_rooms() {
+    fn a_flood_in_a_users_own_rooms_lowers_the_share_of_their_others() {
         assert!(!pays_for_a_flood("@ada:home", 1));
         let pays = pays_for_a_flood("@ada:home", 20);
         assert!(!pays, "known issue: a flood in a user's other rooms lowers a room's share");

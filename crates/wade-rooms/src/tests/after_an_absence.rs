@@ -93,7 +93,7 @@ fn a_forgery_that_partial_state_had_accepted_is_withdrawn() {
 
 /// Its parent is added to the graph again after the return, on a state that has her as a member.
 #[test]
-fn so_it_is_if_a_lie_about_its_parents_state_is_corrected() {
+fn an_accepted_forgery_is_withdrawn_if_a_lie_about_its_parents_state_is_corrected() {
     let mut model = room();
     let join = [model.add(member(CAROL, CAROL, "join"))];
     model.add(member(FOUNDER, CAROL, "ban"));

@@ -97,7 +97,7 @@ fn an_earlier_join_opens_no_message_whose_state_nobody_can_tell() {
 }
 
 #[test]
-fn what_follows_our_join_is_read_at_once_though_it_cites_such_a_branch() {
+fn what_follows_our_join_is_read_at_once_though_it_cites_a_branch_on_an_assumed_state() {
     let (mut server, mut model, _) = a_return(Fork::WithinTheStay);
     let merge = model.add(message(FOUNDER, "Welcome back"));
 

@@ -96,7 +96,7 @@ fn what_they_truly_said_is_shown_though_backfill_comes_to_it_by_a_side_branch_fi
 }
 
 #[test]
-fn so_it_is_behind_an_event_that_cannot_be_stored() {
+fn what_a_banned_user_truly_said_is_shown_behind_an_event_that_cannot_be_stored() {
     let Story { model, mut server, said, .. } = story();
     server.resync(&model);
     let keyless = model.order[model.number(&said[4]) + 5].clone();
@@ -193,13 +193,13 @@ fn a_lost_event_does_not_hide_the_older_history_of_a_banned_user() {
 
 /// Backfill walks the side branch first. More rows follow than it would fetch unasked.
 #[test]
-fn nor_does_a_long_way_from_our_join_to_where_a_side_branch_left() {
+fn a_long_way_from_our_join_to_a_side_branch_hides_no_history_of_a_banned_user() {
     is_shown_after_a_long_way(message(MALLORY, "Fork"));
 }
 
 /// A redaction is not hidden, so backfill does not come to it a second time.
 #[test]
-fn nor_if_it_left_at_an_event_that_is_shown() {
+fn a_distant_side_branch_that_left_at_a_shown_event_hides_no_history_of_a_banned_user() {
     let redaction = json!({"redacts": "$unknown"});
     is_shown_after_a_long_way(draft(MALLORY, "m.room.redaction", None, redaction));
 }
@@ -233,7 +233,7 @@ fn is_shown_after_a_long_way(fork: wade_graph::Draft) {
 
 /// An older build leaves a frontier that is not known to be of ancestors, and no record of this rule.
 #[test]
-fn nor_does_a_frontier_that_an_older_build_has_saved() {
+fn a_frontier_that_an_older_build_has_saved_hides_no_history_of_a_banned_user() {
     let Story { model, mut server, said, .. } = story();
     server.resync(&model);
     let (store, room) = (server.engine.cache().store.clone(), server.engine.cache().number);
@@ -272,7 +272,7 @@ fn a_ban_that_loses_in_resolution_hides_nothing() {
 }
 
 #[test]
-fn nor_does_a_closing_that_is_undone() {
+fn a_closing_that_is_undone_hides_nothing() {
     const BOB: &str = "@bob:north";
     let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": it}));
     for scrolls_first in [false, true] {

@@ -138,7 +138,7 @@ fn what_we_have_hidden_stays_so_if_we_join_again_on_top_of_a_merge() {
 }
 
 #[test]
-fn so_it_does_if_our_join_itself_cites_it_and_at_the_next_return() {
+fn what_we_have_hidden_stays_so_if_our_join_itself_cites_it_and_at_the_next_return() {
     in_each_case(|mut story, scrolls_first| {
         let first = story.shown_after_our_return(2, scrolls_first);
         leaves(&mut story.server, &mut story.model, ADA);
@@ -148,7 +148,7 @@ fn so_it_does_if_our_join_itself_cites_it_and_at_the_next_return() {
 }
 
 #[test]
-fn so_it_does_if_she_has_added_to_it_while_we_were_away() {
+fn what_we_have_hidden_stays_so_if_its_sender_has_added_to_it_while_we_were_away() {
     in_each_case(|mut story, scrolls_first| {
         story.model.add_after(message(MALLORY, "Yet more"), &story.spam[2..], &[]);
         story.model.add(message(FOUNDER, "Together"));
@@ -225,7 +225,7 @@ fn lets_her_back(model: &mut Model) {
 }
 
 #[test]
-fn so_it_is_if_she_is_back() {
+fn a_hidden_message_is_shown_after_our_return_if_its_sender_is_back() {
     in_each_case(|mut story, scrolls_first| {
         story.merge();
         lets_her_back(&mut story.model);
@@ -235,7 +235,7 @@ fn so_it_is_if_she_is_back() {
 
 /// That brings the spam into the graph once more, under a partial state that omits her.
 #[test]
-fn it_is_shown_only_if_she_is_back_though_she_builds_on_it_just_after_our_return() {
+fn a_hidden_message_that_its_sender_builds_on_after_our_return_is_shown_only_if_she_is_back() {
     for is_back in [false, true] {
         in_each_case(|mut story, scrolls_first| {
             story.merge();

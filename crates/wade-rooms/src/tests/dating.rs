@@ -75,7 +75,7 @@ fn another_servers_date_moves_none_of_ours() {
 }
 
 #[test]
-fn nor_does_that_of_an_unproven_event_in_our_name() {
+fn the_date_of_an_unproven_event_in_our_name_moves_none_of_ours() {
     let (mut server, mut model) = set_back(23);
     let made_up = model.heads().remove(0);
     let made_up = server.view().find(&made_up).unwrap().unwrap().index;

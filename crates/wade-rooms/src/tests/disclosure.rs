@@ -171,7 +171,7 @@ fn under_partial_state_shared_history_closes_to_a_server_that_seems_out() {
 
 /// The ban is beside our join, so only the state that a peer supplies has it.
 #[test]
-fn so_it_does_if_the_full_state_before_the_message_is_known_already() {
+fn shared_history_closes_to_a_server_that_seems_out_though_the_messages_full_state_is_known() {
     for comes_back in [false, true] {
         let mut model = room();
         let fork = model.heads();
@@ -502,7 +502,7 @@ fn a_message_that_a_forgery_has_had_rejected_is_given_to_nobody_until_the_state_
 }
 
 #[test]
-fn nor_is_it_given_redacted_if_we_have_left_and_returned_before_it_was_judged() {
+fn a_message_that_a_forgery_had_rejected_is_not_given_redacted_after_a_rejoin() {
     let (mut model, mut server, secret) = a_true_ban_behind_forged_levels("@carol:hub");
     leaves(&mut server, &mut model, ADA);
     model.add(member(LATE, LATE, "join"));

@@ -183,7 +183,7 @@ fn resting_on(model: &Model, forgery: &OwnedEventId) -> Vec<OwnedEventId> {
 }
 
 #[test]
-fn so_it_is_if_the_forgery_is_behind_another_whose_parent_is_invented() {
+fn news_that_cites_a_forgery_is_withdrawn_though_that_is_behind_another_with_an_invented_parent() {
     let mut model = room();
     let [first] = forgery_after(&mut model, 3);
     let cited = resting_on(&model, &first);

@@ -29,7 +29,7 @@ fn behind_an_old_event() -> (Server, Model, OwnedEventId) {
 }
 
 #[test]
-fn they_are_shown_once_and_in_order_while_changes_of_state_and_redactions_wait() {
+fn early_messages_are_shown_once_and_in_order_while_changes_of_state_and_redactions_wait() {
     let (mut server, mut model, first) = behind_an_old_event();
     let (start, before) = (model.order.len(), server.engine.status());
     let ban = model.add(member(MALLORY, "@eve:rogue", "ban"));
@@ -167,7 +167,7 @@ fn an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones() 
 }
 
 #[test]
-fn they_go_on_while_a_deep_fork_is_resolved() {
+fn messages_are_shown_early_while_a_deep_fork_is_resolved() {
     let mut model = Model::new(RoomVersion::V11, 1);
     let fork = [model.add(member("@ada:near", "@ada:near", "join"))];
     for user in (0..100).map(|n| format!("@user{n}:far")) {

@@ -101,7 +101,7 @@ fn a_later_leave_in_a_false_state_does_not_reject_what_our_join_rests_on() {
 }
 
 #[test]
-fn nor_does_an_omitted_member() {
+fn a_member_that_a_false_state_omits_does_not_reject_what_our_join_rests_on() {
     Past::each(|past| {
         let mut lie = past.model[&past.closing[1]].before.clone();
         lie.retain(|(_, key), _| key != BO);
@@ -110,7 +110,7 @@ fn nor_does_an_omitted_member() {
 }
 
 #[test]
-fn nor_does_a_false_state_before_its_parent() {
+fn a_false_state_before_its_parent_does_not_reject_an_event_that_our_join_rests_on() {
     Past::each(|past| past.closing.clone().into_iter().for_each(|it| past.lie(it, past.state())));
 }
 
@@ -141,7 +141,7 @@ fn a_false_state_does_not_reject_an_event_that_has_expired() {
 }
 
 #[test]
-fn nor_does_it_replace_the_state_before_the_first_event_that_is_kept() {
+fn a_false_state_does_not_replace_the_one_before_the_first_event_that_has_not_expired() {
     let mut past = Past::after_expiry();
     let mut lie = past.state();
     lie.retain(|(_, key), _| key != SPAMMER);
@@ -192,7 +192,7 @@ fn ada_joins_beside(branch: impl IntoIterator<Item = Draft>) -> (Server, Model, 
 }
 
 #[test]
-fn and_one_that_has_rejected_a_ban_beside_our_join() {
+fn a_witness_takes_out_a_later_leave_that_has_rejected_a_ban_beside_our_join() {
     for lied_about in 0..2 {
         let (mut server, mut model, branch) =
             ada_joins_beside([message(FOUNDER, "Spam!"), member(BO, SPAMMER, "ban")]);

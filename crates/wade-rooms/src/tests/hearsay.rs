@@ -75,7 +75,7 @@ fn a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message() {
 }
 
 #[test]
-fn nor_does_the_join_with_which_our_server_came() {
+fn our_own_first_join_in_a_false_state_opens_no_honest_message() {
     let mut model = room();
     model.add(visibility("joined"));
     model.add(member(BO, BO, "join"));

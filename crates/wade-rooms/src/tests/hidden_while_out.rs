@@ -104,7 +104,7 @@ fn a_message_is_shown_after_our_second_return_though_another_has_been_hidden_sin
 }
 
 #[test]
-fn one_that_was_backdated_after_an_invite_stays_hidden_whether_or_not_we_see_its_sender_return() {
+fn a_message_backdated_after_an_invite_stays_hidden_whether_or_not_we_see_its_sender_return() {
     for are_we_out in [false, true] {
         let mut scene = Scene::after(member(BOB, BOB, "leave"));
         let [invite, join] = let_in();
@@ -122,7 +122,7 @@ fn one_that_was_backdated_after_an_invite_stays_hidden_whether_or_not_we_see_its
 }
 
 #[test]
-fn so_does_one_that_also_evaded_a_mute_which_has_ended() {
+fn a_backdated_message_stays_hidden_if_it_also_evaded_a_mute_which_has_ended() {
     let mut scene = Scene::after(member(BOB, BOB, "leave"));
     let fork = scene.model.heads();
     scene.hears([rule("invite"), scene.model.levels(FOUNDER, json!({BOB: -1}))]);
@@ -137,7 +137,7 @@ fn so_does_one_that_also_evaded_a_mute_which_has_ended() {
 }
 
 #[test]
-fn so_does_one_that_evaded_a_ban_which_our_next_resident_lacks() {
+fn a_message_stays_hidden_if_it_evaded_a_ban_which_our_next_resident_lacks() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "ban"));
     let spam = scene.hides_one_backdated_to_his_stay();
     leaves(&mut scene.server, &mut scene.model, ADA);
@@ -149,7 +149,7 @@ fn so_does_one_that_evaded_a_ban_which_our_next_resident_lacks() {
 }
 
 #[test]
-fn so_does_one_that_evaded_a_kick_however_often_its_sender_changes_his_name_after_his_return() {
+fn a_message_that_evaded_a_kick_stays_hidden_however_often_its_sender_changes_his_name() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
     let spam = scene.hides_one_backdated_to_his_stay();
 
@@ -159,7 +159,7 @@ fn so_does_one_that_evaded_a_kick_however_often_its_sender_changes_his_name_afte
 }
 
 #[test]
-fn so_does_one_whose_senders_leave_has_lost_only_to_another_leave() {
+fn a_message_stays_hidden_if_its_senders_leave_has_lost_only_to_another_leave() {
     for is_backdated in [true, false] {
         let mut scene = Scene::after(member(BOB, BOB, "leave"));
         let crossing = scene.hides_one_that_crosses_the_closing(BOB);
@@ -179,7 +179,7 @@ fn so_does_one_whose_senders_leave_has_lost_only_to_another_leave() {
 }
 
 #[test]
-fn so_does_one_of_a_kicked_user_under_a_join_that_never_counts() {
+fn a_kicked_users_message_stays_hidden_under_a_join_that_never_counts() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
     let spam = scene.hides_one_that_crosses_the_closing(BOB);
 
@@ -218,7 +218,7 @@ fn a_message_is_shown_once_a_ban_and_a_mute_have_both_lost() {
 }
 
 #[test]
-fn so_it_is_once_a_closing_and_a_mute_have() {
+fn a_message_is_shown_once_a_closing_and_a_mute_have_both_lost() {
     let (mut scene, carol) = (Scene::after(message(FOUNDER, "Welcome")), "@carol:near");
     let closing = Draft { sender: MALLORY.try_into().unwrap(), ..rule("invite") };
     scene.hears([closing, scene.model.levels(MALLORY, json!({MALLORY: 50, carol: -1}))]);
@@ -232,7 +232,7 @@ fn so_it_is_once_a_closing_and_a_mute_have() {
 }
 
 #[test]
-fn so_it_is_once_a_ban_has_lost_though_its_sender_has_left_and_come_back_beside_it() {
+fn a_message_is_shown_once_a_ban_has_lost_though_its_sender_has_left_and_come_back_beside_it() {
     let mut scene = Scene::after(member(MALLORY, BOB, "ban"));
     let hello = scene.hides_one_backdated_to_his_stay();
     let leave = scene.model.add_after(member(BOB, BOB, "leave"), std::slice::from_ref(&hello), &[]);
@@ -244,7 +244,7 @@ fn so_it_is_once_a_ban_has_lost_though_its_sender_has_left_and_come_back_beside_
 }
 
 #[test]
-fn one_that_evaded_a_kick_or_a_ban_stays_hidden_if_its_sender_declines_an_invite_by_a_false_line() {
+fn a_message_that_evaded_a_removal_stays_hidden_if_its_sender_declines_an_invite_by_a_false_line() {
     for exit in ["leave", "ban"] {
         let mut scene = Scene::after(member(FOUNDER, BOB, exit));
         let early = scene.hides_one_backdated_to_his_stay();
@@ -265,7 +265,7 @@ fn one_that_evaded_a_kick_or_a_ban_stays_hidden_if_its_sender_declines_an_invite
 }
 
 #[test]
-fn so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents() {
+fn a_kicked_users_message_stays_hidden_though_his_knock_cites_a_stay_on_old_parents() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
     let spam = [scene.hides_one_that_crosses_the_closing(BOB)];
     let closing = Vec::from_iter(scene.model.heads().into_iter().filter(|it| *it != spam[0]));
@@ -280,7 +280,7 @@ fn so_does_one_of_a_kicked_user_whose_knock_cites_a_stay_on_old_parents() {
 }
 
 #[test]
-fn so_it_does_if_he_first_hides_the_kick_behind_knocks_that_do_not_cite_it() {
+fn a_kicked_users_message_stays_hidden_though_he_hides_the_kick_behind_knocks() {
     for knocks in [1, 2] {
         let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
         scene.hears([rule("knock")]);
@@ -303,7 +303,7 @@ fn so_it_does_if_he_first_hides_the_kick_behind_knocks_that_do_not_cite_it() {
 }
 
 #[test]
-fn so_it_does_if_he_declines_an_invite_by_citing_that_stay() {
+fn a_kicked_users_message_stays_hidden_though_he_declines_an_invite_by_citing_a_made_up_stay() {
     let mut scene = Scene::after(member(FOUNDER, BOB, "leave"));
     let spam = scene.hides_one_that_crosses_the_closing(BOB);
     let join = scene.model[&spam].event.prev_events().to_vec();

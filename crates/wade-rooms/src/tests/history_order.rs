@@ -37,13 +37,13 @@ fn after_any_rejoins_history_is_in_its_real_order() {
 /// Only scrolling may show that a branch belongs before rows that the user has passed. That user sees
 /// each event once all the same, and from then on the order is right.
 #[test]
-fn so_it_is_whatever_the_forks_and_the_clocks() {
+fn each_event_is_shown_once_and_then_in_its_real_order_whatever_the_forks_and_the_clocks() {
     each_event_is_shown_once(Unplaced::IsAwaited);
 }
 
 /// A page waits for no old event's place beyond what we fetch unasked, so rows then move past it far more often.
 #[test]
-fn so_it_is_if_no_page_waits_for_an_events_place() {
+fn each_event_is_shown_once_and_then_in_its_real_order_though_no_page_waits_for_its_place() {
     each_event_is_shown_once(Unplaced::IsShown);
 }
 
@@ -73,7 +73,7 @@ fn first_scroll_is_in_order(seed: u64) -> bool {
 }
 
 #[test]
-fn so_it_is_on_the_first_scroll() {
+fn a_first_scroll_is_in_order_whatever_the_forks_and_the_clocks() {
     for_seeds(200, |case| assert!(first_scroll_is_in_order(case.seed)));
 }
 

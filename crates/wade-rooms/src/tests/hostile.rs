@@ -193,7 +193,7 @@ fn no_state_is_resolved_for_an_outsiders_event_whatever_else_the_outsider_builds
 }
 
 #[test]
-fn it_is_resolved_once_a_member_builds_on_it() {
+fn an_outsiders_event_has_its_state_resolved_once_a_member_builds_on_it() {
     let (mut server, mut model, _folder) = room();
     let merge = an_outsiders_merge(&mut server, &mut model);
     let child = model.add_after(message("@eve:outside", "child"), &[merge], &[]);

@@ -41,7 +41,7 @@ fn a_kept_join_does_not_undo_a_kick_whichever_comes_first() {
 }
 
 #[test]
-fn nor_does_it_if_both_come_behind_an_event_that_merges_them() {
+fn a_kept_join_does_not_undo_a_kick_if_both_come_behind_an_event_that_merges_them() {
     let (mut server, mut model, _) = kicked_beside_a_kept_join(FOUNDER);
     let merge = model.add(message(FOUNDER, "Both"));
 
@@ -94,7 +94,7 @@ fn a_user_who_has_come_back_stays_when_another_kick_from_the_same_stay_turns_up(
 }
 
 #[test]
-fn so_does_one_whose_change_of_profile_crossed_a_kick_by_somebody_who_was_being_demoted() {
+fn a_user_stays_whose_change_of_profile_crossed_a_kick_by_somebody_who_was_being_demoted() {
     let (mut server, mut model, _) = under_full_state();
     let join = [server.send(&mut model, member(BOB, BOB, "join")).unwrap()];
     let profile = json!({"membership": "join", "displayname": "Rob"});

@@ -87,7 +87,7 @@ fn a_kick_after_a_gap_leaves_what_its_target_did_before_the_gap() {
 }
 
 #[test]
-fn and_what_they_did_during_it() {
+fn a_kick_after_a_gap_leaves_what_its_target_did_during_the_gap() {
     for (version, heard) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, 0), (v, 1)]) {
         assert!(keeps_what_bo_did(version, heard, 0), "{version:?}, {heard}");
     }

@@ -312,7 +312,7 @@ fn a_message_behind_a_ban_that_we_lack_is_not_given_to_the_server_that_this_puts
 }
 
 #[test]
-fn nor_is_a_backlog_that_is_shelved_behind_such_a_ban() {
+fn a_backlog_that_is_shelved_behind_a_missing_ban_is_not_given_to_the_banned_server() {
     let (mut server, mut model, _) = a_message_behind_a_missing_ban("invite", "shared");
     let backlog = Vec::from_iter((0..9).map(|_| model.add(message(FOUNDER, &"x".repeat(60_000)))));
     let last = model.add(message(FOUNDER, "The latest"));
@@ -444,7 +444,7 @@ fn is_served_past_a_kick_and(closing: Draft) -> bool {
 }
 
 #[test]
-fn nor_in_an_open_room_whose_closing_waits_behind_the_kick() {
+fn a_further_join_does_not_lead_our_messages_past_a_closing_that_waits_behind_a_kick() {
     let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "knock"}));
     assert!(!is_served_past_a_kick_and(visibility("joined")));
     assert!(!is_served_past_a_kick_and(rule));
@@ -458,7 +458,7 @@ fn a_further_join_does_not_lead_our_messages_past_an_acl_that_waits() {
 
 #[test]
 #[should_panic(expected = "known issue: a further join waits behind a pending kick")]
-fn a_further_join_does_not_wait_for_such_a_kick() {
+fn a_further_join_does_not_wait_for_another_servers_pending_kick() {
     let (_, mut server, join) = a_further_join_after_a_kick_that_waits();
 
     let counts = server.engine.count_join(&join, server_name!("hub")).unwrap();
@@ -508,7 +508,7 @@ fn is_opened_at_once_after_an_empty_disk(sender: &str) -> bool {
 }
 
 #[test]
-fn after_an_empty_disk_such_a_message_still_waits_for_its_state() {
+fn after_an_empty_disk_a_message_beside_a_later_opening_still_waits_for_its_state() {
     assert!(!is_opened_at_once_after_an_empty_disk(FOUNDER));
 }
 

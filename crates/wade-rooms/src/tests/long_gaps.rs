@@ -602,7 +602,7 @@ fn outsiders_do_not_use_up_the_room_for_what_a_full_quota_waits_for() {
 }
 
 #[test]
-fn nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing() {
+fn outsiders_do_not_keep_out_a_newcomers_join_that_lacks_nothing() {
     let (mut server, mut model, _folder) = room();
     let sides = unmerged_fork(&mut server, &mut model);
     flood_from_outside(&mut server, &mut model, &sides);
@@ -619,7 +619,7 @@ fn nor_do_they_keep_out_a_newcomers_join_that_lacks_nothing() {
 }
 
 #[test]
-fn nor_the_content_of_an_event_that_waits_without_it() {
+fn outsiders_do_not_keep_out_the_content_of_an_event_that_waits_without_it() {
     let (mut server, mut model, _folder) = room();
     let sides = unmerged_fork(&mut server, &mut model);
     let whole = model.sign_after(message("@nina:new", &large()), &sides, &[]);

@@ -57,7 +57,7 @@ fn only_heads_whose_states_differ_are_merged_and_no_client_sees_the_merge() {
 }
 
 #[test]
-fn nor_does_a_client_see_a_dummy_event_in_history() {
+fn no_client_sees_a_dummy_event_in_history() {
     let mut model = room();
     let dummy = model.add(draft(FOUNDER, "org.matrix.dummy_event", None, json!({})));
     chatter(&mut model);

@@ -75,7 +75,7 @@ fn a_message_is_shown_though_its_senders_leave_came_first_under_partial_state() 
 }
 
 #[test]
-fn it_is_not_if_he_was_out_or_muted_before_the_gap() {
+fn a_message_behind_its_senders_leave_stays_hidden_if_he_was_out_or_muted_before_the_gap() {
     let (kick, ban) = (member(FOUNDER, BOB, "leave"), member(FOUNDER, BOB, "ban"));
     for obstacle in [leave(), kick.clone(), ban, mute(&room())] {
         let visit = [member(BOB, BOB, "join"), leave()];
@@ -89,7 +89,7 @@ fn it_is_not_if_he_was_out_or_muted_before_the_gap() {
 }
 
 #[test]
-fn nor_if_he_makes_up_a_stay_from_before_the_room_was_closed() {
+fn a_message_behind_its_senders_leave_stays_hidden_if_he_makes_up_a_stay_from_before_a_closing() {
     let gap = |heard, missed| Gap {
         before_our_join: vec![leave()],
         heard,
@@ -103,7 +103,7 @@ fn nor_if_he_makes_up_a_stay_from_before_the_room_was_closed() {
 
 /// Partial state may have rejected that for a forgery.
 #[test]
-fn nor_if_it_is_a_removal_or_a_mute_that_has_hidden_it() {
+fn a_message_behind_its_senders_leave_stays_hidden_if_a_removal_or_a_mute_has_hidden_it() {
     for missed in [vec![member(FOUNDER, BOB, "ban")], vec![mute(&room()), leave()]] {
         assert!(!Gap { missed, ..Gap::default() }.shows_the_message());
     }
@@ -160,7 +160,7 @@ fn one_beside_that_leave_is_not() {
 }
 
 #[test]
-fn nor_is_one_whose_sender_is_not_back_or_has_been_removed_or_muted() {
+fn a_message_stays_hidden_if_its_sender_is_not_back_or_has_been_removed_or_muted() {
     let (join, kick) = (member(BOB, BOB, "join"), member(FOUNDER, BOB, "leave"));
     let knock = vec![rule("knock"), member(BOB, BOB, "knock")];
     let unbanned = vec![member(FOUNDER, BOB, "ban"), kick, join.clone()];

@@ -24,12 +24,12 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
 }
 
 #[test]
-fn so_they_do_if_some_states_are_unavailable_for_a_while() {
+fn a_partial_join_ends_right_though_some_states_are_unavailable_for_a_while() {
     for_seeds(300, |case| join_late(case, 240, Peers::SupplyOrDeny));
 }
 
 #[test]
-fn so_they_do_if_messages_are_shown_while_their_states_are_awaited() {
+fn a_partial_join_ends_right_though_messages_are_shown_while_their_states_are_awaited() {
     for_seeds(300, |case| join_late(case, 200, Peers::AreSlow));
 }
 

@@ -115,7 +115,7 @@ fn a_change_that_keeps_a_level_above_its_sender_counts_whichever_levels_are_reda
 }
 
 #[test]
-fn one_that_raises_or_removes_such_a_level_does_not() {
+fn a_change_that_raises_or_removes_a_level_above_its_sender_fails_whichever_levels_are_redacted() {
     for (earlier, change, is_redacted) in [
         (json!({}), json!({"invite": 100}), [true, false]),
         (json!({"invite": 50}), json!({"invite": 100}), [true, false]),
@@ -135,7 +135,7 @@ fn one_that_raises_or_removes_such_a_level_does_not() {
 
 /// The copy lets anybody invite. On Synapse that takes the whole event and a redaction.
 #[test]
-fn nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted() {
+fn a_redacted_copy_of_levels_fails_if_its_sender_could_not_have_redacted_them() {
     for (level, counts) in [(50, true), (51, false)] {
         let kept = || json!({"invite": 100, "events": {"m.room.redaction": level}});
         assert_eq!(change_counts(RoomVersion::V10, [kept(), kept()], [false, true]), counts);
@@ -144,7 +144,7 @@ fn nor_a_redacted_copy_of_one_that_its_sender_could_not_have_redacted() {
 
 /// She sends levels that she may not, but only in their redacted form, which is allowed.
 #[test]
-fn nor_one_that_keeps_what_a_moderator_has_only_hashed() {
+fn a_change_fails_that_keeps_a_level_which_a_moderator_has_only_hashed() {
     for (version, fields) in [
         (RoomVersion::V10, json!({"invite": 100})),
         (RoomVersion::V11, json!({"notifications": {"room": 100}})),

@@ -99,7 +99,7 @@ fn a_kick_from_beside_our_join_closes_what_follows_it_while_we_are_in_the_room()
 
 /// Nobody else need have that message.
 #[test]
-fn but_a_kick_that_has_counted_and_lost_closes_nothing() {
+fn a_kick_that_has_counted_and_lost_closes_nothing() {
     let (mut server, mut model) = scene();
     let levels = [model.add(model.levels(FOUNDER, json!({MALLORY: 50, ADA: 75})))];
     server.push(&model, &levels[0]);
@@ -163,7 +163,7 @@ fn a_server_that_left_by_itself_is_owed_nothing() {
 
 /// It has lost the leave with a disk.
 #[test]
-fn unless_it_has_spoken_beside_its_leave_or_asks_about_the_room() {
+fn a_server_that_left_is_owed_the_heads_if_it_has_spoken_beside_its_leave_or_asks_about_the_room() {
     for has_spoken in [true, false] {
         let (mut server, mut model) = scene();
         let (start, fork) = (model.order.len(), model.heads());
@@ -183,7 +183,7 @@ fn unless_it_has_spoken_beside_its_leave_or_asks_about_the_room() {
 }
 
 #[test]
-fn unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule() {
+fn a_server_that_left_is_owed_the_heads_if_its_return_has_lost_to_a_change_of_the_join_rule() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
@@ -198,7 +198,7 @@ fn unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule()
 
 /// Her old leave is all that the state says of her server.
 #[test]
-fn or_if_we_had_counted_that_join_before_it_lost() {
+fn a_server_that_left_is_owed_the_heads_if_we_had_counted_its_return_before_that_lost() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
@@ -253,7 +253,7 @@ fn in_a_closed_room_one_ban_earns_a_server_our_heads_only_once() {
 
 /// It has the kick from its last participation, and counts it only once an event cites both.
 #[test]
-fn but_a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_them_again() {
+fn a_join_through_a_resident_that_has_not_heard_of_a_kick_earns_our_heads_again() {
     let (mut server, mut model) = scene();
     let start = model.order.len();
     let fork =

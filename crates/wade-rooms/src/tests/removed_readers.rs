@@ -69,7 +69,7 @@ fn a_banned_server_that_joins_on_old_parents_is_given_later_state_only_redacted(
 }
 
 #[test]
-fn so_is_an_outsider() {
+fn an_outsider_that_joins_on_old_parents_is_given_later_state_only_redacted() {
     let (mut server, mut model, old) = closed_room();
 
     let given = read_by_joining(&mut server, &mut model, "@eve:outside", &old);

@@ -90,7 +90,7 @@ fn messages_that_crossed_a_kick_are_followed_even_after_a_restart() {
 }
 
 #[test]
-fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
+fn messages_that_crossed_a_kick_are_followed_though_an_unheard_server_built_on_them() {
     let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     let start = model.order.len();
@@ -105,7 +105,7 @@ fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
 }
 
 #[test]
-fn so_they_are_after_a_participation_in_which_the_user_said_nothing() {
+fn a_users_messages_are_followed_after_a_participation_in_which_they_said_nothing() {
     let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
@@ -286,7 +286,7 @@ fn a_leave_or_a_kick_that_the_next_users_resident_lacks_still_counts() {
 }
 
 #[test]
-fn so_does_a_leave_that_a_return_has_lost_to_in_a_later_participation() {
+fn a_leave_that_a_return_has_lost_to_still_counts_in_a_later_participation() {
     let (mut server, mut model, heard) = under_full_state();
     let leave = leaves(&mut server, &mut model, ADA);
     let closed = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
@@ -430,7 +430,7 @@ fn a_postdated_event_from_before_an_earlier_participation_is_no_head() {
 
 /// By its depth it is a head, so what we have wrongly resolved is merged for everybody.
 #[test]
-fn one_that_is_deeper_than_our_return_through_a_resident_far_behind_is_merged() {
+fn an_old_event_that_is_deeper_than_our_return_through_a_resident_far_behind_is_merged() {
     let mut model = room();
     let heard = model.heads();
     chatter(&mut model);
@@ -858,7 +858,7 @@ fn a_refused_join_that_was_merged_across_a_gap_does_not_count_after_an_unban() {
 }
 
 #[test]
-fn nor_does_one_that_reaches_us_after_the_merge() {
+fn a_refused_join_that_reaches_us_after_its_merge_does_not_count_after_an_unban() {
     let mut model = room();
     let heard = model.heads();
     model.add(member(FOUNDER, BOB, "ban"));

@@ -30,7 +30,7 @@ fn every_branch_that_a_lost_event_has_cut_off_is_passed_on() {
 }
 
 #[test]
-fn so_is_every_rejected_one() {
+fn every_rejected_branch_is_passed_on() {
     let mut model = room();
     model.add(member(BOB, BOB, "join"));
     let mut server = ada_joins(&mut model);

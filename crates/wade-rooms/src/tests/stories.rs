@@ -286,7 +286,7 @@ fn a_boundary_event_that_nobody_vouches_for_holds_up_only_its_descendants() {
 }
 
 #[test]
-fn it_awaits_its_verdict_meanwhile_so_no_bridge_is_made_to_delete_it() {
+fn a_boundary_event_that_is_set_aside_awaits_its_verdict_so_no_bridge_is_made_to_delete_it() {
     let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "old"}));
     let (story, mut server, boundary_event) = set_aside(name);
     let awaits_it = |server: &Server| {
@@ -301,7 +301,7 @@ fn it_awaits_its_verdict_meanwhile_so_no_bridge_is_made_to_delete_it() {
 }
 
 #[test]
-fn if_it_is_a_message_that_the_current_state_allows_it_stays_in_the_timeline() {
+fn a_message_that_is_set_aside_stays_in_the_timeline_if_the_current_state_allows_it() {
     let (story, mut server, boundary_event) = set_aside(message(MALLORY, "old"));
 
     server.supply_state(&story.model, &boundary_event);

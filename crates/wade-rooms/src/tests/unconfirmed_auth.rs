@@ -75,7 +75,7 @@ async fn a_room_whose_first_commit_failed_can_still_be_joined() {
 }
 
 #[test]
-fn content_that_such_a_commit_has_restored_is_shown() {
+fn content_that_a_commit_has_restored_is_shown_though_the_commit_reported_a_failure() {
     let (mut model, fails_next) = (Model::new(RoomVersion::V11, 1), Arc::<AtomicBool>::default());
     let disk = Disk { database: Sqlite::in_memory().unwrap(), fails_next: fails_next.clone() };
     let mut server = Server::founding(&Store::new(disk).unwrap(), "elsewhere", &model);

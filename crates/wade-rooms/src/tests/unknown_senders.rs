@@ -152,7 +152,7 @@ fn an_early_scroll_does_not_hide_a_user_who_joined_beside_an_earlier_stay() {
 }
 
 #[test]
-fn nor_does_it_show_what_they_said_after_a_ban_a_leave_or_a_mute_on_their_branch() {
+fn an_early_scroll_does_not_show_what_an_unknown_user_said_after_a_ban_a_leave_or_a_mute() {
     let exits: [fn(&Model) -> _; 3] = [
         |_| member(FOUNDER, BOB, "ban"),
         |_| member(BOB, BOB, "leave"),
@@ -172,7 +172,7 @@ fn nor_does_it_show_what_they_said_after_a_ban_a_leave_or_a_mute_on_their_branch
 }
 
 #[test]
-fn nor_what_they_said_after_their_join_had_lost_even_if_they_are_let_in_later() {
+fn an_early_scroll_does_not_show_what_an_unknown_user_said_after_their_join_had_lost() {
     for is_let_in in [false, true] {
         whenever_ada_scrolls(|mut story, scroll| {
             let [hello] = story.hello.clone();
@@ -198,7 +198,7 @@ fn join_rule(rule: &str) -> Draft {
 }
 
 #[test]
-fn nor_what_they_backdated_after_a_ban_and_nobody_vouches_for() {
+fn an_early_scroll_does_not_show_what_an_unknown_user_backdated_after_a_ban() {
     whenever_ada_scrolls(|mut story, scroll| {
         let ban = story.model.add_after(member(FOUNDER, BOB, "ban"), &story.hello, &[]);
         let spam = story.model.add_after(message(BOB, "Spam"), &story.join, &[]);

@@ -69,7 +69,7 @@ fn a_supplied_state_is_checked_once_news_rests_on_it_however_indirectly_and_late
 }
 
 #[test]
-fn so_is_one_that_rejects_a_state_event() {
+fn a_supplied_state_that_rejects_a_state_event_is_checked() {
     let (mut server, mut model, heads) = a_join_beside_branches(1);
     let change = model.add_after(topic(MALLORY, "Soldering"), &heads, &[]);
     let mut lie = model[&change].before.clone();
@@ -82,7 +82,7 @@ fn so_is_one_that_rejects_a_state_event() {
 }
 
 #[test]
-fn so_is_one_that_rejects_a_message_or_has_other_settings() {
+fn a_supplied_state_that_rejects_a_message_or_has_other_settings_is_checked() {
     for rejects in [true, false] {
         let (mut server, mut model, heads) = a_join_beside_branches(1);
         let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
@@ -101,7 +101,7 @@ fn so_is_one_that_rejects_a_message_or_has_other_settings() {
 }
 
 #[test]
-fn so_is_one_whose_members_decide_who_reads_a_message() {
+fn a_supplied_state_whose_members_decide_who_reads_a_message_is_checked() {
     // The setting, Carol's server, how she went, and whether it matters that the lie has her joined.
     for (setting, home, exit, matters) in [
         ("joined", "hub", "leave", true),

@@ -52,7 +52,7 @@ fn a_branch_beside_a_change_of_visibility_keeps_its_own() {
 }
 
 #[test]
-fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
+fn a_branch_keeps_its_own_visibility_in_a_page_that_ends_before_the_change_is_reached() {
     let mut model = room();
     let ([_, secret], open) = an_opening_beside_secrets(&mut model);
     let mut server = ada_joins(&mut model);
@@ -237,7 +237,7 @@ fn a_return_after_partial_state(model: &mut Model) -> (Server, OwnedEventId, Own
 }
 
 #[test]
-fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
+fn a_branch_keeps_its_own_visibility_in_a_participation_that_ended_before_its_state_was_known() {
     let mut model = room();
     let (mut server, secret, reply) = a_return_after_partial_state(&mut model);
 
@@ -249,7 +249,7 @@ fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
 }
 
 #[test]
-fn so_it_does_if_its_parent_came_later_in_that_participation() {
+fn a_branch_keeps_its_own_visibility_if_its_parent_came_later_in_an_unfinished_participation() {
     let mut model = room();
     let ([_, secret], _) = an_opening_beside_secrets(&mut model);
     let mut server = ada_joins(&mut model);
@@ -598,7 +598,7 @@ fn what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_
 }
 
 #[test]
-fn nor_for_a_server_whose_join_has_lost() {
+fn what_follows_the_loss_of_a_servers_join_is_not_for_that_server() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -649,17 +649,17 @@ fn is_served_to_an_erased_member(at_first: &[&str], is_unbanned: bool) -> bool {
 }
 
 #[test]
-fn nor_for_a_server_whose_ban_a_merge_had_erased() {
+fn what_follows_a_ban_is_not_for_the_banned_server_though_a_merge_had_erased_the_ban() {
     assert!(!is_served_to_an_erased_member(&[], false));
 }
 
 #[test]
-fn nor_if_its_user_had_been_there_before() {
+fn what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_been_there_before() {
     assert!(!is_served_to_an_erased_member(&["join", "leave"], false));
 }
 
 #[test]
-fn nor_once_that_ban_is_lifted() {
+fn what_follows_an_erased_ban_is_not_for_the_banned_server_once_the_ban_is_lifted() {
     assert!(!is_served_to_an_erased_member(&[], true));
 }
 
@@ -693,7 +693,7 @@ fn is_served_to_an_erased_member_who_left(ahead: u32, is_banned: bool) -> bool {
 }
 
 #[test]
-fn nor_if_its_user_was_banned_after_a_postdated_leave() {
+fn what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_postdated_their_leave() {
     assert!(!is_served_to_an_erased_member_who_left(0, true));
     assert!(!is_served_to_an_erased_member_who_left(5000, true));
 }

@@ -89,7 +89,7 @@ fn a_kicked_user_adds_nothing_to_the_history() {
 }
 
 #[test]
-fn nor_one_who_has_knocked_and_left_since() {
+fn a_kicked_user_who_has_knocked_and_left_since_adds_nothing_to_the_history() {
     let removal = |model: &mut Model| {
         kick(model);
         model.add(member(FOUNDER, ADA, "invite"));
@@ -107,7 +107,7 @@ fn a_banned_user_adds_no_change_of_name() {
 }
 
 #[test]
-fn nor_a_guest_of_her_own_making() {
+fn a_banned_user_adds_no_guest_of_her_own_making() {
     let removal = |model: &mut Model| {
         ban(model);
         close(model);
@@ -117,7 +117,7 @@ fn nor_a_guest_of_her_own_making() {
 }
 
 #[test]
-fn nor_one_at_the_end_of_many_guests_or_names() {
+fn a_banned_user_adds_nothing_at_the_end_of_many_guests_or_names() {
     let removal = |model: &mut Model| {
         ban(model);
         close(model);
@@ -147,7 +147,7 @@ fn nor_one_at_the_end_of_many_guests_or_names() {
 }
 
 #[test]
-fn nor_one_whose_restricted_join_she_has_authorized() {
+fn a_banned_user_adds_no_guest_whose_restricted_join_she_has_authorized() {
     let mut model = room();
     let rule = json!({"join_rule": "restricted", "allow": []});
     let fork = [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), rule))];
@@ -180,7 +180,7 @@ fn a_member_who_has_answered_vouches_for_all_before_it() {
 
 /// Her last messages are deep enough to come as news, and the answer follows only those.
 #[test]
-fn so_has_one_who_answers_the_end_of_a_long_branch_while_our_state_is_partial() {
+fn a_member_who_answers_the_end_of_a_long_branch_under_partial_state_vouches_for_all_of_it() {
     for removal in [kick, ban] {
         let mut model = room();
         let fork = model.heads();
@@ -366,7 +366,7 @@ fn a_later_event_vouches_for_what_it_had_seen_before_the_ban() {
 }
 
 #[test]
-fn it_does_so_through_an_event_that_is_rejected() {
+fn a_later_event_vouches_through_an_event_that_is_rejected() {
     for is_partial in [false, true] {
         let mut model = room();
         let fork = model.heads();
@@ -410,7 +410,7 @@ fn a_change_of_name_that_a_banned_user_pushes_under_partial_state_is_withdrawn()
 }
 
 #[test]
-fn so_is_what_she_dates_after_our_join() {
+fn what_a_banned_user_pushes_under_partial_state_is_withdrawn_though_she_dates_it_after_our_join() {
     let mut model = room();
     let fork = model.heads();
     ban(&mut model);
@@ -475,7 +475,7 @@ fn full_state_does_not_wait_for_what_a_member_has_backdated() {
 
 /// Her server is not listed, so the news would be held back anyway.
 #[test]
-fn nor_for_what_a_banned_user_has_backdated_and_followed_with_news() {
+fn full_state_does_not_wait_for_what_a_banned_user_has_backdated_and_followed_with_news() {
     let mut model = room();
     let fork = model.heads();
     ban(&mut model);

@@ -360,7 +360,7 @@ fn a_second_user_returns_though_our_rejoin_cites_levels_that_have_lost_a_race() 
 }
 
 #[test]
-fn so_does_one_that_follows_a_new_membership() {
+fn a_message_that_follows_a_new_membership_counts_after_a_return_on_a_false_state() {
     for user in [ADA, "@bob:newcomer", "@cy:newcomer"] {
         let (mut server, mut model) = back_after_trying_to_change_the_levels_on_a_false_state();
 

@@ -12,7 +12,7 @@ fn commit(index: &ChangeIndex, subject: Subject, kind: Kind) -> Cursor {
 }
 
 #[test]
-fn it_reports_what_changed_and_nothing_else() {
+fn the_index_reports_what_changed_and_nothing_else() {
     let index = ChangeIndex::new(StreamPosition(10), 1);
     let since = commit(&index, room(0), Kind::Events);
     commit(&index, room(0), Kind::Receipts);

@@ -110,7 +110,7 @@ async fn our_message_outlasts_its_age_until_a_peer_that_was_away_has_taken_it() 
 }
 
 #[tokio::test]
-async fn so_does_one_that_a_peer_has_failed_on() {
+async fn our_message_outlasts_its_age_while_a_peer_fails_on_it() {
     let world = World::new();
     let (mut hub, peer) = (Server::new(&world), Puppet::new(&world).await);
     hub.set("retention.messages_for", "2s").start().await;

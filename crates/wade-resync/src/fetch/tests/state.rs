@@ -194,7 +194,7 @@ fn the_one_server_that_is_not_silent_is_asked_for_the_first_state_within_ten_min
 }
 
 #[test]
-fn so_it_is_after_an_outage_and_among_servers_that_deny_the_state() {
+fn the_one_helpful_server_is_asked_in_time_after_an_outage_and_among_servers_that_deny_the_state() {
     let others = |number| if number % 20 == 1 { (Outcome::Denied, true) } else { SILENT };
     for minutes in [0, 3, 7, 20, 22, 24, 26, 28] {
         let time = time_to_first_state(("s", 2400), 0, Duration::from_mins(minutes), others);
@@ -251,7 +251,7 @@ fn are_the_absent_asked(outcome: Outcome) -> bool {
 }
 
 #[test]
-fn so_it_is_while_a_server_that_is_always_present_denies_the_state_or_stalls() {
+fn a_server_that_misses_the_roll_call_is_asked_while_a_present_one_denies_the_state_or_stalls() {
     assert_eq!([Outcome::Denied, Outcome::TimedOut].map(are_the_absent_asked), [true; 2]);
 }
 

@@ -83,7 +83,7 @@ fn nobody_outside_the_room_changes_it() {
 }
 
 #[test]
-fn nor_with_a_restart_after_each_event_and_all_authorized_again() {
+fn no_outsider_changes_the_room_though_we_restart_after_each_event_and_authorize_all_again() {
     assert_withstood(|story| {
         let mut server = adas(story);
         for id in story.honest.iter().chain(&story.attack) {
@@ -98,7 +98,7 @@ fn nor_with_a_restart_after_each_event_and_all_authorized_again() {
 }
 
 #[test]
-fn nor_if_the_attack_comes_backwards_and_in_one_piece() {
+fn no_outsider_changes_the_room_by_an_attack_that_comes_backwards_and_in_one_piece() {
     assert_withstood(|story| {
         let mut server = adas(story);
         let all = story.honest.iter().rev().chain(story.attack.iter().rev());
@@ -113,7 +113,7 @@ fn nor_if_the_attack_comes_backwards_and_in_one_piece() {
 }
 
 #[test]
-fn nor_through_a_server_whose_user_speaks_under_partial_state() {
+fn no_outsider_changes_the_room_through_a_server_whose_user_speaks_under_partial_state() {
     assert_withstood(|story| {
         let mut server = joined_by(&story.model, &story.adas_join);
         push(&mut server, &story.model, &[&story.honest[..], &story.attack].concat());
@@ -125,7 +125,7 @@ fn nor_through_a_server_whose_user_speaks_under_partial_state() {
 }
 
 #[test]
-fn nor_through_a_latecomer_to_which_the_attack_is_a_branch_below_its_join() {
+fn no_outsider_changes_the_room_through_a_latecomer_to_which_the_attack_is_below_its_join() {
     const LATE: &str = "@late:latecomer";
     assert_withstood(|story| {
         let late = story.then([member(ADA, LATE, "invite"), join(LATE)]);
@@ -144,7 +144,7 @@ fn nor_through_a_latecomer_to_which_the_attack_is_a_branch_below_its_join() {
 }
 
 #[test]
-fn nor_through_a_server_that_lags_behind_if_it_catches_up_before_it_speaks() {
+fn no_outsider_changes_the_room_through_a_lagging_server_that_catches_up_before_it_speaks() {
     // In these the attacker is a member when the attack comes, and it puts out whoever says otherwise.
     let by_a_member = [
         "a moderator who has left bans and leaves again",

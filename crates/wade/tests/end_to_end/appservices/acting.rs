@@ -9,7 +9,7 @@ use super::{
 use crate::harness::{User, escape};
 
 #[tokio::test]
-async fn it_acts_as_its_sender_and_its_registered_users_and_as_nobody_else() {
+async fn a_bridge_acts_as_its_sender_and_its_registered_users_and_as_nobody_else() {
     let scene = Scene::new("").await;
     let Scene { bot, ada, server, .. } = &scene;
     let whoami = async |user: &str| bot.get(&acting_as(user, "/account/whoami")).await;
@@ -31,13 +31,13 @@ async fn it_acts_as_its_sender_and_its_registered_users_and_as_nobody_else() {
 }
 
 #[tokio::test]
-async fn its_token_works_only_from_the_addresses_that_it_lists() {
+async fn a_bridges_token_works_only_from_the_addresses_that_it_lists() {
     let scene = Scene::new("ip_range_whitelist: [10.0.0.0/8]").await;
     scene.bot.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
 }
 
 #[tokio::test]
-async fn it_registers_and_logs_in_within_its_namespace_which_is_closed_to_others() {
+async fn a_bridge_registers_and_logs_in_within_its_namespace_which_is_closed_to_others() {
     let mut scene = Scene::new("").await;
     let dummy = json!({ "type": "m.login.dummy" });
     for name in ["irc_eve", "ircbot"] {
@@ -83,7 +83,7 @@ async fn only_it_manages_the_aliases_in_its_namespace() {
 }
 
 #[tokio::test]
-async fn it_lists_the_members_of_a_room_that_any_of_its_users_is_in() {
+async fn a_bridge_lists_the_members_of_a_room_that_any_of_its_users_is_in() {
     let scene = Scene::new("").await;
     let ((room, ghost), other) = (scene.bridged_room().await, scene.ada.create_public_room().await);
     let members = async |room| scene.bot.get(&format!("/rooms/{room}/joined_members")).await;
@@ -93,7 +93,7 @@ async fn it_lists_the_members_of_a_room_that_any_of_its_users_is_in() {
 }
 
 #[tokio::test]
-async fn it_dates_its_events_and_a_user_cannot() {
+async fn a_bridge_dates_its_events_and_a_user_cannot() {
     let scene = Scene::new("").await;
     let (Scene { bot, ada, .. }, (room, ghost)) = (&scene, scene.bridged_room().await);
     let path = |end: &str, ts: u64| {
@@ -116,7 +116,7 @@ async fn it_dates_its_events_and_a_user_cannot() {
 }
 
 #[tokio::test]
-async fn it_creates_acts_as_and_deletes_devices_without_a_password() {
+async fn a_bridge_creates_acts_as_and_deletes_devices_without_a_password() {
     let scene = Scene::new("").await;
     let (bot, ghost) = (&scene.bot, scene.ghost("irc_gus").await);
     let on_device = |path| format!("{}&device_id=BRIDGE", acting_as(&ghost, path));
@@ -134,7 +134,7 @@ async fn it_creates_acts_as_and_deletes_devices_without_a_password() {
 }
 
 #[tokio::test]
-async fn its_users_are_rate_limited_unless_it_says_otherwise_and_its_sender_never_is() {
+async fn a_bridges_users_are_rate_limited_unless_it_says_otherwise_and_its_sender_never_is() {
     for (options, is_limited) in [("", true), ("rate_limited: false", false)] {
         let mut scene = Scene::new(options).await;
         scene.server.set("limits.rate_limits", true).crash_and_restart().await;

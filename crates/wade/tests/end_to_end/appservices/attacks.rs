@@ -6,7 +6,7 @@ use super::{Scene, acting_as};
 use crate::harness::{escape, texts};
 
 #[tokio::test]
-async fn it_cannot_read_or_list_a_private_room_by_giving_it_a_name() {
+async fn a_bridge_cannot_read_or_list_a_private_room_by_giving_it_a_name() {
     let scene = Scene::new("").await;
     let Scene { bot, ada, bridge, .. } = &scene;
     let private = ada.create_room(json!({ "name": "Secret" })).await;

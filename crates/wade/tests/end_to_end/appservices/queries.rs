@@ -6,7 +6,7 @@ use super::{Scene, acting_as};
 use crate::harness::{escape, texts};
 
 #[tokio::test]
-async fn it_creates_the_room_for_an_alias_that_a_user_here_or_elsewhere_asks_for() {
+async fn a_bridge_creates_the_room_for_an_alias_that_a_user_here_or_elsewhere_asks_for() {
     let scene = Scene::new("").await;
     let peer = scene.world.wade().await;
     for (user, alias) in [(&scene.ada, "#irc_weir"), (&peer.user("bob").await, "#irc_lock")] {
@@ -18,7 +18,7 @@ async fn it_creates_the_room_for_an_alias_that_a_user_here_or_elsewhere_asks_for
 }
 
 #[tokio::test]
-async fn it_creates_a_user_who_is_invited_from_here_or_elsewhere_and_is_sent_the_invite() {
+async fn a_bridge_creates_a_user_who_is_invited_from_here_or_elsewhere_and_is_sent_the_invite() {
     let scene = Scene::new("").await;
     let peer = scene.world.wade().await;
     for (user, ghost) in [(&scene.ada, "@irc_gus"), (&peer.user("bob").await, "@irc_gwen")] {

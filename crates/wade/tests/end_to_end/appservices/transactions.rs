@@ -12,7 +12,7 @@ use crate::{
 const PARTIAL: &str = "org.riverbendcommons.partial_state";
 
 #[tokio::test]
-async fn it_is_sent_a_room_only_while_one_of_its_users_is_there_even_if_it_reads_that_late() {
+async fn a_bridge_is_sent_a_room_only_while_one_of_its_users_is_there_even_if_it_reads_that_late() {
     for is_late in [false, true] {
         let scene = Scene::new("").await;
         let Scene { bridge, bot, ada, .. } = &scene;
@@ -46,7 +46,7 @@ async fn it_is_sent_a_room_only_while_one_of_its_users_is_there_even_if_it_reads
 }
 
 #[tokio::test]
-async fn it_is_sent_the_rooms_whose_ids_or_aliases_are_in_its_namespaces() {
+async fn a_bridge_is_sent_the_rooms_whose_ids_or_aliases_are_in_its_namespaces() {
     let mut scene = Scene::new("").await;
     let (by_alias, by_id) =
         tokio::join!(scene.ada.create_public_room(), scene.ada.create_public_room());
@@ -241,7 +241,7 @@ async fn what_comes_back_after_an_old_disk_is_sent_again_rather_than_lost() {
 }
 
 #[tokio::test]
-async fn it_is_sent_typing_receipts_and_presence_only_if_it_asks() {
+async fn a_bridge_is_sent_typing_receipts_and_presence_only_if_it_asks() {
     let mut scene = Scene::new("").await;
     let ((room, ghost), other) = (scene.bridged_room().await, scene.ada.create_public_room().await);
     scene.ada.types(&room, 30_000).await.ok();

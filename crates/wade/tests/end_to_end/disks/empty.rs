@@ -181,7 +181,7 @@ async fn a_room_whose_only_moderator_lost_the_disk_is_joined_again_unasked() {
 }
 
 #[tokio::test]
-async fn so_is_a_room_of_plain_servers_once_somebody_speaks_there() {
+async fn after_an_empty_disk_a_room_of_plain_servers_is_joined_again_once_somebody_speaks_there() {
     let world = World::new();
     let (mut hub, _gate) = world.behind_a_gate(Speaks::PlainMatrix);
     hub.set("federation.repair", false);

@@ -100,7 +100,7 @@ async fn a_device_with_many_messages_waiting_can_sync_on_a_full_disk() {
 }
 
 #[tokio::test]
-async fn so_can_one_with_any_amount_waiting() {
+async fn a_device_with_any_amount_of_messages_waiting_can_sync_on_a_full_disk() {
     let world = World::on_sqlite();
     let (home, peer) = (Server::new(&world), Puppet::new(&world).await);
     let process = start_under_the_lab(&world.folder("lab"), &home).await;

@@ -104,7 +104,7 @@ async fn a_lost_token_gets_a_restored_room_once_that_has_caught_up_and_nothing_t
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a lost token is not given a room that was just joined")]
-async fn it_gets_a_room_at_once_that_its_user_joins_after_the_restore() {
+async fn a_lost_token_gets_a_room_at_once_that_its_user_joins_after_the_restore() {
     let mut scene = Scene::new(true).await;
     let (hub, gate) = (&scene.servers[0], &scene.gates[0]);
     scene.gates.iter().for_each(Gate::release);
@@ -192,7 +192,8 @@ async fn times_shown(ahead: Duration) -> usize {
 }
 
 #[tokio::test]
-async fn nor_if_a_fast_clock_has_dated_it() {
+async fn what_comes_back_after_a_lost_token_is_not_in_a_timeline_again_though_a_fast_clock_dated_it()
+ {
     assert_eq!(times_shown(Duration::from_hours(1)).await, 1);
 }
 

@@ -60,6 +60,6 @@ async fn synapse_takes_a_join_on_our_heads() {
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
-async fn if_it_lacks_them_it_keeps_only_the_join_on_its_own() {
+async fn a_synapse_that_lacks_our_heads_keeps_only_the_join_on_its_own() {
     tokio::join!(a_second_join(true, false), a_second_join(true, true));
 }

@@ -50,7 +50,7 @@ async fn a_rejection_reaches_the_room_after_its_outage_and_our_crash() {
 }
 
 #[tokio::test]
-async fn such_a_rejection_does_not_end_a_later_invite() {
+async fn a_rejection_that_reaches_the_room_late_does_not_end_a_later_invite() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
     let (ada, room) = public_room(&hub).await;
@@ -136,12 +136,13 @@ async fn a_knock_is_in_no_timeline_once_its_end_has_been_shown() {
 }
 
 #[tokio::test]
-async fn nor_is_a_message_that_came_before_a_ban_which_has_been_shown() {
+async fn a_message_from_before_a_ban_is_in_no_timeline_once_the_ban_has_been_shown() {
     assert!(!does_a_message_come_after_the_ban(1).await);
 }
 
 #[tokio::test]
-async fn nor_is_it_however_many_invites_have_been_declined_since() {
+async fn a_message_from_before_a_shown_ban_is_in_no_timeline_however_many_invites_are_declined_since()
+ {
     assert!(!does_a_message_come_after_the_ban(9).await);
 }
 

@@ -266,7 +266,8 @@ async fn a_lie_that_a_wade_witness_can_disprove_is_never_shown_as_the_full_state
 }
 
 #[tokio::test]
-async fn nor_is_it_if_the_resident_claims_to_have_sent_every_member() {
+async fn a_lie_is_not_shown_as_the_full_state_though_the_resident_claims_to_have_sent_every_member()
+{
     the_first_state_shown_is_right(|scene| {
         scene.liar.falsify("/send_join/", |answer| answer["members_omitted"] = false.into());
     })

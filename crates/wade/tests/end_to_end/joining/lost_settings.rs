@@ -102,17 +102,18 @@ async fn a_scroll_through_failures(then: &str) {
 }
 
 #[tokio::test]
-async fn nor_does_he_if_the_request_for_a_state_fails_at_first() {
+async fn the_secrets_of_a_lost_setting_are_kept_though_the_request_for_a_state_fails_at_first() {
     a_scroll_through_failures("/state_ids/").await;
 }
 
 #[tokio::test]
-async fn nor_does_he_if_the_peer_then_fails_to_give_the_page_again() {
+async fn the_secrets_of_a_lost_setting_are_kept_though_the_peer_fails_to_give_the_page_again() {
     a_scroll_through_failures("/backfill/").await;
 }
 
 #[tokio::test]
-async fn nor_does_he_if_a_peer_that_knows_no_state_gives_the_page_again() {
+async fn the_secrets_of_a_lost_setting_are_kept_though_a_peer_that_knows_no_state_gives_the_page_again()
+ {
     let world = World::new();
     let (other, others_gate) = world.gated_wade().await;
     let cy = other.user("cy").await;
@@ -181,7 +182,7 @@ async fn a_peer_that_never_tells_a_state_holds_up_a_scroll_once_and_not_at_each_
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a page waits for a peer that never tells a state")]
-async fn nor_does_it_hold_up_the_first_page() {
+async fn a_peer_that_never_tells_a_state_does_not_hold_up_the_first_page() {
     let Scene { bob, room, gate, .. } = &a_join_after_secrets(30).await;
     gate.hold("/state_ids/");
     let mut scroll = pin!(scroll_back(bob, room));
@@ -197,7 +198,7 @@ async fn nor_does_it_hold_up_the_first_page() {
 }
 
 #[tokio::test]
-async fn nor_does_he_on_the_first_screen_which_comes_with_the_join() {
+async fn the_secrets_of_a_lost_setting_are_kept_from_the_first_screen_which_comes_with_the_join() {
     let Scene { bob, room, .. } = &a_join_after_secrets(5).await;
 
     assert_eq!(scroll_back(bob, room).await, the_open_messages(5));

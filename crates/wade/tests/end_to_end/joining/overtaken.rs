@@ -86,7 +86,7 @@ async fn an_invite_that_overtakes_the_answer_to_a_rejection_is_shown() {
 }
 
 #[tokio::test]
-async fn so_is_one_that_comes_while_a_rejection_fails() {
+async fn an_invite_that_comes_while_a_rejection_fails_is_shown() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
     let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
@@ -124,7 +124,7 @@ async fn a_knock_that_a_crash_cuts_short_is_shown_and_can_be_taken_back() {
 }
 
 #[tokio::test]
-async fn so_is_a_knock_whose_answer_is_lost() {
+async fn a_knock_whose_answer_is_lost_is_shown_and_can_be_taken_back() {
     let world = World::new();
     let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
     let ((_, room), bob) = tokio::join!(knockable_room(&hub), home.user("bob"));
@@ -137,7 +137,7 @@ async fn so_is_a_knock_whose_answer_is_lost() {
 }
 
 #[tokio::test]
-async fn such_a_knock_can_be_taken_back_while_the_resident_is_away() {
+async fn an_unanswered_knock_can_be_taken_back_while_the_resident_is_away() {
     for is_second in [false, true] {
         let world = World::new();
         let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
@@ -209,7 +209,7 @@ async fn a_rejection_that_the_room_hears_late_ends_a_join_whose_answer_was_late_
 
 /// Each attempt first looks whether the room is blocked. Here that takes two seconds.
 #[tokio::test]
-async fn so_does_one_that_comes_just_as_that_join_is_tried_again() {
+async fn a_rejection_ends_an_unanswered_join_just_as_that_is_tried_again() {
     let world = World::on_postgres();
     let ((hub, gate), (home, home_gate)) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade());

@@ -140,7 +140,7 @@ async fn a_message_without_its_content_gets_it_after_a_crash() {
 
 /// The pauses between tries have doubled to 16 s by then.
 #[tokio::test]
-async fn its_content_is_sought_as_soon_as_we_are_back_in_the_room() {
+async fn a_messages_missing_content_is_sought_as_soon_as_we_are_back_in_the_room() {
     let scene = Scene::new().await;
     scene.bob.leave(&scene.room).await;
     time::sleep(Duration::from_secs(16)).await;
@@ -149,7 +149,7 @@ async fn its_content_is_sought_as_soon_as_we_are_back_in_the_room() {
 
 /// A round of these sixteen takes 1.6 s. The fifth has begun by then, and a pause of 16 s follows it.
 #[tokio::test]
-async fn so_it_is_if_we_return_during_a_round_of_the_searches_on_disk() {
+async fn missing_content_is_sought_at_once_if_we_return_during_a_round_of_the_searches_on_disk() {
     let mut scene = Scene::in_world(World::on_sqlite(), 16).await;
     scene.bob.leave(&scene.room).await;
     scene.is_stopped_for_a_month().await;
@@ -179,7 +179,7 @@ async fn a_message_without_its_content_gets_it_from_another_server_if_its_own_is
 
 /// As it does if it has lost the message with a disk, and got it back redacted.
 #[tokio::test]
-async fn so_it_does_if_its_own_server_has_no_content_either() {
+async fn a_message_gets_its_content_from_another_server_if_its_own_has_none_either() {
     let scene = Scene::new().await;
     scene.authors_gate.falsify("/v1/event/", |answer| answer["pdus"][0]["content"] = json!({}));
     scene.authors_gate.hold("/send/");
@@ -236,7 +236,7 @@ async fn a_resident_cannot_leave_a_newcomer_with_a_setting_redacted() {
 
 /// Without `invite`, a moderator's next change would seem to set that above their own level.
 #[tokio::test]
-async fn nor_with_power_levels_that_it_has_sent_itself() {
+async fn a_resident_cannot_leave_a_newcomer_with_its_own_power_levels_redacted() {
     let world = World::new();
     let ((resident, gate), other, newcomer) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());
@@ -363,7 +363,7 @@ async fn history_that_the_join_feed_brought_without_its_content_gets_it() {
 
 /// The hub's page does not reach up to the join, so it is only stored, and history then goes on from the store.
 #[tokio::test]
-async fn so_does_history_that_was_held_without_its_content_before_it_was_added() {
+async fn history_that_was_held_without_its_content_before_it_was_added_gets_it() {
     let world = World::new();
     let ((hub, gate), author, home) =
         tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), world.wade());

@@ -43,7 +43,8 @@ async fn a_resident_cannot_put_a_user_in_later_by_a_join_that_it_failed() {
 }
 
 #[tokio::test]
-async fn nor_can_it_by_one_that_it_left_unanswered_and_overtook_with_an_invite_and_its_end() {
+async fn a_resident_cannot_put_a_user_in_by_an_unanswered_join_that_it_overtook_with_an_ended_invite()
+ {
     let world = World::new();
     let mut home = Server::new(&world);
     home.set("federation.rejoin_after_s", 4);

@@ -61,7 +61,7 @@ async fn an_old_server_is_asked_in_the_old_way() {
 }
 
 #[tokio::test]
-async fn so_is_one_that_takes_the_new_way_for_a_bad_request() {
+async fn a_server_that_takes_the_new_way_for_a_bad_request_is_asked_in_the_old_way() {
     let world = World::new();
     let routes = Router::new()
         .route(DOWNLOAD, get(async || http::StatusCode::BAD_REQUEST))

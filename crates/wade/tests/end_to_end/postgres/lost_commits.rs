@@ -75,7 +75,7 @@ async fn a_process_that_finds_commits_lost_goes_on_as_after_a_restore() {
 }
 
 #[tokio::test]
-async fn so_does_a_standby_that_has_seen_those_commits() {
+async fn a_standby_that_has_seen_the_lost_commits_goes_on_as_after_a_restore() {
     let mut scene = Scene::new().await;
     let mut standby = scene.active.second_process();
     standby.start_as_standby().await;
@@ -86,7 +86,7 @@ async fn so_does_a_standby_that_has_seen_those_commits() {
 }
 
 #[tokio::test]
-async fn and_a_successor_that_hears_of_the_loss_only_after_it_has_taken_over() {
+async fn a_successor_that_hears_of_lost_commits_after_taking_over_goes_on_as_after_a_restore() {
     let scene = Scene::new().await;
     scene.active.signal(Signal::STOP);
     scene.lose_commits();

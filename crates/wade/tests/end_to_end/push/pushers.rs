@@ -148,7 +148,8 @@ async fn a_notification_that_the_gateway_always_fails_on_holds_up_no_other() {
 }
 
 #[tokio::test]
-async fn one_that_it_fails_on_for_a_while_is_not_given_up_because_it_takes_another() {
+async fn a_notification_that_the_gateway_fails_on_for_a_while_is_not_given_up_because_it_takes_another()
+ {
     let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
     let Scene { room, ada, bob, .. } = &scene;
     set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();

@@ -82,7 +82,7 @@ async fn a_server_that_was_away_for_more_than_a_page_gets_it_all_oldest_first() 
 }
 
 #[tokio::test]
-async fn so_it_does_when_the_newest_event_gets_there_first() {
+async fn a_server_that_was_away_gets_it_all_though_the_newest_event_gets_there_first() {
     away_for(1200, Return::ToNews).await;
 }
 
@@ -112,7 +112,7 @@ async fn what_it_said_while_it_was_cut_off_does_not_hide_what_it_missed() {
 }
 
 #[tokio::test]
-async fn it_is_given_just_what_it_chooses_from_a_listing_of_the_log() {
+async fn a_server_that_was_away_is_given_just_what_it_chooses_from_a_listing_of_the_log() {
     let Scene { world, room, hub, .. } = &Scene::new().await;
     let peer = Puppet::new(world).await;
     peer.join(room, hub.name()).await;

@@ -44,7 +44,7 @@ async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out
 }
 
 #[tokio::test]
-async fn and_to_a_server_that_only_seemed_to_be_out() {
+async fn the_end_of_a_resync_sends_a_message_to_a_server_that_only_seemed_to_be_out() {
     let scene = Scene::new().await;
     let Scene { world, room, hub, wade, plain } = &scene;
     let bob = plain.server.user("bob").await;
@@ -108,12 +108,12 @@ async fn two_that_join_at_once_through_different_residents_get_each_others_event
 }
 
 #[tokio::test]
-async fn so_they_do_when_the_events_of_one_look_older_than_the_join_of_the_other() {
+async fn two_joiners_get_each_others_events_though_those_of_one_look_older_than_the_others_join() {
     two_join_at_once(Speaks::Wade, 10).await;
 }
 
 #[tokio::test]
-async fn so_do_two_plain_servers() {
+async fn two_plain_servers_that_join_at_once_get_each_others_events() {
     two_join_at_once(Speaks::PlainMatrix, 0).await;
 }
 
@@ -152,7 +152,7 @@ async fn a_message_outlives_a_server_that_reached_one_peer_and_died_for_good() {
 }
 
 #[tokio::test]
-async fn it_does_so_even_if_that_peer_is_a_plain_one() {
+async fn a_message_outlives_a_server_that_reached_only_a_plain_peer_and_died_for_good() {
     let scene = Scene::new().await;
     let Scene { room, hub, wade, plain, .. } = &scene;
     let mut origin = scene.another().await;

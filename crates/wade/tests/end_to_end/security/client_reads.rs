@@ -120,7 +120,7 @@ async fn no_way_of_reading_shows_a_user_what_was_said_while_they_were_out_of_the
 }
 
 #[tokio::test]
-async fn nor_does_the_state_that_a_change_has_replaced() {
+async fn the_state_that_a_change_has_replaced_shows_a_user_nothing_from_while_they_were_out() {
     let Scene { server, ada, cleo, room, .. } = &Scene::new().await;
     let secret = ada.set_topic(room, SECRET).await;
     ada.set_topic(room, "Nothing").await;
@@ -148,7 +148,7 @@ async fn nor_does_the_state_that_a_change_has_replaced() {
 }
 
 #[tokio::test]
-async fn nor_does_a_threads_count_tell_how_much_was_said() {
+async fn a_threads_count_does_not_tell_a_user_how_much_was_said_while_they_were_out() {
     let mut scene = Scene::new().await;
     let (cleo, room) = (scene.cleo.clone(), scene.room.clone());
     cleo.join(&room, scene.server.name()).await;

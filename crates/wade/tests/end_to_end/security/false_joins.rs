@@ -241,7 +241,7 @@ async fn a_made_up_state_opens_nothing_of_a_room_that_we_have_left() {
 }
 
 #[tokio::test]
-async fn nor_does_it_once_a_true_join_has_followed() {
+async fn a_made_up_state_opens_nothing_once_a_true_join_has_followed() {
     for leaves in [false, true] {
         let scene = Scene::new().await;
         scene.make_up_a_past(&scene.hub, &scene.bob).await;
@@ -268,7 +268,7 @@ async fn nor_does_it_once_a_true_join_has_followed() {
 
 /// The true room still serves us what came before our leave, of which we hold only the end.
 #[tokio::test]
-async fn nor_can_it_have_us_fetch_the_true_history() {
+async fn a_made_up_state_cannot_have_us_fetch_the_true_history_for_its_members() {
     let scene = Scene::new().await;
     let Scene { room, hub, bob, ada, mallory, rogue, .. } = &scene;
     let secret = bob.say(room, "Secret").await;
@@ -316,7 +316,7 @@ async fn a_true_rejoin_through_a_new_server_opens_what_we_held() {
 
 /// Dan's join is unproven, so it takes the word of a server that was in the room when we left.
 #[tokio::test]
-async fn so_does_one_that_an_earlier_server_confirms() {
+async fn a_true_rejoin_that_an_earlier_server_confirms_opens_what_we_held() {
     let scene = Scene::new().await;
     scene.admit_ada().await;
     let Scene { world, room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
@@ -373,7 +373,7 @@ async fn a_true_join_overturns_a_false_one_that_came_first() {
 }
 
 #[tokio::test]
-async fn its_user_reads_nothing_from_before_the_true_join() {
+async fn the_user_of_an_overturned_join_reads_nothing_from_before_the_true_join() {
     let scene = Scene::new().await;
     let Scene { room, hub, bob, ada, mallory, rogue, lies, .. } = &scene;
     let secret = bob.say(room, "Secret").await;
@@ -398,7 +398,7 @@ async fn a_former_member_cannot_overturn_a_true_join_by_disowning_its_own_events
 
 /// A server that has left denies all later events, and honestly so.
 #[tokio::test]
-async fn nor_can_it_if_the_creator_had_left() {
+async fn a_former_member_cannot_overturn_a_true_join_though_the_creator_had_left() {
     a_former_member_disowns_its_events(true).await;
 }
 

@@ -210,14 +210,15 @@ async fn a_newcomer_speaks_after_the_flood(unheard: usize) {
 }
 
 #[tokio::test]
-async fn it_is_taken_with_its_ancestors_if_its_join_comes_by_no_other_way() {
+async fn a_newcomers_message_is_taken_with_its_ancestors_after_a_flood_if_its_join_comes_no_other_way()
+ {
     a_newcomer_speaks_after_the_flood(0).await;
     a_newcomer_speaks_after_the_flood(10).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue: an outsider's junk keeps a newcomer out")]
-async fn so_is_one_whose_join_lies_far_back() {
+async fn a_newcomers_message_is_taken_after_a_flood_though_its_join_lies_far_back() {
     a_newcomer_speaks_after_the_flood(20).await;
 }
 

@@ -120,7 +120,7 @@ async fn a_key_that_a_member_vouches_for_verifies_no_event_and_no_request() {
 }
 
 #[tokio::test]
-async fn nor_does_one_that_an_outsider_vouches_for_in_a_public_room() {
+async fn a_key_that_an_outsider_vouches_for_in_a_public_room_verifies_nothing() {
     let scene = Scene::new().await;
     let Scene { room, hub, ada, mallory, .. } = &scene;
     ada.act(room, "kick", mallory).await.ok();

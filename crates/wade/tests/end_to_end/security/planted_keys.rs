@@ -168,7 +168,7 @@ async fn what_came_without_proof_in_a_failed_join_can_be_cited_to_no_effect() {
 
 /// The same leftovers, in the state that the liar gives for an event of its own.
 #[tokio::test]
-async fn nor_can_it_be_listed_in_a_later_state() {
+async fn what_came_without_proof_in_a_failed_join_cannot_be_listed_in_a_later_state() {
     let scene = Scene::new(Speaks::Wade).await;
     let Scene { world, room, ada, liar, lies, mallory, levels, .. } = &scene;
     let forged = pdu(levels);
@@ -289,7 +289,8 @@ async fn a_resident_cannot_put_an_event_into_the_state_by_signing_it_with_a_key_
 }
 
 #[tokio::test]
-async fn nor_by_signing_it_wrongly_under_the_id_of_a_true_key() {
+async fn a_resident_cannot_put_an_event_into_the_state_by_signing_it_wrongly_under_a_true_keys_id()
+{
     let scene = Scene::new(Speaks::Wade).await;
     let Scene { world, room, hub, ada, liar, lies, levels, .. } = &scene;
     let version = hub.identity().key_pair.version().to_owned();
@@ -397,7 +398,8 @@ async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_know
 
 /// The hub has the key. To us that could be the lie, until the history shows that the room built on the event.
 #[tokio::test]
-async fn nor_for_good_if_it_has_no_key_to_give_and_the_history_is_short() {
+async fn a_witness_without_the_key_cannot_take_a_dead_servers_events_out_of_a_short_history_for_good()
+ {
     let world = World::new();
     let (hub, (witness, lies), mut doomed, newcomer) =
         tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());

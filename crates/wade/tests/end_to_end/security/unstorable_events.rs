@@ -137,7 +137,7 @@ async fn a_peers_event_that_synapse_cannot_store_is_dropped_or_mended() {
 
 /// Other servers accept such events, and so did earlier versions of this one.
 #[tokio::test]
-async fn one_that_others_have_built_on_is_taken_in_its_redacted_form() {
+async fn an_unstorable_event_that_others_have_built_on_is_taken_in_its_redacted_form() {
     let world = World::new();
     let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
     let ada = hub.user("ada").await;

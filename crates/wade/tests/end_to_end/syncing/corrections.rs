@@ -269,7 +269,8 @@ async fn a_sliding_sync_is_told_of_a_withdrawal_though_a_restart_has_come_betwee
 }
 
 #[tokio::test]
-async fn so_it_is_if_it_has_synced_with_the_room_behind_its_window() {
+async fn a_sliding_sync_is_told_of_a_withdrawal_behind_its_window_though_a_restart_has_come_between()
+ {
     assert!(is_slid_one_redaction(1, true).await);
 }
 
@@ -493,7 +494,7 @@ async fn a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join() {
 }
 
 #[tokio::test]
-async fn so_does_one_that_fell_between_the_last_sync_and_the_leave() {
+async fn a_notice_that_fell_between_the_last_sync_and_the_leave_comes_with_the_next_join() {
     assert_notice_comes_with_the_join(Leaves::AfterTheWithdrawal).await;
 }
 

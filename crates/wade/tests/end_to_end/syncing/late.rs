@@ -167,7 +167,7 @@ async fn a_timeline_begins_after_the_late_messages_so_that_scrolling_back_finds_
 }
 
 #[tokio::test]
-async fn so_it_does_if_a_late_message_has_no_descendant_to_be_put_before() {
+async fn a_timeline_begins_after_a_late_message_that_has_no_descendant_to_be_put_before() {
     let scene = Scene::new().await;
     let Scene { hub, sams_server, room, ada, .. } = &scene;
     let mut follower = Follower::lazy(ada, room);
@@ -244,7 +244,7 @@ async fn a_receipt_for_the_last_message_covers_the_late_ones_that_belong_before_
 }
 
 #[tokio::test]
-async fn so_it_does_if_they_come_after_it() {
+async fn a_receipt_covers_the_late_messages_that_belong_before_it_though_they_come_after_it() {
     let scene = Scene::new().await;
     let Scene { hub, room, ada, .. } = &scene;
     let bob = hub.user("bob").await;

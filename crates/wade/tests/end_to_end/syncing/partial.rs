@@ -153,12 +153,13 @@ async fn a_lazy_client_that_never_saw_its_absence_is_told_what_became_of_the_mem
 }
 
 #[tokio::test]
-async fn so_it_is_if_it_finds_the_state_partial_and_an_eager_client_is_shown_the_absence() {
+async fn lazy_and_eager_clients_are_told_of_the_members_after_an_absence_that_ends_under_partial_state()
+ {
     assert_clients_add_up_after_an_absence_until(100).await;
 }
 
 #[tokio::test]
-async fn so_it_is_however_long_the_absence_was() {
+async fn clients_are_told_what_became_of_the_members_however_long_the_absence_was() {
     assert_clients_add_up_after_an_absence_until(5000).await;
 }
 

@@ -70,7 +70,8 @@ async fn a_client_that_sleeps_through_a_kick_and_an_invite_gets_what_was_said_be
 }
 
 #[tokio::test]
-async fn so_it_does_if_the_invite_has_been_declined_from_outside_the_room() {
+async fn a_sleeper_gets_what_was_said_before_a_kick_though_the_next_invite_was_declined_from_outside()
+ {
     let world = World::new();
     let (hub, home) = tokio::join!(world.wade(), world.wade());
     let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
@@ -88,7 +89,7 @@ async fn so_it_does_if_the_invite_has_been_declined_from_outside_the_room() {
 }
 
 #[tokio::test]
-async fn so_it_does_in_sliding_sync_and_if_it_ignores_the_invite() {
+async fn a_sleeper_gets_what_was_said_before_a_kick_in_sliding_sync_and_if_it_ignores_the_invite() {
     for is_ignored in [false, true] {
         let hub = World::new().wade().await;
         let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
@@ -114,7 +115,7 @@ async fn so_it_does_in_sliding_sync_and_if_it_ignores_the_invite() {
 }
 
 #[tokio::test]
-async fn it_is_neither_repeated_nor_lost_if_the_user_is_back_before_the_invite_is_told() {
+async fn what_was_said_before_a_kick_is_neither_repeated_nor_lost_if_the_user_is_back_at_once() {
     let hub = World::new().wade().await;
     let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
     let room = &ada.create_public_room().await;

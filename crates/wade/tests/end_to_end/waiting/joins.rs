@@ -179,7 +179,7 @@ async fn a_second_join_through_another_member(speaks: Speaks, is_slow: bool, lag
 }
 
 #[tokio::test]
-async fn so_does_one_who_joins_through_a_member_that_the_first_did_not_name() {
+async fn a_second_user_speaks_at_once_after_joining_through_a_member_that_the_first_did_not_name() {
     tokio::join!(
         a_second_join_through_another_member(Speaks::Wade, true, false),
         a_second_join_through_another_member(Speaks::PlainMatrix, true, false)
@@ -193,7 +193,7 @@ async fn a_member_that_lacks_our_heads_is_given_the_join_on_its_own() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a second join waits for its ancestors")]
-async fn nor_does_that_join_wait_for_its_ancestors() {
+async fn a_join_on_a_lagging_members_own_heads_does_not_wait_for_its_ancestors() {
     a_second_join_through_another_member(Speaks::Wade, true, true).await;
 }
 

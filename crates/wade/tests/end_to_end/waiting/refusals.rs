@@ -39,7 +39,7 @@ async fn a_refusal_does_not_wait_for_the_silent_servers_before_or_after_the_one_
 }
 
 #[tokio::test]
-async fn nor_for_each_server_that_gives_a_template_and_then_refuses_the_join() {
+async fn a_refusal_does_not_wait_for_each_server_that_gives_a_template_and_then_refuses_the_join() {
     let (world, room, sent) = (World::new(), "!room:example.org", Arc::new(AtomicUsize::new(0)));
     let newcomer = world.wade().await;
     let bob = newcomer.user("bob").await;

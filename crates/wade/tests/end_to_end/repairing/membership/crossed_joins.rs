@@ -34,7 +34,7 @@ async fn a_user_whose_join_crossed_their_ban_does_not_stay_joined_at_home() {
 }
 
 #[tokio::test]
-async fn nor_do_they_on_a_server_that_never_asks_anybody() {
+async fn a_user_whose_join_crossed_their_ban_is_out_at_home_on_a_server_that_never_asks_anybody() {
     a_ban_crosses_the_join(Speaks::PlainMatrix).await;
 }
 
@@ -96,7 +96,7 @@ async fn a_ban_or_a_kick_counts_though_we_are_refused_its_parent_and_the_state_b
 }
 
 #[tokio::test]
-async fn such_a_kick_undoes_only_what_its_target_has_changed_since() {
+async fn a_kick_whose_parent_we_are_refused_undoes_only_what_its_target_has_changed_since() {
     let world = World::new();
     let home = world.wade().await;
     let (ada, bob) = (home.user("ada").await, home.user("bob").await);
@@ -198,7 +198,7 @@ async fn a_plain_server_that_only_holds_our_join_does_not_outweigh_a_witness_tha
 
 /// Three servers would confirm the join at once, if to know its state were enough.
 #[tokio::test]
-async fn so_they_do_if_the_others_fail_at_first_to_say_whether_we_are_out() {
+async fn a_user_whose_join_was_set_aside_joins_again_though_the_others_fail_at_first_to_say_so() {
     let scene @ Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
     let (third, fourth) =
         &tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
@@ -301,12 +301,12 @@ async fn agrees_once_a_confirmed_join_is_set_aside(entry: Entry, join_rule: Opti
 }
 
 #[tokio::test]
-async fn nor_does_one_whose_join_they_set_aside_after_they_had_confirmed_it() {
+async fn a_user_whose_confirmed_join_is_set_aside_does_not_stay_joined_at_home() {
     assert!(agrees_once_a_confirmed_join_is_set_aside(Entry::Invited, None).await);
 }
 
 #[tokio::test]
-async fn nor_if_that_user_has_made_the_room_admit_nobody() {
+async fn a_user_whose_confirmed_join_is_set_aside_is_out_though_they_made_the_room_admit_nobody() {
     assert!(agrees_once_a_confirmed_join_is_set_aside(Entry::Invited, Some("private")).await);
 }
 

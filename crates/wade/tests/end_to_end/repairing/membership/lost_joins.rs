@@ -56,7 +56,7 @@ async fn a_join_whose_state_nobody_knows_is_made_again() {
 }
 
 #[tokio::test]
-async fn a_change_of_state_that_only_came_with_such_a_join_is_handed_to_those_who_deny_it() {
+async fn a_change_that_only_came_with_a_lost_join_is_handed_to_those_who_deny_it() {
     let mut scene = Scene::new(Speaks::PlainMatrix).await;
     let Scene { world, room, hub, other, home } = &scene;
     other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
@@ -167,7 +167,7 @@ async fn get_the_state(scene: &mut Scene) {
 }
 
 #[tokio::test]
-async fn so_is_a_user_whose_resident_lived_long_enough_to_give_us_the_state() {
+async fn a_user_is_out_whose_lost_resident_lived_long_enough_to_give_us_the_state() {
     let (Scene { room, home, .. }, stranger) =
         &with_only_a_member_left_to_deny_our_join(get_the_state).await;
     home.server.logs("no witness is among those that deny our join").await;

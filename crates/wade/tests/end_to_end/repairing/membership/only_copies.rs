@@ -46,7 +46,7 @@ async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
 }
 
 #[tokio::test]
-async fn so_does_one_without_extensions() {
+async fn a_server_without_extensions_that_has_left_hands_over_an_event_that_only_it_was_sent() {
     let (scene, message) = a_server_leaves_with_the_only_copy(Speaks::PlainMatrix, true).await;
     scene.hub.gets(&scene.room, &message).await;
 }

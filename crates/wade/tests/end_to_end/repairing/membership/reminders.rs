@@ -22,7 +22,7 @@ async fn a_server_that_lost_a_join_with_its_disk_is_reminded_in_a_silent_room() 
 
 /// A restricted join is also signed by the server that authorised it, whose key went with the disk.
 #[tokio::test]
-async fn it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone() {
+async fn an_emptied_server_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone() {
     let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
     let lobby = hub.user.create_public_room().await;
     let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
@@ -42,7 +42,7 @@ async fn it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone() {
 
 /// Only one user joins again. The other's join comes with the state, and cannot be fully verified.
 #[tokio::test]
-async fn so_is_a_second_user_though_nobody_has_the_authorisers_key() {
+async fn an_emptied_server_is_reminded_of_a_second_user_though_nobody_has_the_authorisers_key() {
     let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
     let (lobby, bob) = (hub.user.create_public_room().await, home.server.user("bob").await);
     let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
