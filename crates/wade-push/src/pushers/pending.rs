@@ -21,6 +21,8 @@ pub(super) struct Push {
     actions: Vec<Action>,
     /// What a gateway gets unless the pusher asked for `event_id_only`.
     pub details: Map<String, Value>,
+    /// Some user could read it only later, so each gap notice that covers it finds it again.
+    pub was_withheld: bool,
 }
 
 impl Push {
@@ -99,12 +101,16 @@ impl Pending {
         let start = at_since.map(|mark| mark.log_end).unwrap_or_default();
         let is_corrected = at_since.is_some_and(|it| it.withdrawals != mark.withdrawals);
         let reinstated = if is_corrected { view.reinstated(since, now)? } else { Vec::new() };
-        let first = reinstated.first().map_or(start, |&row| row.min(start));
-        let mut unread = recipient.unread(view, first, mark, MAX_PER_ROOM)?;
-        unread.retain(|it| it.log_index >= start || reinstated.contains(&it.log_index));
-        for notification in unread {
-            let row = notification.log_index..notification.log_index.next();
-            for entry in view.log(row, Direction::Forward, Display::Late, 1)? {
+        // A gap notice covers the messages that had their rows before the user could read them.
+        let noticed = if is_corrected { view.noticed_from(since)? } else { None };
+        let first = reinstated.first().into_iter().chain(&noticed).fold(start, |a, &b| a.min(b));
+        for notification in recipient.unread(view, first, mark, MAX_PER_ROOM)? {
+            let row = notification.log_index;
+            for entry in view.log(row..row.next(), Direction::Forward, Display::Late, 1)? {
+                let was_withheld = view.was_withheld(entry.event.index)?;
+                if row < start && !reinstated.contains(&row) && !was_withheld {
+                    continue;
+                }
                 let event = view.shown(entry.event)?.event;
                 let state = naming_state(view, mark.state, event.sender())?;
                 self.pushes.push(Push {
@@ -112,6 +118,7 @@ impl Pending {
                     event_id: event.id().to_owned(),
                     actions: notification.actions.clone(),
                     details: details(user, event.json(), state),
+                    was_withheld,
                 });
             }
         }
@@ -152,6 +159,7 @@ impl Pending {
                 event_id,
                 actions,
                 details: details(user, &invite, state),
+                was_withheld: false,
             });
         }
         Ok(true)

@@ -4,7 +4,7 @@
 //! repeats a notification, which a gateway recognizes by its event ID.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     time::Duration,
 };
 
@@ -37,6 +37,7 @@ const TRIED_BESIDE: usize = 8;
 /// A notification is given up after failing in so many attempts in which another was taken. An
 /// overloaded gateway, or one with a dead machine, also takes some and fails on others.
 const STRIKES: usize = 5;
+const WITHHELD_REMEMBERED: usize = 256;
 /// How often the position is saved while nothing is pushed, so that a restart has little to redo.
 const SAVE_EVERY: Duration = Duration::from_mins(10);
 
@@ -52,6 +53,8 @@ pub(super) struct Worker {
     unread_rooms: Option<BTreeSet<OwnedRoomId>>,
     /// What the gateway has taken after `since`, before a failure.
     pushed: HashSet<OwnedEventId>,
+    /// The last messages that it has taken and that [were withheld](Push::was_withheld).
+    once_withheld: VecDeque<OwnedEventId>,
     /// How many attempts in a row it has answered with an error.
     refusals: usize,
     /// See [`STRIKES`].
@@ -86,6 +89,7 @@ impl Worker {
             saved_at,
             unread_rooms,
             pushed,
+            once_withheld: VecDeque::new(),
             refusals: 0,
             strikes: HashMap::new(),
         }
@@ -115,7 +119,8 @@ impl Worker {
 
     /// Each attempt looks afresh, so that what has been read or redacted meanwhile is not pushed.
     async fn push_next(&mut self) -> Result<Outcome, Failure> {
-        let (Pending { pushes, unread_rooms }, now) = self.wait().await?;
+        let (Pending { mut pushes, unread_rooms }, now) = self.wait().await?;
+        pushes.retain(|push| !self.once_withheld.contains(&push.event_id));
         let is_pending = |id: &OwnedEventId| pushes.iter().any(|push| push.event_id == *id);
         self.pushed.retain(is_pending);
         self.strikes.retain(|id, _| is_pending(id));
@@ -135,6 +140,10 @@ impl Worker {
         if !pushes.is_empty() || self.saved_at.elapsed() > SAVE_EVERY {
             self.commit(|batch, key| batch.advance_pusher(key, now.position)).await?;
             self.saved_at = Instant::now();
+        }
+        for push in pushes.into_iter().filter(|push| push.was_withheld) {
+            self.once_withheld.truncate(WITHHELD_REMEMBERED - 1);
+            self.once_withheld.push_front(push.event_id);
         }
         (self.since, self.unread_rooms) = (now, Some(unread_rooms));
         Ok(Outcome::Done)

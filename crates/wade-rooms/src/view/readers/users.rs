@@ -58,7 +58,7 @@ impl View {
     }
 
     /// Whether a sync may have passed over `message`, though its user can read it now.
-    pub(in crate::view) fn was_withheld(&self, message: EventIndex) -> Result<bool> {
+    pub fn was_withheld(&self, message: EventIndex) -> Result<bool> {
         Ok(self.store().room_field::<()>(self.number(), &withheld_field(message))?.is_some())
     }
 

@@ -13,7 +13,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Scene;
-use crate::harness::{Answer, User, World, eventually, in_time, texts};
+use crate::{
+    harness::{Answer, Puppet, User, World, escape, eventually, in_time, texts},
+    joining::{Pen, pdu, promote, public_room, push},
+};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 const UNLUCKY: &str = "Unlucky";
@@ -107,6 +110,35 @@ async fn a_gateway_hears_of_messages_invites_and_what_has_been_read() {
     bob.reads(room, "m.read", &mention, json!({})).await.ok();
     let push = gateway.taken().await;
     assert_eq!((push.get("event_id"), &push["counts"]["unread"]), (None, &json!(1)));
+}
+
+#[tokio::test]
+async fn a_message_that_its_reader_had_to_wait_for_is_pushed_once_they_may_read_it() {
+    let world = World::new();
+    let (hub, moderator, mut gateway) =
+        tokio::join!(world.wade(), Puppet::new(&world), Gateway::start());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), hub.user("bob"));
+    bob.join(&room, hub.name()).await;
+    promote(&ada, &room, moderator.user().as_str()).await;
+    let pen = Pen::of(&moderator, &hub, &ada, &room).await;
+    let slow = pen.event("org.example.silent", None, json!({}), &ada.say(&room, "Hello").await);
+    let message = pen.message("Psst", slow.id().as_str());
+    let lost = pen.message("Lost", slow.id().as_str());
+    let (pen, leave) = (pen.citing(&ada, &bob.id).await, json!({ "membership": "leave" }));
+    let kick = pen.event("m.room.member", Some(&bob.id), leave, lost.id().as_str());
+    set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
+
+    // The kick waits for good. Until its parent comes, the message may follow it.
+    push(&moderator, &hub, &[pdu(&kick), pdu(&message)]).await.ok();
+    ada.sees(&room, message.id().as_str()).await;
+    let later = ada.say(&room, "Meanwhile").await;
+    assert_eq!(gateway.taken().await["event_id"], later);
+    assert_eq!(bob.event(&room, &escape(message.id().as_str())).await.status, 404);
+    push(&moderator, &hub, &[pdu(&slow)]).await.ok();
+
+    assert_eq!(gateway.taken().await["event_id"], message.id().as_str());
+    let last = ada.say(&room, "Goodbye").await;
+    assert_eq!(gateway.taken().await["event_id"], last);
 }
 
 #[tokio::test]
