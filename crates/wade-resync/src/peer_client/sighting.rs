@@ -34,10 +34,16 @@ impl PeerClient {
         let (id, server) = (event.to_owned(), self.server.clone());
         let missing = move |view: &View| -> wade_rooms::Result<_> {
             let own = view.find(&id)?.filter(|event| event.author() == Some(&server));
-            let parents = own.iter().flat_map(|event| event.prev_events());
-            let missing = Vec::from_iter(
-                parents.filter(|&it| view.status().missing.contains_key(it)).cloned(),
-            );
+            // A boundary event's parents are not sought. A resync has too many of those to ask for.
+            let decides_who_reads = view.status().resync.is_none() && !view.is_open()?;
+            let mut missing = Vec::new();
+            for parent in own.iter().flat_map(|event| event.prev_events()) {
+                if view.status().missing.contains_key(parent)
+                    || decides_who_reads && view.find(parent)?.is_none()
+                {
+                    missing.push(parent.clone());
+                }
+            }
             Ok(if missing.is_empty() || view.is_witness(&server)? { missing } else { Vec::new() })
         };
         for parent in self.room.read(missing).await? {

@@ -127,7 +127,7 @@ impl Room {
             let believe = move |view: &View| -> Result<_> {
                 let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
                 let teller = (word == Word::Firm).then_some(&*teller);
-                let told = view.is_word_of_a_witness(&event, teller)?.then_some(state);
+                let told = view.is_word_of_a_witness(&event, state, teller)?.then_some(state);
                 Ok(view.edits_to_believe(&event, state, teller)?.map(|edits| (edits, told)))
             };
             match self.read(believe).await? {

@@ -212,7 +212,7 @@ fn even_the_residents_guess_at_an_old_state_does_not_escape_the_guard() {
     let resident = Some(ruma::server_name!("hub"));
     assert_eq!(view.edits_to_believe(&old, lie, resident).unwrap(), Some([].into()));
     assert_eq!(view.edits_to_believe(&old, lie, None).unwrap(), None);
-    assert!(!view.is_word_of_a_witness(&old, None).unwrap());
+    assert!(!view.is_word_of_a_witness(&old, lie, None).unwrap());
 }
 
 #[test]

@@ -306,7 +306,7 @@ impl Server {
             return false;
         };
         let state = self.engine.edit_state(told, edits).unwrap();
-        let told = view.is_word_of_a_witness(&event, Some(source)).unwrap().then_some(told);
+        let told = view.is_word_of_a_witness(&event, told, Some(source)).unwrap().then_some(told);
         self.engine.supply_believed(id, state, told, source).unwrap();
         self.run();
         true

@@ -168,15 +168,17 @@ impl View {
         state.edited(scratch, edits)
     }
 
-    /// Whether what `source` says of the state before `event` may decide who reads. The state at our
+    /// Whether what `source` has `told` of the state before `event` may decide who reads. The state at our
     /// join does whoever gave it, since the witnesses have had their say on it.
     pub(crate) fn is_word_of_a_witness(
         &self,
         event: &Event,
+        told: State,
         source: Option<&ServerName>,
     ) -> Result<bool> {
         Ok(self.is_in_resync(event)
-            || source.map_or(Ok(false), |it| self.is_present_witness(it))?)
+            || source.map_or(Ok(false), |it| self.is_present_witness(it))?
+                && !self.opens_too_much(event, told)?)
     }
 
     /// Whether `server` is a witness, and has not left the room since our join.
@@ -293,7 +295,7 @@ impl View {
         self.states_of_parents(event, own_state_after)
     }
 
-    fn states_of_parents(
+    pub(super) fn states_of_parents(
         &self,
         event: &Event,
         after: fn(&EventMeta, LogIndex) -> Option<State>,

@@ -1,0 +1,71 @@
+//! A witness's word that would open a message to more readers than our own graph allows.
+//!
+//! Reading goes by a state as it was told (ruling 16, who reads follows from a state). But a witness may
+//! lie, and a plain one passes on whatever a member has told it. Where our own events speak against its
+//! word, that counts only as a guess.
+
+use ruma::events::StateEventType::RoomHistoryVisibility;
+use wade_graph::{
+    Entry, Event, Graph, HistoryVisibility, Membership, Prefix, Slot, State, filled, resolve,
+};
+
+use crate::{
+    Result, View, guesses::known_state_after, join_boundary::seems_newer, scratch::Scratch,
+};
+
+impl View {
+    /// Whether `told` lets in a reader who came after `event`, or whom its known parents keep out.
+    pub(super) fn opens_too_much(&self, event: &Event, told: State) -> Result<bool> {
+        let (version, scratch) = (self.version(), &mut Scratch::over(&self.cache));
+        let earlier = match &self.states_of_parents(event, known_state_after)?[..] {
+            [] => {
+                let join = self.latest_join()?.map(|join| self.meta(join)).transpose()?;
+                let Some(result) = join.and_then(|it| it.under_full_state) else {
+                    return Ok(false);
+                };
+                result.before
+            }
+            parents => {
+                let known = resolve(scratch, version, parents)?.write(scratch)?;
+                let possible = filled(scratch, version, known, told)?;
+                for change in possible.diff(scratch, told, Prefix::ALL)? {
+                    if access(change.new) > access(change.old)
+                        || change.slot == Slot::of(RoomHistoryVisibility)
+                            && self.setting(change.new)? > self.setting(change.old)?
+                    {
+                        return Ok(true);
+                    }
+                }
+                known
+            }
+        };
+        for change in earlier.diff(scratch, told, Prefix::MEMBERS)? {
+            if let Some(new) = change.new.filter(|_| access(change.new) > access(change.old))
+                && seems_newer(&*self.event(new.event)?, event)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn setting(&self, entry: Option<Entry>) -> Result<HistoryVisibility> {
+        let event = entry.map(|it| self.event(it.event)).transpose()?;
+        Ok(event.map_or(HistoryVisibility::Shared, |it| HistoryVisibility::set_by(&it)))
+    }
+}
+
+#[derive(PartialEq, PartialOrd)]
+enum Access {
+    Out,
+    Invited,
+    Joined,
+}
+
+fn access(member: Option<Entry>) -> Access {
+    match member.and_then(|it| it.membership) {
+        Some(Membership::Join) => Access::Joined,
+        Some(Membership::Invite) => Access::Invited,
+        _ => Access::Out,
+    }
+}
