@@ -1,7 +1,6 @@
 //! Joining before we have the room's state, and correcting our verdicts once we have it.
 
 pub(super) mod bridges;
-pub(super) mod disowned_auth;
 pub(super) mod forgery;
 mod forgone;
 pub(super) mod from_creation;
@@ -20,4 +19,5 @@ pub(super) mod supplied_state;
 pub(super) mod unchecked_auth;
 pub(super) mod unconfirmed_auth;
 pub(crate) mod unproven;
+mod untold_auth;
 pub(super) mod unused_states;

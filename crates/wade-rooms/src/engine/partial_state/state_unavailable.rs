@@ -18,12 +18,8 @@ impl Engine {
         {
             self.close_boundary_event(index, id);
         }
-        if let Some(origin) = self.unconfirmed_auth.cited_by(index)
-            && self.pending.get(id).is_some()
-        {
-            // An unconfirmed auth event may have no children, but its parents give its state too.
-            self.look_behind(&boundary_event, &origin)?;
-        }
+        // An unconfirmed auth event may have no children, but its parents give its state too.
+        self.look_behind(&boundary_event)?;
         self.add_auth_events_to_graph(&boundary_event)?;
         if self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some() {
             // Its branch may be cut off by a lost event, and then nothing else leads to its parents.

@@ -29,6 +29,10 @@ const MAX_TRACED: usize = 256;
 pub(crate) struct UnconfirmedAuth(BTreeMap<EventIndex, OwnedServerName>);
 
 impl UnconfirmedAuth {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The server that first cited `event`, if it is unconfirmed.
     pub(crate) fn cited_by(&self, event: EventIndex) -> Option<OwnedServerName> {
         self.0.get(&event).cloned()

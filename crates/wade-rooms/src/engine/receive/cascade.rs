@@ -57,9 +57,8 @@ impl Engine {
     /// Checks it against its auth events again, and says whether the verdict changed.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
         let auth = self.true_auth_events(event)?;
-        let fails_auth_events = self.forgeries.contains(&event.index)
-            || self.disowned.contains_key(&event.index)
-            || self.check_cited(event, &auth)?.is_err();
+        let fails_auth_events =
+            self.forgeries.contains(&event.index) || self.check_cited(event, &auth)?.is_err();
         let before = self.buffer.meta(event.index)?;
         if before.fails_auth_events != fails_auth_events {
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = fails_auth_events)?;

@@ -370,7 +370,6 @@ impl Engine {
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
-        self.reclaim_if_state_is_known(event)?;
         // What it cites may have been cleared since, and no index leads from there to a message.
         if self.buffer.meta(event.index)?.fails_auth_events && self.reassess(event)? {
             self.cascade(event.index)?;
@@ -388,7 +387,6 @@ impl Engine {
         // Anyone can send an event that fails its own auth events. It gets no work done for it
         // until one that passes them descends from it.
         let deserves_work = !meta.fails_auth_events
-            || self.awaits_a_verdict(event.index)
             || self.pending.is_cited(event.id())
             || self.is_bridged(event.hash());
         if meta.supplied_state.is_none()
@@ -424,6 +422,8 @@ impl Engine {
             self.push_out_if_lost(event, auth_result)?;
         } else if !deserves_work {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
+        } else if !self.join.is_partial() && self.is_passed_on_the_way_back(event) {
+            self.follow_parents(event, origin)?;
         } else if self.is_backlog(event, &meta) && self.may_join_backlog(event)? {
             self.pending.remove(event.id());
             self.pending.release_waiters(event.id());

@@ -67,8 +67,8 @@ pub(crate) struct Waiting {
     pub(super) charge: Charge,
     /// The first place in [history](crate::engine::history_order) that a descendant is known to have.
     pub(crate) before: Option<HistoryIndex>,
-    /// The nearest ancestor that was missing when its parents were last followed.
-    lacked: Option<OwnedEventId>,
+    /// How far it lies behind an unconfirmed auth event whose parents are followed.
+    generations_behind: Option<u32>,
     /// It has waited for the heads to be fewer, or may have before a restart.
     pub(super) has_waited: bool,
     is_needed: bool,
@@ -247,7 +247,7 @@ impl Pending {
                 arrival,
                 charge,
                 before: None,
-                lacked: None,
+                generations_behind: None,
                 has_waited: false,
                 is_needed: false,
                 is_cited: false,
@@ -513,13 +513,15 @@ impl Pending {
         Some(waiting.event.clone())
     }
 
-    /// Gives what was noted before.
-    pub(crate) fn note_lacked(
-        &mut self,
-        id: &EventId,
-        ancestor: Option<OwnedEventId>,
-    ) -> Option<OwnedEventId> {
-        std::mem::replace(&mut self.events.get_mut(id)?.lacked, ancestor)
+    pub(crate) fn generations_behind(&self, id: &EventId) -> Option<u32> {
+        self.get(id)?.generations_behind
+    }
+
+    /// The first way that leads to the event counts.
+    pub(crate) fn put_behind(&mut self, id: &EventId, generations: u32) {
+        if let Some(waiting) = self.events.get_mut(id) {
+            waiting.generations_behind.get_or_insert(generations);
+        }
     }
 
     /// Says whether that is news.

@@ -107,21 +107,20 @@ fn news_that_cites_true_levels_is_shown_if_an_earlier_ancestor_of_those_is_lost(
 }
 
 #[test]
-#[should_panic(expected = "known issue: true levels with a long past and no state are rejected")]
 fn news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is() {
     let (mut server, model, lost, news) = true_levels_after(70);
 
-    ask_peers(&mut server, &model, 80, &[lost], |_| false);
-
-    let is_shown = server.shown(Display::Quiet).contains(&news);
-    assert!(is_shown, "known issue: true levels with a long past and no state are rejected");
+    for round in 0..80 {
+        ask_peers(&mut server, &model, 1, std::slice::from_ref(&lost), |_| false);
+        assert!(server.shown(Display::Quiet).contains(&news), "{round}");
+    }
 }
 
 #[test]
-fn disowned_levels_count_again_once_a_peer_tells_the_state_there() {
-    let (mut server, model, _, news) = true_levels_after(20);
+fn true_levels_count_both_before_and_after_a_peer_tells_the_state_there() {
+    let (mut server, model, _, news) = true_levels_after(600);
     ask_peers(&mut server, &model, 10, &[], |_| false);
-    assert!(!server.shown(Display::Quiet).contains(&news));
+    assert!(server.shown(Display::Quiet).contains(&news));
     server.restart();
 
     server.resync(&model);
@@ -168,12 +167,14 @@ fn news_that_cites_a_forgery_is_withdrawn_however_many_forged_ancestors_that_has
 }
 
 #[test]
-fn so_it_is_if_the_forger_has_come_back_and_could_now_send_such_an_event() {
-    let mut model = room();
-    let forgery = forgery_after(&mut model, 3);
-    model.add(member(MALLORY, MALLORY, "join"));
+fn news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_an_event() {
+    for messages in [3, 100] {
+        let mut model = room();
+        let forgery = forgery_after(&mut model, messages);
+        model.add(member(MALLORY, MALLORY, "join"));
 
-    assert!(!shows_news_that_cites(model, &forgery, &[]));
+        assert!(!shows_news_that_cites(model, &forgery, &[]), "{messages}");
+    }
 }
 
 /// The auth events with which Mallory builds on her `forgery`.
@@ -194,7 +195,6 @@ fn so_it_is_if_the_forgery_is_behind_another_whose_parent_is_invented() {
     assert!(!shows_news_that_cites(model, &second, &invented));
 }
 
-/// Whichever is looked behind second finds that an ancestor has just been asked for.
 #[test]
 fn two_forgeries_on_one_way_do_not_shield_each_other() {
     let mut model = room();
@@ -215,6 +215,7 @@ fn two_forgeries_on_one_way_do_not_shield_each_other() {
             server.run();
         }
         server.fetch_all(&model);
+        ask_peers(&mut server, &model, 1, &[], |id| model[id].accepted);
 
         let is_shown = server.shown(Display::Quiet).iter().any(|id| news.contains(id));
         assert!(round < 10 || !is_shown, "{round}");

@@ -1,0 +1,143 @@
+//! [Unconfirmed auth events](super::unconfirmed_auth) before which no peer will tell the state.
+//!
+//! Synapse tells none before an event that it has rejected, and nobody does before one whose ancestors are
+//! lost. So we follow its parents, as a server that joined earlier has. If they lead to a state, that
+//! decides. If they lead to a lost event, it stands on its auth events, as it does everywhere else.
+//!
+//! The way may be of any length, and each state that is asked for in vain costs a minute. So the peers
+//! are asked only 1, 2, 4, 8 and so on generations back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::ServerName;
+use wade_graph::{Event, EventIndex, Graph, State};
+
+use crate::{Arrival, Result, engine::Engine};
+
+/// How many events of its auth chain are judged, and how many that cite each are looked through.
+const MAX_JUDGED: usize = 32;
+const MAX_TRACED: usize = 256;
+
+/// Older databases list here the auth events that were rejected only because their way was long.
+const DISOWNED_FIELD: &str = "disowned auth events";
+
+impl Engine {
+    /// For each time that the peers have failed to tell the state before the pending `event`.
+    pub(super) fn look_behind(&mut self, event: &Event) -> Result<()> {
+        let Some(origin) = self.pending.get(event.id()).map(|it| it.origin.clone()) else {
+            return Ok(());
+        };
+        if self.generations_behind(event).is_some() {
+            self.follow_parents(event, &origin)?;
+        }
+        match self.unconfirmed_auth.cited_by(event.index) {
+            Some(citer) => self.doubt_auth_chain(event, &citer),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the pending `event` is needed only on the way back from an unconfirmed auth event, and lies
+    /// between two generations at which the peers are asked.
+    pub(crate) fn is_passed_on_the_way_back(&mut self, event: &Event) -> bool {
+        if self.generations_behind(event).is_none_or(|it| it == 0 || it.is_power_of_two()) {
+            return false;
+        }
+        let (pending, children) = (&self.pending, self.pending.children_of(event.id()));
+        pending.get(event.id()).is_some_and(|it| it.arrival == Arrival::Fetched)
+            && children.iter().all(|(child, _)| pending.generations_behind(child).is_some())
+    }
+
+    pub(crate) fn follow_parents(&mut self, event: &Event, origin: &ServerName) -> Result<()> {
+        self.request_parents(event, origin)?;
+        // It may be shelved before those that were stored already are looked at.
+        if let Some(own) = self.pending.generations_behind(event.id()) {
+            for parent in event.prev_events() {
+                self.pending.put_behind(parent, own + 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// How far the pending `event` lies behind an unconfirmed auth event, if it does.
+    fn generations_behind(&mut self, event: &Event) -> Option<u32> {
+        if self.unconfirmed_auth.is_empty() {
+            return None;
+        }
+        let generations = if self.unconfirmed_auth.cited_by(event.index).is_some() {
+            0
+        } else if let Some(known) = self.pending.generations_behind(event.id()) {
+            known
+        } else {
+            let children = self.pending.children_of(event.id());
+            children.iter().filter_map(|(it, _)| self.pending.generations_behind(it)).min()? + 1
+        };
+        self.pending.put_behind(event.id(), generations);
+        Some(generations)
+    }
+
+    fn doubt_auth_chain(&mut self, unconfirmed: &Event, citer: &ServerName) -> Result<()> {
+        let join = self.buffer.log_row(self.log.start())?;
+        let join = join.map(|row| self.buffer.meta(row.event)).transpose()?;
+        let at_join = join.and_then(|it| it.under_full_state).filter(|_| !self.join.is_partial());
+        let Some(at_join) = at_join.map(|result| result.after) else { return Ok(()) };
+        // Each event of its auth chain has parents of its own, and is judged by those.
+        let mut unvisited = BTreeSet::from([unconfirmed.index]);
+        for _ in 0..MAX_JUDGED {
+            let Some(index) = unvisited.pop_last() else { break };
+            let event = self.buffer.event(index)?;
+            if self.may_be_forged(&event, at_join, citer)? {
+                unvisited.extend(&event.auth);
+                self.add_unconfirmed_auth(index, citer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A forgery can cite true events, even some beside our join, which the state there does not rest
+    /// on. So we also spare what the present state rests on, by other events than those of the `citer`.
+    fn may_be_forged(&mut self, event: &Event, at_join: State, citer: &ServerName) -> Result<bool> {
+        let meta = self.buffer.meta(event.index)?;
+        let is_anothers = |it: &Event| {
+            self.unconfirmed_auth.cited_by(it.index).is_none() && it.sender().server_name() != citer
+        };
+        Ok(meta.under_full_state.is_none()
+            && !meta.fails_auth_events
+            && self.is_boundary_event(event)
+            && !self.may_rest_on(at_join, event.index, |_| true)?
+            && !self.may_rest_on(self.current.state(), event.index, is_anothers)?)
+    }
+
+    /// Has the events of [`DISOWNED_FIELD`] stand on their auth events again.
+    pub(crate) fn reassess_disowned(&mut self) -> Result<()> {
+        let cache = self.cache();
+        let disowned: Option<BTreeMap<EventIndex, EventIndex>> =
+            cache.store.room_field(cache.number, DISOWNED_FIELD)?;
+        for index in disowned.into_iter().flat_map(BTreeMap::into_keys) {
+            self.reassess(&*self.buffer.event(index)?)?;
+            self.cascade(index)?;
+            self.buffer.batch.remove_room_field(self.buffer.cache.number, DISOWNED_FIELD);
+        }
+        Ok(())
+    }
+
+    /// Whether an event of `state` that `counts` is `event` or rests on it, or too much cites it to tell.
+    fn may_rest_on(
+        &self,
+        state: State,
+        event: EventIndex,
+        counts: impl Fn(&Event) -> bool,
+    ) -> Result<bool> {
+        let (mut unvisited, mut seen) = (vec![(event, event)], BTreeSet::from([event]));
+        while let Some((cited, after)) = unvisited.pop() {
+            if seen.len() > MAX_TRACED
+                || self.is_in(state, cited)? && counts(&*self.buffer.event(cited)?)
+            {
+                return Ok(true);
+            }
+            let citers = self.buffer.citers(cited, after)?;
+            unvisited.extend(citers.last().map(|&last| (cited, last)));
+            unvisited.extend(citers.into_iter().filter(|&it| seen.insert(it)).map(|it| (it, it)));
+        }
+        Ok(false)
+    }
+}
