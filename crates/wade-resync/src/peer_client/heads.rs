@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use http::StatusCode;
+use rand::seq::SliceRandom;
 use ruma::{
-    OwnedEventId, ServerName, api::federation::membership::prepare_join_event::v1 as make_join,
+    OwnedEventId, OwnedUserId, ServerName,
+    api::federation::membership::prepare_join_event::v1 as make_join,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -17,6 +20,10 @@ use crate::failure::{Failure, Result};
 
 /// The most heads that are named or believed at once.
 pub const MAX_HEADS: usize = 100;
+
+/// For how many of our members a plain server is asked for a template, and among how many they are chosen.
+const MEMBERS_TO_TRY: usize = 3;
+const MEMBERS_TO_DRAW_FROM: usize = 32;
 
 /// For an answer that has one event at most.
 pub const TEMPLATE_LIMITS: Limits =
@@ -54,14 +61,28 @@ impl PeerClient {
         Ok(answer)
     }
 
+    /// The server refuses a member whose removal it holds, and that may be just what we lack. So a few
+    /// others are tried too.
     async fn parents_of_a_join(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
+        let us = us.to_owned();
+        let mut joins =
+            self.room.read(move |view| view.members_on(&us, MEMBERS_TO_DRAW_FROM)).await?;
+        joins.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
+        let mut outcome = Err(Failure::NoServers);
+        for join in joins.iter().take(MEMBERS_TO_TRY) {
+            outcome = self.parents_of_a_join_by(join.sender().to_owned()).await;
+            if !outcome.as_ref().is_err_and(|it| it.denial() == Some(StatusCode::FORBIDDEN)) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn parents_of_a_join_by(&self, member: OwnedUserId) -> Result<Vec<OwnedEventId>> {
         #[derive(Deserialize)]
         struct Template {
             prev_events: Vec<OwnedEventId>,
         }
-        let us = us.to_owned();
-        let member = self.room.read(move |view| view.a_member_on(&us)).await?;
-        let member = member.ok_or(Failure::NoServers)?;
         let mut request = make_join::Request::new(self.room.id().to_owned(), member);
         request.ver = vec![self.room.version().id()];
         let template =

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ruma::{OwnedEventId, OwnedUserId, ServerName, UserId, events::StateEventType};
+use ruma::{OwnedEventId, ServerName, UserId, events::StateEventType};
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, Slot};
 use wade_store::rooms::{LogIndex, Mark, MembershipRecord};
 
@@ -123,11 +123,6 @@ impl View {
             }
         }
         Ok(lacking)
-    }
-
-    /// One of the users of `server` who are known to be joined.
-    pub fn a_member_on(&self, server: &ServerName) -> Result<Option<OwnedUserId>> {
-        Ok(self.members_on(server, 1)?.pop().map(|join| join.sender().to_owned()))
     }
 
     /// The joins of up to `limit` members on `server`.
