@@ -47,7 +47,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W42 | B | A member's lie about the state before an old event has us reject that event. | Fixed | `a_witness_takes_out_a_later_leave_that_is_beside_our_join_too` |
 | W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901, which still fails). | **Open**, and not reproduced |  |
 | W45 | X | A redacted copy stays blank if only a server that is out of the room has the content. | Fixed | `content_is_sought_from_a_server_that_has_since_been_put_out` |
-| W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | **Open** | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
+| W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | Fixed | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
 | W50 | C | A witness's correction does not reach an earlier stay that is sealed. | Fixed | `a_correction_reaches_an_earlier_participation_that_is_still_sealed` |
 | W51 | C | The resident of a made-up rejoin plants a ban in the earlier stay, which counts after a true join. | Fixed | `a_made_up_state_withdraws_no_message_once_a_true_join_has_lifted_the_seal` |
 | W52 | C | A join that lost to a closing comes back when another user joins through a resident that lacks the closing. | Fixed | `a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lacks_the_closing` |
@@ -102,7 +102,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W160 | X | Beyond 2,000 events, an only copy that came with a failed or repeated join may not be passed on. | Fixed for the 2,000 events before the join, and the state at the join before | `a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large` |
 | W164 | A | Under partial state a server whose known members are all out is still sent changes of state. | Fixed | `under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state` |
 | W165 | A | A message that was shown early before our last user left may never be judged. | Fixed | `a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict` |
-| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | **Open** |  |
+| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | Fixed at any distance. Until a state is told it looks like a true one (W49), and stands. | `news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_an_event` |
 | W173 | B | Beyond 16,384 changes of state, stand-ins for keyless auth events stay though the key has come. | Fixed | `every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full` |
 | W175 | B | In a large or deep room, one server's word on a boundary state or on history goes unchecked. | Fixed for a member's word; a witness's is P4 | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | Fixed | `lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member` |

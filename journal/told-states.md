@@ -52,7 +52,41 @@ Whole lists are rationed, since any member can cause a guess: in a large room tw
 - **Keyless levels in an unreachable moderator's name (W82)** no longer get a stand-in if a plain witness denies them, since it rejects what cites them. A Wade witness's denial says nothing: it stores no keyless event, true or not.
 - **A stale state (W67)** is not cured without a witness. A true fork from before a ban, and a feigned one, differ only in the withheld parent.
 
-## What is left
+## Words that our own graph speaks against
 
-With the twists `visibility` and `invented-parents`, 2 of 30 seeds end with servers that differ in one entry. In both, the hostile server is the resident, and the honest ones hold different states at its event and cannot prove each other wrong.
-The likely cause is that each guards a told state with its own state of that moment. It has not been traced further.
+"Reading uses a told state as it was told" let a witness open too much. A moderator's server cited our only head and a withheld parent, and told a state without that head's `joined` setting.
+No later event had a second parent, so the lie was inherited by the whole room. And in 4 of the seeds 912000..912060 (`visibility,join-rules,invented-parents,deaths`) a user read a message from before their join.
+In two of those, the word that was taken had the reader's later join in it. In the other two the message was older than our join, so its parents were not sought, and nobody noticed that its author withheld one.
+
+| Option | |
+|---|---|
+| Any word that ruling 9's guard edits is a guess | Not built. An honest witness omits a join that has lost, and as a guess that would let its user read (W33). |
+| The word of a plain witness that lacks the parent is a guess | Not built. It cannot have derived that state, but then no plain witness could ever tell one across a true loss. |
+| A word is a guess if it lets in somebody whom the known parents keep out, or whose join seems newer than the event | Built, in `view/doubtful_words.rs`. It uses depth and time, but only to withhold. |
+
+Outside a resync and an open room, a witness is now also asked for the parents of its own boundary event.
+
+## When nothing is left to wait for
+
+At first a message behind a lost parent was passed on after two timers: a minute of denials of the parent, and a minute of denials of the state, for each generation of its descendants.
+With 36 such parents, or behind 28 waiting ACLs, it missed its test's time, and three tests were loosened. They are as strict again as they were.
+
+A parent now counts as lost once the event's author and origin have themselves denied it, and eight requests, or one for each member, have brought nothing. The witnesses are then asked about both ends of that author's branch, all branches in one request.
+If those in reach cannot tell, the branch goes by its known ancestors. A silent author still gets its minute, since it may only be restarting, and the parent may be a ban. Another server's descendant is left out, since that server had a state to build on.
+
+## Old auth events whose state nobody tells
+
+Such an event was *disowned* once eight ancestors had no state, and at most 64 were followed, one generation a round. So a true one with a long past was rejected for good (W49), and a forged one that the present state allowed stood for good (W172).
+The fear had been a forger's endless chain. But an endless chain has no verdict on the earlier servers either, and what we fetch is held to a rate anyway.
+
+Now the parents are followed without a bound, and nothing is rejected without a state. States are asked for only 1, 2, 4, 8 and so on generations back, so 100 forged ancestors take eight or nine rounds of denials.
+The cost: a forgery on a chain of 1,000 stands for eleven rounds where it stood for nine, and the walk can overshoot into honest history by as many generations as it has come.
+Until a state is told, a forgery and true levels that lost a race look the same, and both stand on their auth events.
+
+## A wrong guess: servers that seemed to differ
+
+With the twists `visibility` and `invented-parents`, about one seed in fifteen failed `converge`, and we blamed each server's guarding a told state with its own state of the moment.
+Printing every server's state showed otherwise. In all four such failures of 912000..912060 the servers had one and the same state. The oracle had resolved with the true state behind the invented parent, which no disk holds,
+and that old state drops joins and settings (P9). Its message then named a difference from yet another reading, which hid this.
+
+Seed 913040 (`join-rules,quarrel,deaths`) was the server's fault. A kick's only copy was on a passive server in a closed room, and we asked that for its heads by `make_join` for the kicked user alone. Up to three members are now tried.

@@ -5,7 +5,7 @@
 **The cause.** The levels were to be judged by the state before them or their parent, and Synapse tells none before an event that it has rejected.
 
 **The fix.** Once every peer has failed to tell it, such an auth event counts as rejected if neither the state at our join nor the present one allows it, and the former does not rest on it
-(`partial_state/disowned_auth.rs`). The state is still sought, and decides if it comes.
+([since replaced](../told-states.md#old-auth-events-whose-state-nobody-tells)). The state is still sought, and decides if it comes.
 
 At first that let a member undo a ban. Its forgery cited a true join from a branch beside our own, which fell with the forgery, and so did the ban that cited it.
 So an event is also spared if the present state rests on it by an event of another server than the one that cited the forgery.

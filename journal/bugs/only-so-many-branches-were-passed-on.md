@@ -8,7 +8,7 @@ a plain server that joined later was never pushed a rejected event that nothing 
 **The fix.** The bounds limit a round, and not the total. A tip that gives way becomes a *spare tip*: in memory while its event is pending, and otherwise in a numbered row on disk.
 An answer with our heads names up to fifty, from a random place. A plain peer is pushed the next fifty in each round. In a large room, a later joiner gets one tip in each round that may cost it a state.
 
-**The tests.** Those in `spare_tips` of `wade-rooms`, and `so_do_more_branches_with_lost_parents_than_the_list_of_tips_has_room_for`.
+**The tests.** Those in `spare_tips` of `wade-rooms`, and `more_branches_with_lost_parents_than_the_list_of_tips_has_room_for_reach_the_others`.
 
 **The cost.** One small row for each spare tip, which is never deleted. A member's rejected events now reach every server in the end, at eight in a round between Wade servers,
 and each may cost a later plain joiner a state. A spare tip on disk is offered even if it has since been cited.

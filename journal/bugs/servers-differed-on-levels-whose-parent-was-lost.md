@@ -10,10 +10,9 @@ An earlier server follows the parents instead, and while one is missing it has n
 leaves the event standing on its auth events. It is disowned only once eight ancestors have come and none has a state, and that is taken back at either end of the way.
 Each doubtful event of its auth chain is judged in the same way, or a forgery could hide behind another whose parent is invented.
 
-**Tests.** Those in [tests/disowned_auth.rs](../../crates/wade-rooms/src/tests/disowned_auth.rs).
+**Tests.** Those in [tests/untold_auth.rs](../../crates/wade-rooms/src/tests/untold_auth.rs).
 
 **The cost.** A forgery on a chain of rejected events takes up to about six minutes to fall, where it took one. Up to 64 ancestors are fetched, and asked about, for each such event.
 A forgery with an invented parent stands, as it does on the servers that joined earlier.
 
-**What is left.** A true event is disowned for a while if the lost one is more than eight ancestors back, and again after a restart. Beyond 64 it stays so.
-`news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` is expected to fail. Without a bound, a forger could have us ask about any number of events.
+**Since then** [nothing is disowned, and the way has no bound](../told-states.md#old-auth-events-whose-state-nobody-tells).

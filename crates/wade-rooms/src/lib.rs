@@ -77,7 +77,7 @@ pub use self::{
     destinations::Destinations,
     engine::{
         Arrival, Authenticity, Backfilled, Credence, Gap, Giver, History, JoinTemplate, KeySearch,
-        MemberBatch, Members, Placement, Reception, Removal, Stop, is_dummy,
+        LostParents, MemberBatch, Members, Placement, Reception, Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,

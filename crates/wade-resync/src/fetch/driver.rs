@@ -53,6 +53,9 @@ const TURNS_TO_HISTORY: Backoff = Backoff::new(Duration::from_mins(1), Duration:
 const FORMER_STAY_FRESH: Duration = Duration::from_secs(10);
 const FRESH_PER_MEMBER: Duration = Duration::from_millis(10);
 
+/// Listing the lost parents takes time in proportion to all that waits.
+const BETWEEN_LISTS_OF_THE_LOST: Duration = Duration::from_secs(1);
+
 const BETWEEN_REVIEWS: Duration = Duration::from_mins(1);
 
 pub(super) fn lacks_something(status: &Status) -> bool {
@@ -76,6 +79,7 @@ pub(super) struct Driver {
     inquiry: Option<Box<Inquiry>>,
     /// The missing parents for which they have been.
     asked_past: HashSet<OwnedEventId>,
+    lost_listed: Instant,
     /// When the servers that have gone may next be listed. `None` while they are.
     next_list_of_former: Option<Instant>,
 
@@ -119,6 +123,7 @@ impl Driver {
             witnesses_listed: None,
             inquiry: Some(Inquiry::new(room.clone(), peer_clients.clone()).into()),
             asked_past: HashSet::new(),
+            lost_listed: Instant::now(),
             next_list_of_former: Some(Instant::now()),
             join_check: JoinCheck::new(peer_clients.clone(), room.clone()),
             room,
@@ -208,8 +213,10 @@ impl Driver {
         else {
             return;
         };
-        if self.resync.is_some() || self.asked_past.contains(parent) {
+        if self.resync.is_some() {
             return;
+        } else if self.asked_past.contains(parent) {
+            return self.ask_witnesses_behind_lost_parents();
         }
         let Some(mut inquiry) = self.inquiry.take() else { return };
         self.asked_past.insert(parent.to_owned());
@@ -221,6 +228,22 @@ impl Driver {
             };
             if room.read(is_awaited).await.is_ok_and(|is_awaited| is_awaited) {
                 inquiry.ask_now(child).await;
+            }
+            Done::Inquired(inquiry)
+        });
+    }
+
+    fn ask_witnesses_behind_lost_parents(&mut self) {
+        if self.lost_listed.elapsed() < BETWEEN_LISTS_OF_THE_LOST || self.inquiry.is_none() {
+            return;
+        }
+        self.lost_listed = Instant::now();
+        let lost = self.gaps.lost_parents(self.lost_listed, &self.sources);
+        let Some(mut inquiry) = self.inquiry.take_if(|_| !lost.is_empty()) else { return };
+        let room = self.room.clone();
+        self.tasks.spawn(async move {
+            if let Err(failure) = inquiry.ask_behind(lost).await {
+                tracing::warn!(room = %room.id(), "its witnesses cannot be asked: {failure}");
             }
             Done::Inquired(inquiry)
         });

@@ -14,7 +14,7 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_limits::{RateLimiter, RateLimits, members};
-use wade_rooms::{Lag, MissingEvent, NeededAs};
+use wade_rooms::{Lag, LostParents, MissingEvent, NeededAs};
 
 use self::search::{FIRST_PAGE, MEMBERS_ONLY, Search};
 use super::{agenda::Agenda, sources::Sources};
@@ -173,6 +173,12 @@ impl Gaps {
     /// The room is [behind](Lag), so no parent is asked for before `until`.
     pub(super) fn expect_lag(&mut self, until: Option<Instant>) {
         self.behind_until = until;
+    }
+
+    /// The parents that nobody seems to have. They are sought all the same.
+    pub(super) fn lost_parents(&self, now: Instant, sources: &Sources) -> LostParents {
+        let lost = self.searches.iter().filter(|(_, it)| it.is_lost(now, sources.members().len()));
+        lost.map(|(parent, it)| (parent.clone(), it.want.author.clone())).collect()
     }
 
     pub(super) fn step(
@@ -347,6 +353,9 @@ impl Gaps {
             // Silence denies nothing: when a partition heals, the gap must be filled and not skipped.
             if !matches!(outcome, Outcome::Unreachable) {
                 search.first_denied.get_or_insert(now);
+            }
+            if matches!(question, Question::Event(..)) {
+                search.count_request(matches!(outcome, Outcome::Refused).then_some(&server));
             }
             if search.is_eager() {
                 search.for_the_room = None;

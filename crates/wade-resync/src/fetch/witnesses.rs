@@ -14,7 +14,7 @@ use tokio::time::{self, Instant};
 use wade_graph::Prefix;
 use wade_keys::Witnesses;
 use wade_protocol::states::MAX_EVENTS;
-use wade_rooms::{Room, Rooms, StateBefore, Status, SuppliedState, View};
+use wade_rooms::{LostParents, Room, Rooms, StateBefore, Status, SuppliedState, View};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::{
@@ -72,6 +72,12 @@ struct Heard {
     lists: u32,
 }
 
+impl Heard {
+    fn are_all_silent(&self) -> bool {
+        self.has_silence && !self.has_answer
+    }
+}
+
 impl Inquiry {
     pub(super) fn new(room: Room, clients: PeerClients) -> Self {
         Self {
@@ -114,8 +120,8 @@ impl Inquiry {
 
         self.asked.retain(|(_, event)| guessed.contains(event) || heads.contains(event));
         self.ration_lists(&heard);
-        let are_all_silent = heard.has_silence && !heard.has_answer;
-        self.silent_since = are_all_silent.then(|| self.silent_since.unwrap_or_else(Instant::now));
+        self.silent_since =
+            heard.are_all_silent().then(|| self.silent_since.unwrap_or_else(Instant::now));
         if (has_unsettled || !heads.is_empty())
             && !heard.is_put_off
             && self.silent_since.is_none_or(|since| since.elapsed() >= SILENCE)
@@ -132,6 +138,21 @@ impl Inquiry {
             tracing::warn!(room = %self.room.id(), "its witnesses cannot be asked: {failure}");
         }
         self.ration_lists(&heard);
+    }
+
+    /// For the events behind `lost` parents. If the witnesses in reach cannot tell their states, the room
+    /// stops waiting for those.
+    pub(super) async fn ask_behind(&mut self, lost: LostParents) -> Result<()> {
+        let (mut heard, mut events) = (Heard::default(), self.room.cut_off_by(lost.clone()).await?);
+        events.truncate(MAX_EVENTS);
+        self.ask(&events, &mut heard).await?;
+        self.ration_lists(&heard);
+        // After a list, the rest may not have been asked about.
+        if !(events.is_empty() || heard.are_all_silent() || heard.is_put_off || heard.lists > 0) {
+            self.asked.retain(|(_, event)| !events.contains(event));
+            self.room.give_up_on(lost, events).await?;
+        }
+        Ok(())
     }
 
     fn ration_lists(&mut self, heard: &Heard) {

@@ -35,8 +35,8 @@ use self::{
     history_order::HistoryOrder,
     log::Log,
     partial_state::{
-        bridges::Bridges, disowned_auth::Disowned, join::Join, reauthorize::Reauthorizer,
-        recent_ends::RecentEnds, supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
+        bridges::Bridges, join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
+        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
         authorize::AuthMode,
@@ -72,7 +72,9 @@ pub use self::{
     backfill::history::{Backfilled, Gap, Giver, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
-    receive::{intake::Arrival, pending::KeySearch, stand_ins::Credence},
+    receive::{
+        intake::Arrival, lost_parents::LostParents, pending::KeySearch, stand_ins::Credence,
+    },
     send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
@@ -149,7 +151,6 @@ pub(crate) struct Engine {
     supplied: SuppliedStates,
     bridges: Saved<Bridges>,
     unconfirmed_auth: Saved<UnconfirmedAuth>,
-    disowned: Saved<Disowned>,
     unproven: Saved<Arc<Unproven>>,
     forgeries: Saved<Forgeries>,
     seals: Saved<Seals>,
@@ -215,7 +216,6 @@ impl Engine {
             supplied: SuppliedStates::load(&cache)?,
             bridges: Saved::load(&cache, "bridges")?,
             unconfirmed_auth: Saved::load(&cache, "unconfirmed auth events")?,
-            disowned: Saved::load(&cache, "disowned auth events")?,
             unproven: Saved::load(&cache, "unproven")?,
             forgeries: Saved::load(&cache, "forgeries")?,
             seals: Saved::load(&cache, "seals")?,
@@ -242,6 +242,7 @@ impl Engine {
         engine.resume_resync()?;
         engine.refresh_acl()?;
         engine.refresh_policy()?;
+        engine.reassess_disowned()?;
         engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
         engine.doubt_states_without_grounds()?;
@@ -256,7 +257,7 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
-            restrictions, disowned, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -264,7 +265,7 @@ impl Engine {
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
-            restrictions, disowned, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, outlived, stand_ins, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,

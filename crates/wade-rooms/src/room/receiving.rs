@@ -5,7 +5,7 @@ use wade_graph::{EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, History, KeySearch, Result,
+    Arrival, Authenticity, Backfilled, History, KeySearch, LostParents, Result,
     engine::{Demand, Engine},
     writer::Urgency,
 };
@@ -83,6 +83,17 @@ impl Room {
     /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
     pub async fn set_aside(&self, boundary_event: OwnedEventId) -> Result<()> {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
+    }
+
+    /// The events about which the witnesses are to be asked, now that these parents are `lost`.
+    pub async fn cut_off_by(&self, lost: LostParents) -> Result<Vec<OwnedEventId>> {
+        self.writer.call(move |engine| engine.cut_off_by(lost)).await
+    }
+
+    /// Says that no witness can tell the states before the `untold` ones of those. They and their pending
+    /// ancestors are then read by whoever has been joined since an ancestor whose state is known.
+    pub async fn give_up_on(&self, lost: LostParents, untold: Vec<OwnedEventId>) -> Result<()> {
+        self.writer.call(move |engine| engine.give_up_on(lost, &untold)).await
     }
 
     /// Records that a peer does not know the state before `event`, so that messages do not wait for it.

@@ -50,6 +50,10 @@ pub(super) struct Search {
     pub(super) tried: Vec<OwnedServerName>,
     pub(super) outstanding: Vec<OwnedServerName>,
     pub(super) first_denied: Option<Instant>,
+    /// The servers that should have the event, and have yet to deny it.
+    holders: Vec<OwnedServerName>,
+    /// How many requests for the event alone have ended.
+    asked_in_vain: usize,
     /// How often a server that has gone has been asked.
     pub(super) last_resorts: usize,
 }
@@ -60,6 +64,8 @@ impl Search {
         let may_be_coming = want.needed_as == NeededAs::Parent && trail.steps == 0;
         let (tried, outstanding) = (Vec::new(), Vec::new());
         let mut search = Self {
+            holders: vec![want.origin.clone(), want.author.clone()],
+            asked_in_vain: 0,
             want,
             trail,
             since: now,
@@ -97,6 +103,20 @@ impl Search {
 
     pub(super) fn is_hopeless(&self, now: Instant) -> bool {
         self.first_denied.is_some_and(|first| now >= first + STRANDING)
+    }
+
+    /// A request for the event alone has ended, perhaps in a `denier`'s own answer that it has none.
+    pub(super) fn count_request(&mut self, denier: Option<&OwnedServerName>) {
+        self.holders.retain(|holder| Some(holder) != denier);
+        self.asked_in_vain += 1;
+    }
+
+    /// Whether those who should have the event deny it, and a round of the room's `members` did no better.
+    /// One that is silent may be restarting, and is awaited until the search is hopeless.
+    pub(super) fn is_lost(&self, now: Instant, members: usize) -> bool {
+        let is_denied = self.holders.is_empty() && self.first_denied.is_some();
+        self.want.needed_as == NeededAs::Parent
+            && (is_denied && self.asked_in_vain >= members.min(ROUND) || self.is_hopeless(now))
     }
 
     /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).

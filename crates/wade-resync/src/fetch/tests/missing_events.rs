@@ -468,3 +468,24 @@ fn a_server_that_has_gone_is_not_told_the_id_of_a_later_event() {
         }
     }
 }
+
+#[test]
+fn a_parent_is_lost_after_a_round_of_denials_but_not_while_its_origin_is_silent() {
+    for is_origin_silent in [false, true] {
+        let mut story = Story::in_a_big_room();
+        story.want("parent", NeededAs::Parent, "child");
+        let end = story.now + Duration::from_secs(5);
+        while story.now < end {
+            let mut effects = story.wait();
+            while let Some(Effect::Ask(request)) = effects.pop() {
+                let is_silent = is_origin_silent && request.server == "origin";
+                let outcome = if is_silent { Outcome::Unreachable } else { Outcome::Refused };
+                effects.extend(story.step(Input::Ended(request, outcome)));
+            }
+        }
+
+        let lost_by = |time| story.gaps.lost_parents(time, &story.sources);
+        assert_eq!(lost_by(story.now).is_empty(), is_origin_silent);
+        assert_eq!(lost_by(story.now + STRANDING), [(event("parent"), server("origin"))]);
+    }
+}

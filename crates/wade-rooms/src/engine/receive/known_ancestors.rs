@@ -5,7 +5,7 @@
 //! state is merely slow: then we hold every ancestor, and would see a ban among them.
 
 use wade_graph::{Entry, Event, EventIndex};
-use wade_store::rooms::PartialGround;
+use wade_store::rooms::{EventMeta, PartialGround};
 
 use crate::{
     Result,
@@ -15,6 +15,11 @@ use crate::{
 
 /// How many pending ancestors are looked at for one message.
 const MOST_VISITED: usize = 64;
+
+/// Whether a pending event goes by its known ancestor because nobody can tell its state.
+pub(super) fn is_never_told(meta: &EventMeta) -> bool {
+    meta.grounds.known_ancestor.is_some() && !meta.grounds.lacks_no_ancestor
+}
 
 impl Engine {
     /// It is taken from the parents, so it costs the same however far back it lies. An event descends
@@ -89,9 +94,7 @@ impl Engine {
     pub(crate) fn go_by_known_ancestors(&mut self, event: &Event) -> Result<()> {
         let (mut untold, pending) = (Vec::new(), &self.pending);
         ancestry::walk(&mut self.buffer, [event.hash()], |_, event, meta| {
-            if pending.get(event.id()).is_none()
-                || meta.grounds.known_ancestor.is_some() && !meta.grounds.lacks_no_ancestor
-            {
+            if pending.get(event.id()).is_none() || is_never_told(meta) {
                 return Ok(Next::NoFurther);
             }
             untold.push(event.clone());

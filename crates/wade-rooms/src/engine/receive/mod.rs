@@ -16,6 +16,7 @@ pub(super) mod held_restrictions;
 mod holes;
 pub(super) mod intake;
 mod known_ancestors;
+pub(crate) mod lost_parents;
 pub(super) mod merge_queue;
 pub(super) mod open_gaps;
 pub(super) mod outliers;

@@ -265,8 +265,6 @@ async fn a_message_whose_parent_was_lost_with_its_server_reaches_everybody_all_t
 
     push(&origin, &hub.server, &[pdu(&survivor)]).await.ok();
 
-    // No message is passed on until its parent, and then its state, have each been denied for a minute.
-    hub.server.logs("the state before it is still unknown").await;
     for member in [wade, plain] {
         let ask = || origin.ask(member.name(), get_event::v1::Request::new(survivor.id().into()));
         eventually("it is held", async || (ask().await.status == 200).then_some(())).await;

@@ -123,24 +123,48 @@ async fn a_banned_server_is_asked_for_an_event_that_no_member_has() {
 
 /// Wade servers are named a few of them at random in each comparison.
 #[tokio::test]
-async fn so_do_more_branches_with_lost_parents_than_the_list_of_tips_has_room_for() {
+async fn more_branches_with_lost_parents_than_the_list_of_tips_has_room_for_reach_the_others() {
     let Scene { world, room, hub, other, .. } = &Scene::new(Speaks::Wade).await;
     let member = Puppet::new(world).await;
     let pen = Pen::of(&member, &hub.server, &hub.user, room).await;
     let welcome = hub.user.say(room, "Welcome").await;
     other.gets(room, &welcome).await;
     let pen = pen.at_depth(100);
-    let survivors = Vec::from_iter((0..36).map(|n| {
-        // A message would be passed on only after minutes, once nobody can tell its state.
-        let lost = pen.message(&format!("Lost {n}"), &welcome);
-        let name = json!({ "membership": "join", "displayname": "Saved" });
-        pen.merge("m.room.member", Some(member.user().as_str()), name, &[lost.id().as_str()])
-    }));
+    let survivors =
+        Vec::from_iter((0..36).map(|n| {
+            pen.message("Saved", pen.message(&format!("Lost {n}"), &welcome).id().as_str())
+        }));
 
     push(&member, &hub.server, &Vec::from_iter(survivors.iter().map(pdu))).await.ok();
 
     for event in survivors {
         let ask = || member.ask(other.name(), get_event::v1::Request::new(event.id().into()));
         eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_ban_is_fetched_from_a_plain_server_that_passes_nothing_on_and_refuses_its_target() {
+    for target in 0..2 {
+        let world = World::new();
+        let (mut hub, (mut passive, _gate), (mut home, _homes_gate)) =
+            tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), world.gated(Speaks::Wade));
+        passive.stop().await;
+        passive.set("federation.repair", false).start().await;
+        let (ada, cleo) = tokio::join!(hub.user("ada"), passive.user("cleo"));
+        let (room, ours) =
+            (&ada.create_public_room().await, [home.user("bob").await, home.user("dov").await]);
+        for user in [&cleo, &ours[0], &ours[1]] {
+            user.join(room, hub.name()).await;
+            converge(user, &ada, room).await;
+        }
+        home.stop().await;
+        ada.act(room, "ban", &ours[target]).await.ok();
+        has_membership(&cleo, room, &ours[target], "ban").await;
+        hub.kill();
+
+        home.start().await;
+
+        has_membership(&ours[1 - target], room, &ours[target], "ban").await;
     }
 }
