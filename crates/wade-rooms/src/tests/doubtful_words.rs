@@ -25,6 +25,8 @@ fn a_witness_that_omits_a_parents_setting_opens_no_later_message_to_a_later_serv
     let join = model.add(member(BO, BO, "join"));
     server.push(&model, &join);
 
+    assert!(!server.serves("far", &secret));
+    server.ask_a_witness(&model);
     assert!(server.serves("hub", &secret) && !server.serves("far", &secret));
 }
 

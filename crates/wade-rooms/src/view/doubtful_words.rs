@@ -6,7 +6,8 @@
 
 use ruma::events::StateEventType::RoomHistoryVisibility;
 use wade_graph::{
-    Entry, Event, Graph, HistoryVisibility, Membership, Prefix, Slot, State, filled, resolve,
+    AuthEvents, Entry, Event, Graph, HistoryVisibility, Membership, Prefix, Slot, State, filled,
+    resolve,
 };
 
 use crate::{
@@ -39,6 +40,10 @@ impl View {
                 known
             }
         };
+        // Beside a backdated event, every change seems to have come later.
+        if AuthEvents::load(self, &event.auth)?.iter().any(|it| it.depth() >= event.depth()) {
+            return Ok(false);
+        }
         for change in earlier.diff(scratch, told, Prefix::MEMBERS)? {
             if let Some(new) = change.new.filter(|_| access(change.new) > access(change.old))
                 && seems_newer(&*self.event(new.event)?, event)

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Scene;
 use crate::{
-    harness::{Answer, Puppet, User, World, escape, eventually, in_time, texts},
+    harness::{Answer, Puppet, Server, User, World, escape, eventually, in_time, texts},
     joining::{Pen, pdu, promote, public_room, push},
 };
 
@@ -115,8 +115,9 @@ async fn a_gateway_hears_of_messages_invites_and_what_has_been_read() {
 #[tokio::test]
 async fn a_message_that_its_reader_had_to_wait_for_is_pushed_once_they_may_read_it() {
     let world = World::new();
-    let (hub, moderator, mut gateway) =
-        tokio::join!(world.wade(), Puppet::new(&world), Gateway::start());
+    let mut hub = Server::new(&world);
+    hub.set("push.allow_ips", ["127.0.0.1"]).start().await;
+    let (moderator, mut gateway) = tokio::join!(Puppet::new(&world), Gateway::start());
     let ((ada, room), bob) = tokio::join!(public_room(&hub), hub.user("bob"));
     bob.join(&room, hub.name()).await;
     promote(&ada, &room, moderator.user().as_str()).await;
