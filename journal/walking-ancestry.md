@@ -79,3 +79,12 @@ A sender's order was first judged by the plain walk. An ancestor of our join alw
 That caller now asks only for a way through events that are not older than our join.
 
 We deleted the tie-break by time in the replay of a told state, as no longer needed. A test holds every depth one below the cap, so it is back.
+
+## Two places that did not ask
+
+**An outlived head was looked at only when a power event came.** Three seeds in 1,509 of `tests::told_gaps` lost a true change, and we first blamed the guard on told states. But the told state was intact.
+The head from before the gap had an unban, and was harmless beside the demotion of its sender, since both states had it. The user's join then put that slot in conflict, and room version 12 replayed the demotion first.
+Such a head is now looked at again at each change of state.
+
+**An ancestor of our join was tested for soft failure.** The audit's `rewinds` lacked a message in a scroll (seed 4202). Its sender's clock was ahead, so it did not seem older than our join, and it came under partial state.
+Re-authorization held it against the state at our join, in which its sender had left and been invited again, and hid it after backfill had passed. It now walks from the join first.

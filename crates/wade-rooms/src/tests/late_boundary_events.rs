@@ -4,8 +4,8 @@
 use ruma::{OwnedEventId, server_name};
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room},
-    model::{FOUNDER, Model, message, topic},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    model::{FOUNDER, Model, member, message, topic},
     server::Server,
 };
 use crate::Display;
@@ -83,4 +83,27 @@ fn an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again(
     server.run();
 
     assert!(server.engine.status().boundary_events.contains_key(event));
+}
+
+/// Its sender's clock is ahead, so it does not seem older than our join.
+#[test]
+fn an_ancestor_of_our_join_that_came_under_partial_state_is_not_hidden_for_its_senders_later_exit()
+{
+    let (mut model, bo) = (room(), "@bo:fast");
+    model.add(member(bo, bo, "join"));
+    model.clock += 1_000_000;
+    let said = model.add(message(bo, "Goodbye"));
+    model.clock -= 1_000_000;
+    model.add(member(bo, bo, "leave"));
+    model.add(member(FOUNDER, bo, "invite"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.push(&model, &said);
+    server.fetch_all(&model);
+    scroll_back(&mut server, &model);
+    assert!(server.shown(Display::Quiet).contains(&said));
+
+    server.resync(&model);
+
+    assert!(server.shown(Display::Quiet).contains(&said));
 }

@@ -108,3 +108,28 @@ fn may_read(model: &Model, user: &str, number: usize) -> bool {
     is_joined(before)
         || is_shared && model.order[number..].iter().any(|id| is_joined(&model[id].after))
 }
+
+/// The head before the gap has the unban, which conflicts with nothing until the join.
+#[test]
+fn a_join_counts_though_whoever_lifted_the_ban_was_demoted_after_a_gap() {
+    let [_, bo, cy] = USERS;
+    let mut model = Model::new(wade_graph::RoomVersion::V12, 1);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let promotion = model.levels(FOUNDER, json!({cy: 50}));
+    for deed in
+        [member(cy, cy, "join"), promotion, member(FOUNDER, bo, "ban"), member(cy, bo, "leave")]
+    {
+        let id = model.add(deed);
+        server.push(&model, &id);
+    }
+    model.add(message(FOUNDER, "Lost"));
+    let demotion = model.add(model.levels(FOUNDER, json!({})));
+    server.push(&model, &demotion);
+    server.supply_state(&model, &demotion);
+
+    let join = model.add(member(bo, bo, "join"));
+    server.push(&model, &join);
+
+    assert_eq!(server.whole(&model, server.engine.status().state.known()), model[&join].after);
+}

@@ -105,6 +105,10 @@ impl Engine {
         self.bridged_children(parent).next().is_some()
     }
 
+    pub(crate) fn last_bridge(&self) -> Option<EventIndex> {
+        self.bridges.0.iter().map(|&(_, child)| child).max()
+    }
+
     /// Those of the `most` recent bridges that precede `row` in its participation, and still lack a parent.
     pub(crate) fn open_bridges_before(
         &mut self,

@@ -18,6 +18,7 @@ use wade_store::{
 use super::passed_over::PassedOver;
 use crate::{
     Result,
+    ancestry::{Descent, any_descends},
     cache::ReadCache,
     engine::{
         Engine,
@@ -278,7 +279,7 @@ impl Engine {
         let is_untested = self.is_untested(&event, row)?;
         let (is_allowed, mut evaded) =
             (is_untested && self.every_head_allows(&reauth.heads, &event)?, None);
-        if is_untested && !is_allowed {
+        if is_untested && !is_allowed && !self.is_ancestor_of_our_join(&event, row.log_index)? {
             let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
             evaded = self.has_evaded(&event, current)?.then_some(current);
         }
@@ -361,6 +362,16 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether the join that began the participation of `row` is seen to descend from `event`. That is
+    /// history, whatever its sender's clock said, and has evaded nothing that came after it.
+    fn is_ancestor_of_our_join(&mut self, event: &Event, row: LogIndex) -> Result<bool> {
+        let first = self.buffer.log_row(LogIndex::start_of(row.participation()))?;
+        let (Some(first), true) = (first, self.buffer.meta(event.index)?.below_join) else {
+            return Ok(false);
+        };
+        Ok(any_descends(&mut self.buffer, [first.event], event)? == Descent::Yes)
     }
 
     /// The resolution of the re-authorization's heads. If that is costly, it waits for the result.

@@ -53,9 +53,10 @@ impl Engine {
                 self.drop_if_outlived(&*self.buffer.event(bridge)?, event, heads)?;
             }
         }
-        if event.slot().is_some_and(|slot| is_power_event(event, slot))
+        if let Some(slot) = event.slot()
             && heads.contains(event.index)
             && heads.indexes().count() > 1
+            && (is_power_event(event, slot) || self.has_a_head_before_a_gap(heads)?)
         {
             for bridge in self.open_bridges_before(row, MOST_BRIDGES)? {
                 if descends(&mut self.buffer, event, &bridge)? != Descent::No {
@@ -64,6 +65,18 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Such a head may be harmless beside a power event, until a later change puts one of its entries in conflict.
+    fn has_a_head_before_a_gap(&self, heads: &Heads) -> Result<bool> {
+        let Some(bridge) = self.last_bridge() else { return Ok(false) };
+        let bridge = self.buffer.event(bridge)?;
+        for head in heads.indexes().take(MOST_BRIDGES) {
+            if seems_newer(&bridge, &*self.buffer.event(head)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For an `event` that has come to count later than `bridge`. The power event may follow that too.
