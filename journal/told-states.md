@@ -90,3 +90,6 @@ Printing every server's state showed otherwise. In all four such failures of 912
 and that old state drops joins and settings (P9). Its message then named a difference from yet another reading, which hid this.
 
 Seed 913040 (`join-rules,quarrel,deaths`) was the server's fault. A kick's only copy was on a passive server in a closed room, and we asked that for its heads by `make_join` for the kicked user alone. Up to three members are now tried.
+
+Once the oracle was mended, seed 214 showed a true split. Four honest witnesses had checked a guess, and one of them had corrected another state in the same hearing, after which the cross-check forgot whose word it was.
+A lying witness then replaced the guess, and that passed for the state which had been checked. A state with a new source is now always checked afresh.

@@ -73,7 +73,8 @@ pub(super) enum Effect {
 }
 
 struct Case {
-    /// The server whose word the state is, until a witness has changed it.
+    supplied_by: OwnedServerName,
+    /// The same server, whose word the state is, until a witness has changed it.
     source: Option<OwnedServerName>,
     /// When the wait for plain peers began.
     since: Instant,
@@ -115,13 +116,10 @@ impl Machine {
         unchecked: &BTreeMap<EventIndex, OwnedServerName>,
     ) {
         // A state that has a new source is checked afresh.
-        self.cases.retain(|event, case| {
-            unchecked
-                .get(event)
-                .is_some_and(|new| case.source.as_ref().is_none_or(|old| old == new))
-        });
+        self.cases.retain(|event, case| unchecked.get(event) == Some(&case.supplied_by));
         for (&event, source) in unchecked {
             self.cases.entry(event).or_insert_with(|| Case {
+                supplied_by: source.clone(),
                 source: Some(source.clone()),
                 since: now,
                 due: now,

@@ -281,3 +281,15 @@ async fn each_wait_for_witnesses_ends_after_two_minutes_however_busy_the_room() 
 
     assert_eq!(start.elapsed().as_secs(), 320);
 }
+
+#[test]
+fn the_witnesses_are_heard_again_on_a_word_that_replaces_a_state_which_they_had_corrected() {
+    let (honest, liar) = (wade("honest", Vouched), wade("liar", Vouched));
+    let mut room = Room::new(&["member"], vec![honest.clone(), liar.clone()]);
+    room.run(Duration::from_secs(1), |name| name == "honest");
+    room.machine.corrected(&honest, &[EventIndex(0)]);
+
+    room.unchecked.insert(EventIndex(0), liar.server);
+
+    assert_eq!(names(&room.run(DAY, |name| name == "honest")), ["honest"]);
+}
