@@ -39,7 +39,7 @@ their ancestors. They now stay in the later gap.
 At first a scroll kept the order with which it began, except for moves among rows that backfill had just reached. When we had the simulator compare each
 user's first scroll with the graph, 14 of 500 seeds had an event before its ancestor: a page that backfilled had read its first rows too soon. With the present rule none of 1,250 had.
 
-The random test, `so_it_is_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
+The random test, `each_event_is_shown_once_and_then_in_its_real_order_whatever_the_forks_and_the_clocks`, also found a hole in history and a state that was asked for without end. Both are in [bugs.md](bugs.md).
 
 ## No page before its order is known
 
@@ -62,7 +62,7 @@ is needed for a long branch. Its late event had a row already, a hidden one, so 
 
 **A first page skipped a message from just before the join,** in three of six joins among 1,750 plain peers and a Wade server with a thin uplink. That run was not repeated, so its cause is not known. Three ways to skip one are now closed:
 
-- The message is on a branch that only the resident's heads lead to (`a_first_scroll_lacks_a_side_branch`).
+- The message is on a branch that only the resident's heads lead to (`a_first_scroll_has_a_side_branch`).
 - By reading, a full page that saw a missing parent was given all the same if backfill then failed, or took over 10 s.
 - By reading, its key takes over 3 s. We took that for the likeliest, but could not make the old build skip one: it passed `a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come`,
   with long pages and with pages of one event. So that test is only a guard. A key that misses the second try too is still passed.
