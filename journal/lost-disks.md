@@ -215,7 +215,16 @@ In one run of `chaos` a server that had joined again after an empty disk held 2,
 So one empty first page would give just that figure, as in `a_first_page_has_the_newest_messages_though_an_old_one_came_later`. That is an inference. We ran two small scenarios against `0def56d0`, with empty disks during partitions:
 10 founders for 80 s (seeds 41104, 2 and 3), and 7 founders for 100 s and 5,000 events, with the disks lost late (seeds 4 to 7). `saved` was kept in all seven.
 
-A returning user's sync once lacked two messages after an empty disk (W115). One run of the audit's `lost-disks`, seed 4200, did not show that.
+A returning user's sync once lacked two messages after an empty disk (W115). No seed or run of that was kept. We played the audit's `lost-disks` and `rewinds` on the seeds 4200 to 4202 at `ff0458ab`,
+and `reaches-sync` held in all six, so we have struck it.
+
+Those runs and three of `restores` brought back each finding that had been left untraced.
+
+| check | cause |
+|---|---|
+| `descends` | No peer had named its heads within 1.5 s, though all were in reach. |
+| `shown` | [An ancestor of our join was soft-failed](walking-ancestry.md#two-places-that-did-not-ask). |
+| `sync-sender-order`, with `sync-no-repeat` | The disk was lost twice. A message that had been sent between the losses was taken for one sent since the second, so its descendants passed for news. |
 
 ## Whether it still stands
 
