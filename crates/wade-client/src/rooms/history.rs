@@ -32,6 +32,9 @@ const MAX_LIMIT: usize = 1000;
 const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
+/// Many clients take an empty page for the end. So one whose first event awaits its place goes on for
+/// as long as the history grows, and this is enough for all that [can be awaited](View::first_unplaced).
+const MAX_BACKFILLS_FOR_A_FIRST_EVENT: usize = 30;
 /// How long a page waits for the events that the timeline has passed, and how often it looks.
 const WAIT_AT_OPEN_GAP: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -339,7 +342,7 @@ impl Pager {
         order: &mut Order,
     ) -> Result<HistoryPage> {
         let (mut rest, mut entries) = (range.clone(), Vec::new());
-        let (mut backfills, mut passed_gaps_from) = (0..MAX_BACKFILLS, u32::MAX);
+        let (mut backfills, mut passed_gaps_from) = (0, u32::MAX);
         while !rest.is_empty() {
             let participation = row_before(rest.end).participation();
             let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
@@ -367,10 +370,15 @@ impl Pager {
                 }
                 continue;
             };
+            let most = match unplaced {
+                Some((0, _)) => MAX_BACKFILLS_FOR_A_FIRST_EVENT,
+                _ => MAX_BACKFILLS,
+            };
+            backfills += 1;
             let asked = Instant::now();
-            let outcome = match backfills.next() {
-                Some(_) => Some(remote.backfill(&self.room, to_fill).await?),
-                None => None,
+            let outcome = match backfills <= most {
+                true => Some(remote.backfill(&self.room, to_fill).await?),
+                false => None,
             };
             match outcome {
                 // What has come may show that some of the entries belong further back.

@@ -493,3 +493,39 @@ async fn a_scroll_has_a_message_in_its_place_though_an_earlier_scroll_took_it_fo
 
     assert_eq!(second, ["Three", "Two", "One", "In the state"]);
 }
+
+#[tokio::test]
+async fn a_scroll_gives_no_empty_page_at_the_message_of_a_server_that_lagged_behind_our_join() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let mut last = fork.clone();
+    for first in (2000..3500).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("Meanwhile", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let lagging = pen.at_depth(20).message("Lagging", &fork);
+    for server in [&hub, &newcomer] {
+        push(&puppet, server, &[pdu(&lagging)]).await.ok();
+    }
+    newcomer.logs(&format!("added an event to the graph id={}", lagging.id())).await;
+    bob.say(&room, "Hello").await;
+    let first = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+    let from = escape(first["end"].as_str().unwrap());
+    gate.release();
+
+    let second = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={from}")).await.ok();
+
+    assert_ne!(second["chunk"], json!([]));
+}
