@@ -88,8 +88,8 @@ To leave the gap unsettled instead would have cost that try at every later page.
 Reading found two more ways, and a test shows each:
 
 - A page with an event that backfill had yet to place was given whole if backfill took over 10 s. It now ends before that event.
-- A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left. If an answer leaves out part of a frontier of up to ten events, the other servers are now asked before it is used.
-  In a wider frontier most answers leave something out only because it is shallow, so a branch that the resident lacks can still come late there.
+- A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left. If an answer goes 20 generations past an event without its parent, the other servers are now asked before it is used.
+  Looking only at the frontier that we had named did not do, since the branch usually begins inside the page.
 
 ## What a first scroll cannot know
 

@@ -8,6 +8,7 @@ mod invite;
 mod join;
 mod knock;
 mod leave;
+mod left_out_branches;
 mod lost;
 mod lost_settings;
 mod membership_at_peer;
@@ -63,7 +64,7 @@ pub struct Remote {
     unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
     denied: Recent<(OwnedRoomId, OwnedEventId)>,
-    /// The events of a frontier that were in no server's page.
+    /// The events that every server has left out of its page.
     left_out: Recent<(OwnedRoomId, OwnedEventId)>,
     /// The participations for whose first scroll the resident has been asked for its heads.
     asked_for_heads: Recent<(OwnedRoomId, u32)>,

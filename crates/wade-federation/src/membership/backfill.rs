@@ -25,8 +25,6 @@ const SLOW_PAGE: Duration = Duration::from_mins(1);
 
 pub(super) const SERVERS_TO_TRY: usize = 5;
 const DRAWN_BY_LOT: usize = 20;
-/// From so few events a page goes back several generations, and so nearly always has them all.
-const NARROW_FRONTIER: usize = 10;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -235,7 +233,7 @@ impl Remote {
                 Ok(Some((mut page, mut source))) => {
                     if let Ok(first) = &page
                         && let Some(fuller) =
-                            self.fuller_page(room, first, &frontier, unasked.as_slice()).await
+                            self.fuller_page(room, first, &frontier, unasked.as_slice()).await?
                     {
                         // It has answered, whatever comes of the other's page.
                         unheard.retain(|server| *server != source.server);
@@ -300,42 +298,6 @@ impl Remote {
         let has_passed = unusable.iter().any(|id| !self.stuck.is_passed(id));
         unusable.into_iter().for_each(|id| self.stuck.record_passed(id));
         Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed })
-    }
-
-    /// A server that lacks a branch answers with the others, and a scroll would pass the place of that one.
-    /// So if `page` leaves out some of a narrow `frontier`, this gives the best of the `others`' pages instead.
-    async fn fuller_page(
-        &self,
-        room: &Room,
-        page: &History,
-        frontier: &[OwnedEventId],
-        others: &[OwnedServerName],
-    ) -> Option<(History, PeerClient)> {
-        let left_out = |page: &History| {
-            let ids = frontier.iter().filter(|id| !page.events.contains(id));
-            let keys = ids.map(|id| (room.id().to_owned(), id.clone()));
-            Vec::from_iter(keys.filter(|key| !self.left_out.includes(key)))
-        };
-        let lacking = left_out(page);
-        if lacking.is_empty() || page.events.is_empty() || frontier.len() > NARROW_FRONTIER {
-            return None;
-        }
-        let ask = |server: &OwnedServerName| {
-            let source = self.peer_clients.source(room, server.clone());
-            async move {
-                Some((
-                    self.fetch_history(&source, frontier.to_vec(), PROMPT_PAGE).await.ok()?,
-                    source,
-                ))
-            }
-        };
-        let pages = join_all(others.iter().filter(|it| !self.silent.includes(it)).map(ask)).await;
-        let best = pages.into_iter().flatten().min_by_key(|(page, _)| left_out(page).len());
-        let best = best.filter(|(page, _)| left_out(page).len() < lacking.len());
-        if best.is_none() {
-            lacking.into_iter().for_each(|key| self.left_out.insert(key));
-        }
-        best
     }
 
     /// Gives the events of the server's answer, if any of them has been added.
@@ -447,7 +409,7 @@ impl Remote {
         outcome
     }
 
-    async fn fetch_history(
+    pub(super) async fn fetch_history(
         &self,
         source: &PeerClient,
         from: Vec<OwnedEventId>,

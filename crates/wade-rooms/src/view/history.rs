@@ -1,9 +1,9 @@
 //! Reading the log in the order of `/messages`, in which no event comes before its ancestors.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use ruma::{UserId, api::Direction, events::StateEventType};
-use wade_graph::{Graph, Membership, Slot};
+use ruma::{OwnedEventId, UserId, api::Direction, events::StateEventType};
+use wade_graph::{Event, Graph, Membership, Slot};
 use wade_store::{
     StreamPosition,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
@@ -53,6 +53,8 @@ pub struct HistoryPage {
 /// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
 const MOST_SEARCHED: usize = 20_000;
 const MOST_PLACED: usize = 64;
+/// Few events have a parent that is shallower by more than this.
+const USUAL_LAG: u64 = 20;
 
 impl View {
     /// Up to `limit` entries from one end of `range`. What has expired is left out.
@@ -168,6 +170,32 @@ impl View {
         }))
     }
 
+    /// The events of `frontier`, and the parents in a peer's `page` from there, that we lack though the page
+    /// has gone well past their places.
+    pub fn left_out_of(
+        &self,
+        page: &[OwnedEventId],
+        frontier: Vec<OwnedEventId>,
+    ) -> Result<Vec<OwnedEventId>> {
+        let events = page.iter().filter_map(|id| self.find(id).transpose());
+        let events = events.collect::<Result<Vec<_>>>()?;
+        let Some(last) = events.iter().min_by_key(|it| it.depth()) else { return Ok(Vec::new()) };
+        let is_passed = |child: &&Arc<Event>| {
+            last.prev_events().is_empty() || child.depth() > last.depth_after(USUAL_LAG)
+        };
+        let mut cited =
+            BTreeSet::from_iter(events.iter().filter(is_passed).flat_map(|it| it.prev_events()));
+        if !cited.is_empty() {
+            cited.extend(&frontier);
+        }
+        let mut lacking = Vec::new();
+        for id in cited.into_iter().filter(|id| !page.contains(id)) {
+            let meta = self.find(id)?.map(|it| self.meta(it.index)).transpose()?;
+            lacking.extend(meta.is_none_or(|it| it.log_index.is_none()).then(|| id.clone()));
+        }
+        Ok(lacking)
+    }
+
     /// Whether history before `participation` has gone on without an event that may belong among its rows.
     pub fn has_passed_a_loss(&self, participation: u32) -> Result<bool> {
         Ok(matches!(self.unsettled(participation)?, Some(Unsettled::Lost { .. })))
@@ -217,7 +245,8 @@ impl View {
         // Depth is only a claim, so it is no reason to wait for one that follows our join.
         let may_be_deeper_down = *row > LogIndex::start_of(gap.oldest.participation())
             && (entry.is_backfilled() || self.meta(event.index)?.below_join)
-            && Some(event.depth()) < self.depth_at(gap.oldest)?;
+            && Some(event.depth())
+                < self.depth_at(self.floor_of(gap, HistoryIndex::of(gap.oldest))?.anchor)?;
         let is_next = gap.frontier.iter().any(|id| id == event.id());
         Ok(at.anchor >= gap.oldest && (may_be_deeper_down || is_next))
     }

@@ -529,3 +529,62 @@ async fn a_scroll_gives_no_empty_page_at_the_message_of_a_server_that_lagged_beh
 
     assert_ne!(second["chunk"], json!([]));
 }
+
+#[tokio::test]
+async fn a_scroll_has_a_branch_in_its_place_though_the_resident_does_not_serve_it() {
+    let world = World::new();
+    let ((hub, gate), other, newcomer, puppet) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.wade(),
+        world.wade(),
+        Puppet::new(&world)
+    );
+    let ((ada, room), cy, bob) =
+        tokio::join!(public_room(&hub), other.user("cy"), newcomer.user("bob"));
+    cy.join(&room, hub.name()).await;
+    converge(&cy, &ada, &room).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let trunk = pen.clone().at_depth(1000).message("Trunk", &fork);
+    let aside = pen.at_depth(1001).message("Aside", &fork);
+    push(&puppet, &hub, &[pdu(&trunk), pdu(&aside)]).await.ok();
+    cy.sees(&room, &ada.say(&room, "Merged").await).await;
+    cy.sees(&room, &ada.set_topic(&room, "In the graph").await).await;
+    gate.falsify("/backfill/", |answer| {
+        answer["pdus"].as_array_mut().unwrap().retain(|it| it["content"]["body"] != "Aside");
+    });
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    has_membership(&cy, &room, &bob, "join").await;
+
+    let read = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+
+    assert_eq!(read, ["Merged", "Aside", "Trunk", "Fork"]);
+}
+
+#[tokio::test]
+async fn a_page_does_not_have_an_old_message_out_of_its_place_while_backfill_is_slow() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    push(&puppet, &hub, &[pdu(&pen.message("Deep", &fork))]).await.ok();
+    for text in ["One", "Two", "Three"] {
+        ada.say(&room, text).await;
+    }
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    // Its depth says that it is old, and its date that it is news. Only backfill can tell.
+    let shallow = pen.at_depth(100).message("Shallow", &fork);
+    for server in [&hub, &newcomer] {
+        push(&puppet, server, &[pdu(&shallow)]).await.ok();
+    }
+    bob.sees(&room, &ada.set_topic(&room, "In the graph").await).await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+
+    assert!(page["end"].is_string() && !page.to_string().contains("Shallow"), "{page}");
+}
