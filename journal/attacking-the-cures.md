@@ -24,7 +24,7 @@ Rulings 16 to 25 were built together with their tests, so the tests share the cu
 | F, redacted levels | A witness lists levels that fail by a kept field, or by an intact copy, which may also come later. | Held. |
 | G, lost disks | The audit's stories on new seeds. | See [the audit's runs](the-audits-runs.md). |
 | H, what comes back | A redaction, then a rejoin, a backdated demotion and an intact copy. | Held. |
-| | A message that evades a ban or a kick, whose sender is let in again: under full or partial state, with us in the room or out. | Held in six of eight. It stays shown if we left while the state was partial. |
+| | A message that evades a ban or a kick, whose sender is let in again: under full or partial state, with us in the room or out. | **Broke** in two of eight, mended. It stayed shown if we left under partial state. A later full state now has that stay's own state fetched, but only if it has such a message, since that can cost tens of megabytes. |
 
 Honest life worked: private and restricted rooms on Synapse, with history for `joined` members, an outage of ours, a third server's death and a kick (`interop::private_rooms`).
 An admin changed the levels 53 ms after joining through Synapse, although none are signed until the witnesses are heard. A member that fills its share of the spool is refused, and holds up nobody.

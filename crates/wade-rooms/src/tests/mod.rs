@@ -77,6 +77,7 @@ mod synapse;
 mod tips;
 mod told_gaps;
 mod unconfirmed_auth;
+mod unfinished_stays;
 mod unknown_senders;
 mod untold_auth;
 mod unused_states;

@@ -306,6 +306,7 @@ impl Engine {
             if verdict.is_none() && (before.is_none() || event.depth() < varies_below) {
                 self.ask_for_assumed_state(&event, log_index)?;
             }
+            self.ask_for_state_if_evaded(&event, row)?;
             match before.map(|before| RoomState::Full(full(before))) {
                 Some(state) if is_backfilled(log_index) => {
                     self.buffer.set_log_row(LogRow { state, ..row });

@@ -12,7 +12,7 @@ use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{Entry, Event, EventHash, EventIndex, Graph, Slot, State};
 use wade_store::{
     Batch,
-    rooms::{LogIndex, Provisional},
+    rooms::{Display, LogIndex, LogRow, Provisional},
 };
 
 use crate::{
@@ -276,6 +276,22 @@ impl Engine {
         {
             self.supplied.wanted.insert(event.index);
             self.ask_for_state_before(event);
+        }
+        Ok(())
+    }
+
+    /// If the partial state in an earlier `row` forbids its `event`, that may have evaded a ban. Only
+    /// that participation's full state can tell, since the ban may be forged (ruling 25).
+    pub(crate) fn ask_for_state_if_evaded(&mut self, event: &Event, row: LogRow) -> Result<()> {
+        if let Some(Provisional { join, .. }) = self.buffer.meta(event.index)?.provisional
+            && row.display != Display::Hidden
+            && self.buffer.meta(join)?.under_full_state.is_none()
+            && self.is_untested(event, row)?
+            && let mode = (AuthMode::Provisional { join })
+            && self.check_at(mode, event, &event.auth, row.state.known())?.is_err()
+        {
+            let start = LogIndex::start_of(row.log_index.participation());
+            self.ask_for_assumed_state(&*self.buffer.event(join)?, start)?;
         }
         Ok(())
     }

@@ -82,7 +82,7 @@ impl Engine {
             && meta.log_index == Some(row.log_index)
             && event.sender().server_name() != self.identity.server_name
             && !(meta.below_join && self.is_boundary_event(event))
-            && !self.precedes_join(event)
+            && !(row.log_index >= self.log.floor() && self.precedes_join(event))
             && !(event.is_redaction() && self.is_shown_under_full_state(Some(row))))
     }
 
