@@ -13,18 +13,20 @@ use wade_resync::{
     fetch::Sources,
     peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient},
 };
-use wade_rooms::{Gap, History, Room, Stop, SuppliedState, View};
+use wade_rooms::{Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
 use super::{Remote, stuck_gaps::Place, told_states::learn_state};
 
 /// How long a user waits. The work goes on for the next request to find.
-const DEADLINE: Duration = Duration::from_secs(10);
+pub(super) const DEADLINE: Duration = Duration::from_secs(10);
 /// How long a server has for a page, though the next is asked long before.
 const SLOW_PAGE: Duration = Duration::from_mins(1);
 
 pub(super) const SERVERS_TO_TRY: usize = 5;
 const DRAWN_BY_LOT: usize = 20;
+/// From so few events a page goes back several generations, and so nearly always has them all.
+const NARROW_FRONTIER: usize = 10;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -86,6 +88,8 @@ pub enum Backfill {
 /// What became of a gap's frontier.
 enum Frontier {
     Moved,
+    /// See [`Remote::learn_of_earlier_stays`].
+    AwaitsFullState,
     Stuck {
         has_any_answered: bool,
         /// But for those that have been given up, or that could only repeat what we were given.
@@ -101,14 +105,6 @@ pub(super) enum Purpose {
     /// To extend the history before this participation.
     Gap(u32),
     Excerpt,
-}
-
-/// Who gave us the content of a page that a server has answered with.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FirstGiver {
-    ThisServer,
-    /// It may yet tell the states, so it is no answer if this server does not know them.
-    Another,
 }
 
 /// Whether a server has said that it will not help, so that asking again soon is of no use.
@@ -132,7 +128,9 @@ impl Remote {
         let progress = || {
             room.read(move |view| -> wade_rooms::Result<_> {
                 view.gap(participation)?
-                    .map(|gap| Ok((gap.oldest, view.floor_of(&gap)?)))
+                    .map(|gap| {
+                        Ok((gap.oldest, view.floor_of(&gap, HistoryIndex::of(LogIndex::MAX))?))
+                    })
                     .transpose()
             })
         };
@@ -165,8 +163,11 @@ impl Remote {
         else {
             return Ok(());
         };
+        // A dead server has had its minutes at a loss that was passed before.
+        let has_had_its_time = self.stuck.has_had_its_time(&place)
+            || room.read(move |view| view.has_passed_a_loss(participation)).await?;
         // What lies beyond the events that were passed has yet to be asked for.
-        let is_lost = !has_passed && (have_all_answered || self.stuck.has_had_its_time(&place));
+        let is_lost = !has_passed && (have_all_answered || has_had_its_time);
         if (has_passed
             || is_lost && has_any_answered && room.pass_lost_history(participation).await?)
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
@@ -174,7 +175,7 @@ impl Remote {
             self.fill(room, participation, gap.frontier, &place).await?;
         }
         if is_lost {
-            room.settle_history(participation).await?;
+            room.pass_unsettled_history(participation).await?;
         }
         self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
         Ok(())
@@ -231,19 +232,25 @@ impl Remote {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
-                Ok(Some((page, source))) => {
+                Ok(Some((mut page, mut source))) => {
+                    if let Ok(first) = &page
+                        && let Some(fuller) =
+                            self.fuller_page(room, first, &frontier, unasked.as_slice()).await
+                    {
+                        // It has answered, whatever comes of the other's page.
+                        unheard.retain(|server| *server != source.server);
+                        (page, source) = (Ok(fuller.0), fuller.1);
+                    }
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
-                    let giver =
-                        match servers.iter().any(|it| *it != source.server && is_awaited(it)) {
-                            true => FirstGiver::Another,
-                            false => FirstGiver::ThisServer,
-                        };
-                    let outcome = async {
-                        self.fill_from(&source, Purpose::Gap(participation), page?, giver).await
+                    let outcome =
+                        async { self.fill_from(&source, Purpose::Gap(participation), page?).await }
+                            .await;
+                    // No server is at fault, and none could do better.
+                    if matches!(outcome, Err(Failure::Room(wade_rooms::Error::PartialState))) {
+                        return Ok(Frontier::AwaitsFullState);
                     }
-                    .await;
                     if has_page && let Err(failure) = &outcome {
                         self.silent.note(failure);
                         self.stuck.record_unchecked_page(room.id(), &source.server, began);
@@ -275,12 +282,15 @@ impl Remote {
             // A server's answer comes first, since it also says which events it has rejected.
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
                 && !mem::replace(&mut has_tried_store, true)
-                && let Some(events) = room.backfill_from_store(participation).await?
             {
-                drop(asking);
-                let store = self.peer_clients.source(room, room.status().us);
-                self.fetch_content(&store, events, &servers).await?;
-                return Ok(Frontier::Moved);
+                if self.learn_of_earlier_stays(room).await.is_err() {
+                    return Ok(Frontier::AwaitsFullState);
+                } else if let Some(events) = room.backfill_from_store(participation).await? {
+                    drop(asking);
+                    let store = self.peer_clients.source(room, room.status().us);
+                    self.fetch_content(&store, events, &servers).await?;
+                    return Ok(Frontier::Moved);
+                }
             }
         }
         unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
@@ -292,13 +302,48 @@ impl Remote {
         Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed })
     }
 
+    /// A server that lacks a branch answers with the others, and a scroll would pass the place of that one.
+    /// So if `page` leaves out some of a narrow `frontier`, this gives the best of the `others`' pages instead.
+    async fn fuller_page(
+        &self,
+        room: &Room,
+        page: &History,
+        frontier: &[OwnedEventId],
+        others: &[OwnedServerName],
+    ) -> Option<(History, PeerClient)> {
+        let left_out = |page: &History| {
+            let ids = frontier.iter().filter(|id| !page.events.contains(id));
+            let keys = ids.map(|id| (room.id().to_owned(), id.clone()));
+            Vec::from_iter(keys.filter(|key| !self.left_out.includes(key)))
+        };
+        let lacking = left_out(page);
+        if lacking.is_empty() || page.events.is_empty() || frontier.len() > NARROW_FRONTIER {
+            return None;
+        }
+        let ask = |server: &OwnedServerName| {
+            let source = self.peer_clients.source(room, server.clone());
+            async move {
+                Some((
+                    self.fetch_history(&source, frontier.to_vec(), PROMPT_PAGE).await.ok()?,
+                    source,
+                ))
+            }
+        };
+        let pages = join_all(others.iter().filter(|it| !self.silent.includes(it)).map(ask)).await;
+        let best = pages.into_iter().flatten().min_by_key(|(page, _)| left_out(page).len());
+        let best = best.filter(|(page, _)| left_out(page).len() < lacking.len());
+        if best.is_none() {
+            lacking.into_iter().for_each(|key| self.left_out.insert(key));
+        }
+        best
+    }
+
     /// Gives the events of the server's answer, if any of them has been added.
     pub(super) async fn fill_from(
         &self,
         source: &PeerClient,
         purpose: Purpose,
         mut history: History,
-        giver: FirstGiver,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let participation = match purpose {
@@ -307,13 +352,7 @@ impl Remote {
         };
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
         let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
-        // Under partial state a small room's resident is asked only what Synapse would ask (ruling 10).
-        let mut branches = Vec::new();
-        if !is_short || !room.status().state.is_partial() {
-            let page = history.events.clone();
-            branches = room.read(move |view| view.branches_to_check(participation, &page)).await?;
-        }
-        history.avoids_estimates = is_short || !branches.is_empty();
+        history.avoids_estimates = true;
         loop {
             let outcome = match purpose {
                 Purpose::Gap(_) => room.backfill(participation, history.clone()).await?,
@@ -325,7 +364,7 @@ impl Remote {
                 return Ok((added > 0).then_some(history.events));
             };
             // A short history is better than one server's word, which nobody would check (ruling 9).
-            if stop != Stop::UnconfirmedAuth
+            if matches!(stop, Stop::Visibility | Stop::Ancestors)
                 && is_short
                 && pages_ahead < MAX_PAGES_AHEAD
                 && read_from.replace(event.clone()).as_ref() != Some(&event)
@@ -339,14 +378,7 @@ impl Remote {
                 }
             }
             if stop == Stop::Ancestors {
-                for event in mem::take(&mut branches) {
-                    match self.told.strict_state_before(source, &event, participation).await {
-                        Ok(state) => history.states.extend(state.map(|it| (event, Some(it)))),
-                        // A server that does not know the state has given us nothing on the strength of it.
-                        Err(failure) if is_denial(&failure) && giver == FirstGiver::ThisServer => {}
-                        Err(failure) => return Err(failure),
-                    }
-                }
+                self.look_for_lost_settings(source, participation, &mut history).await?;
                 history.avoids_estimates = false;
                 continue;
             }
@@ -354,8 +386,13 @@ impl Remote {
             let state = match stop {
                 // The room will record it, and go by it from then on.
                 Stop::UnconfirmedAuth => learn_state(source, &event).await.map(Some),
+                Stop::Verdict => {
+                    self.told_state(room, room.read(View::tellers_of_verdicts).await?, &event).await
+                }
                 Stop::Visibility | Stop::Ancestors => {
-                    self.told_state(source, participation, &event).await
+                    let giver = server.clone();
+                    let tellers = room.read(move |view| view.tellers_for(participation, giver));
+                    self.told_state(room, tellers.await?, &event).await
                 }
             };
             let state = match state {
@@ -376,6 +413,7 @@ impl Remote {
                     }
                 }
                 (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
+                (Stop::Verdict, state) => _ = history.states.insert(event, state),
                 (Stop::Visibility | Stop::Ancestors, state) => {
                     if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
                         pages_ahead += 1;
@@ -387,15 +425,14 @@ impl Remote {
         }
     }
 
-    /// The state before an `event` that `giver` has given us. `None` if nobody who may tell it does.
+    /// The state before `event`. `None` if none of the `tellers` knows it.
     async fn told_state(
         &self,
-        giver: &PeerClient,
-        participation: u32,
+        room: &Room,
+        mut tellers: Vec<OwnedServerName>,
         event: &EventId,
     ) -> Result<Option<FullState>> {
-        let (room, server, mut outcome) = (&giver.room, giver.server.clone(), Ok(None));
-        let mut tellers = room.read(move |view| view.tellers_for(participation, server)).await?;
+        let mut outcome = Ok(None);
         tellers.sort_by_cached_key(|server| self.silent.includes(server));
         for teller in tellers.into_iter().take(SERVERS_TO_TRY) {
             match self.told.state_before(&self.peer_clients.source(room, teller), event).await {
