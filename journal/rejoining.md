@@ -58,8 +58,9 @@ The handover was built and tested alone. The others were run together, and are t
 
 - We first refused to cite a last event whose branch changed its user's membership at all. A user who joins after a leave that the resident lacked then lost the order of their messages. Only a branch that puts a joined user out is left to the merge.
 - After the minute, a join is still signed beside what we hold, and can lose. Its user is then joined until the fork is merged, their messages count, and they can leave. That is what every server shows for a join that loses.
-- Seed 749901 (W43) leaves a message of an earlier participation withdrawn at `0def56d0`. Its log shows that backfill gave the message a second row while a liar's states stood, and no more. A random test of that story
-  (`every_true_message_of_an_earlier_participation_is_shown_after_a_return_through_a_liar`) passes 150 seeds, and was never seen to fail. So the cause is not known.
+- Seed 749901 (W43) leaves a message of an earlier participation withdrawn at `0def56d0`. A random test of that story passed 150 seeds, and the log did not say why. Breakpoints on the old build did, since a seed goes the same way under a debugger.
+  The lie had the message withdrawn, and backfill gave it a second row with its true state. The next re-authorization came by the first row, had only an estimate for that, and withdrew the second. An estimate now yields to a row with an exact state.
+  The mistake lasted because of a second one, which ruling 16 had removed unnoticed: `known.or(*supplied.get(id)?)` returned early, so that a page forgot every state that we had derived ourselves.
 - A told state is filled up from its event's known parents. Once that took any parent with a known state, it took sealed ones too, and a made-up participation learned the true room's name. Every reader of a parent's state must ask about its seal.
 
 ## What cannot be decided

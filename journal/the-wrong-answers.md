@@ -45,7 +45,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_not_used` |
 | W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `a_device_that_was_lost_with_a_disk_stays_with_peers` |
 | W42 | B | A member's lie about the state before an old event has us reject that event. | Fixed | `a_witness_takes_out_a_later_leave_that_is_beside_our_join_too` |
-| W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901, which still fails). | **Open**, and not reproduced |  |
+| W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901). | Fixed | `an_estimate_for_a_messages_old_row_does_not_overrule_the_state_of_its_new_one` |
 | W45 | X | A redacted copy stays blank if only a server that is out of the room has the content. | Fixed | `content_is_sought_from_a_server_that_has_since_been_put_out` |
 | W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | **Open** | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
 | W50 | C | A witness's correction does not reach an earlier stay that is sealed. | Fixed | `a_correction_reaches_an_earlier_participation_that_is_still_sealed` |

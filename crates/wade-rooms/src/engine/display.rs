@@ -38,6 +38,8 @@ impl Engine {
             (None, Finding::Exact { is_allowed }) => is_allowed,
             _ if meta.fails_auth_events => false,
             (Some(Verdict::Accepted), _) if is_shown => true,
+            // The estimate is for a row that it had in an earlier participation.
+            (_, Finding::Estimate { .. }) if is_shown && row.is_some_and(has_exact_state) => true,
             (
                 _,
                 Finding::Exact { is_allowed }
@@ -115,4 +117,9 @@ impl Engine {
         let withdrawn = self.buffer.meta(event.index)?.shown_early;
         self.order_new_row(event, withdrawn)
     }
+}
+
+/// Whether backfill has added `row`, and knew the state before its event.
+fn has_exact_state(row: LogRow) -> bool {
+    row.log_index < LogIndex::start_of(row.log_index.participation()) && !row.state.is_partial()
 }

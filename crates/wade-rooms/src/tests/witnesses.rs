@@ -19,7 +19,7 @@ use super::{
     server::Server,
     visibility::seen_by_ada,
 };
-use crate::{Display, Members};
+use crate::{Display, History, LogIndex, Members, full_state::full};
 
 /// The state before `id` with some entries left out, and some put back to what they replaced.
 fn falsified(model: &Model, id: &EventId, seed: u64) -> WholeState {
@@ -607,4 +607,40 @@ fn every_true_message_of_an_earlier_participation_is_shown_after_a_return_throug
         let hidden = said.iter().filter(|id| !seen.contains(id)).map(|id| model.number(id));
         assert_eq!(Vec::from_iter(hidden), [0; 0]);
     });
+}
+
+/// Ada's first stay ends under partial state, and the resident of her second omits Bo. So his message is withdrawn by an
+/// estimate, until backfill gives it a second row with its true state.
+#[test]
+fn an_estimate_for_a_messages_old_row_does_not_overrule_the_state_of_its_new_one() {
+    const BO: &str = "@bo:far";
+    let (mut model, _, membership, _) = after_mallory_has_left();
+    model.add(member(BO, BO, "join"));
+    model.add(message(FOUNDER, "Before the join"));
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    model.add(message(FOUNDER, "Welcome"));
+    let said = model.add(message(BO, "Hello"));
+    let heard = model.heads();
+    model.add_after(member(MALLORY, ADA, "ban"), &heard, &[membership]);
+    follow(&mut server, &model, start);
+    let parent = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    returns(&mut server, &mut model, &parent);
+    server.fetch_all(&model);
+    let mut lie = model[&parent[0]].before.clone();
+    lie.retain(|(_, key), _| key != BO);
+    server.supply_state_as(&model, &parent[0], &lie);
+    assert!(!seen_by_ada(&server).contains(&said));
+
+    let truth = full(server.make_state(&model, &model[&said].before));
+    let (events, states) = (vec![parent[0].clone(), said.clone()], [(said.clone(), Some(truth))]);
+    let history = History { events, states: states.into(), ..History::default() };
+    server.engine.backfill(2, &history).unwrap();
+    server.run();
+    assert!(seen_by_ada(&server).contains(&said));
+
+    server.engine.reauthorize_from(LogIndex::start_of(2));
+    server.run();
+
+    assert!(seen_by_ada(&server).contains(&said));
 }
