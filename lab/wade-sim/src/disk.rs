@@ -1,13 +1,16 @@
 //! A disk that outlives its server: SQLite in memory, slow, and at times full or erratic.
 
-use std::{sync::Arc, thread::sleep, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, thread::sleep, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::sync::oneshot;
-use wade_graph::EventIndex;
+use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Prefix, RoomState};
 use wade_lab_check::history::Id;
-use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
+use wade_store::{
+    Database, Error, Result, Sqlite, Store, Transaction, Value,
+    rooms::{LogIndex, RoomRecord},
+};
 
 use crate::{
     kernel::{Process, now},
@@ -62,21 +65,45 @@ impl Disk {
 
     /// The same as they were `at` that time.
     pub(crate) fn events_at(&self, room: &str, at: Duration) -> anyhow::Result<Events> {
-        let (store, mut events) =
-            (Store::new(replay(&self.commits_until(at))?)?, Events::default());
-        let Some(room) = store.rooms()?.into_iter().find(|it| it.id == room) else {
-            return Ok(events);
-        };
+        let mut events = Events::default();
+        let Some(copy) = self.room_at(room, at)? else { return Ok(events) };
+        let RoomCopy { store, room } = &copy;
         for record in store.pending(room.number)? {
             events.pending.push(Pdu::parse(record.event.id().as_str(), record.event.json())?);
         }
         // They are numbered without gaps, so the first that cannot be read is past the end.
-        for event in (0..).map_while(|n| store.event(room.number, &room.id, EventIndex(n)).ok()) {
+        for event in (0..).map_while(|n| copy.event(EventIndex(n)).ok()) {
             events.stored.push(Pdu::parse(event.id().as_str(), event.json())?);
         }
         let mark = store.mark(room.number, store.position())?;
         events.is_partial = mark.is_some_and(|(_, mark)| mark.state.is_partial());
+        events.state = mark.map(|(_, it)| copy.ids_in(it.state)).transpose()?.unwrap_or_default();
         Ok(events)
+    }
+
+    /// The full state by which it decided who reads `message`, `at` that time.
+    pub(crate) fn state_before(
+        &self,
+        room: &str,
+        message: &Pdu,
+        at: Duration,
+    ) -> anyhow::Result<Option<BTreeSet<Id>>> {
+        let Some(copy) = self.room_at(room, at)? else { return Ok(None) };
+        let mut stored = (0..).map_while(|n| copy.event(EventIndex(n)).ok());
+        let Some(event) = stored.find(|it| it.id().as_str() == message.event_id) else {
+            return Ok(None);
+        };
+        let meta = copy.store.meta(copy.room.number, event.index)?;
+        let backfilled = meta.log_index.filter(|&it| it < LogIndex::start_of(it.participation()));
+        let row = backfilled.map(|it| copy.store.log_row(copy.room.number, it)).transpose()?;
+        let states = [meta.state_for_reading().known(), row.flatten().map(|row| row.state)];
+        let full = states.into_iter().flatten().find(|it| !it.is_partial());
+        Ok(full.map(|state| copy.ids_in(state)).transpose()?)
+    }
+
+    fn room_at(&self, id: &str, at: Duration) -> Result<Option<RoomCopy>> {
+        let store = Store::new(replay(&self.commits_until(at))?)?;
+        Ok(store.rooms()?.into_iter().find(|it| it.id == id).map(|room| RoomCopy { store, room }))
     }
 
     /// When it first had the text of `message`.
@@ -124,12 +151,47 @@ pub(crate) struct Events {
     pub stored: Vec<Pdu>,
     /// Those that wait for a parent or an auth event, whether or not they are stored too.
     pub pending: Vec<Pdu>,
+    /// The current state.
+    pub state: BTreeSet<Id>,
     pub is_partial: bool,
 }
 
 impl Events {
     pub(crate) fn all(&self) -> impl Iterator<Item = &Pdu> {
         self.stored.iter().chain(&self.pending)
+    }
+
+    pub(crate) fn in_state(&self) -> impl Iterator<Item = &Pdu> {
+        self.stored.iter().filter(|pdu| self.state.contains(&pdu.id()))
+    }
+}
+
+/// One room on a copy of a disk.
+struct RoomCopy {
+    store: Store,
+    room: RoomRecord,
+}
+
+impl RoomCopy {
+    fn ids_in(&self, state: RoomState) -> Result<BTreeSet<Id>> {
+        let entries = state.known().entries(self, Prefix::ALL);
+        entries.map(|entry| Ok(Id::of(entry?.hash.event_id().as_str()))).collect()
+    }
+}
+
+impl Graph for RoomCopy {
+    type Error = Error;
+
+    fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
+        self.store.event(self.room.number, &self.room.id, index).map(Arc::new)
+    }
+
+    fn node(&self, id: NodeId) -> Result<Arc<Node>> {
+        self.store.state_node(self.room.number, id).map(Arc::new)
+    }
+
+    fn citers(&self, _: EventIndex, _: EventIndex) -> Result<Vec<EventIndex>> {
+        unreachable!("only resolution asks, and that is the oracle's job")
     }
 }
 

@@ -115,6 +115,15 @@ impl Graph {
         }
     }
 
+    /// Has each event cite one of its other parents in place of those that are `lost`, if it has any.
+    pub(super) fn bypass(&mut self, lost: &HashSet<Ix>) {
+        for Node { parents, .. } in &mut self.nodes {
+            if let Some(&kept) = parents.iter().find(|it| !lost.contains(it)) {
+                parents.iter_mut().filter(|it| lost.contains(it)).for_each(|it| *it = kept);
+            }
+        }
+    }
+
     /// Has each join that cites no join rules cite the implied ones, for ruma's `resolve` to find.
     fn imply_join_rules(&mut self) -> Result<(), Error> {
         let Some(join) = self.nodes.iter().find(|node| node.event.joined().is_some()) else {

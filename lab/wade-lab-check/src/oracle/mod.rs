@@ -63,9 +63,12 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(history: &History) -> Result<Self, Error> {
+        Self::of(Graph::read(history)?, history)
+    }
+
+    fn of(graph: Graph, history: &History) -> Result<Self, Error> {
         let (first_heads, judged, order, resolver) = Default::default();
-        let mut oracle =
-            Self { graph: Graph::read(history)?, first_heads, judged, order, resolver };
+        let mut oracle = Self { graph, first_heads, judged, order, resolver };
         oracle.adopt_known_states(history)?;
 
         let graph = &oracle.graph;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::RawValue;
 
-use super::{Ix, Oracle, Verdict, resolve::Role};
+use super::{Graph, Ix, Oracle, Verdict, resolve::Role};
 use crate::{
     Error,
     history::{History, Id, Pdu},
@@ -22,10 +22,21 @@ impl WholeRoom {
         version: &str,
         pdus: impl IntoIterator<Item = Box<RawValue>>,
     ) -> Result<Self, Error> {
+        Self::bypassing(version, pdus, [])
+    }
+
+    /// The same, except that a parent which is `lost` adds nothing to the state before an event that has others.
+    pub fn bypassing(
+        version: &str,
+        pdus: impl IntoIterator<Item = Box<RawValue>>,
+        lost: impl IntoIterator<Item = Id>,
+    ) -> Result<Self, Error> {
         let mut history = History::default();
         version.clone_into(&mut history.room.version);
         history.pdus.extend(pdus.into_iter().map(Pdu));
-        Oracle::new(&history).map(Self)
+        let mut graph = Graph::read(&history)?;
+        graph.bypass(&lost.into_iter().filter_map(|id| graph.find(id)).collect());
+        Oracle::of(graph, &history).map(Self)
     }
 
     /// Every event, each after its parents and its auth events.

@@ -173,6 +173,7 @@ async fn probe(world: &World, record: &Record, asker: Host, secrets: &[&Pdu]) ->
             for copy in page.chain(one.map(|answer| answer.pdu)) {
                 if let Some(secret) = disclosed_by(&copy, secrets)?
                     && !is_opened_by_resolution(record, Server(asker), secret)?
+                    && !limits::is_closed_by_a_lost_parent(record, Server(asker), secret)?
                 {
                     bail!("privacy: {them} gives s{asker} {}", describe(record, secret)?);
                 }

@@ -2,15 +2,19 @@
 //!
 //! Such a seed is counted apart, and everything else in it is still checked.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, convert::identity, time::Duration};
 
 use anyhow::Result;
+use wade_lab_check::history::Id;
 
-use super::{audience::Audience, record::Record};
+use super::{
+    audience::Audience,
+    record::{Entry, Record},
+};
 use crate::{
     disk::Events,
     network::Host,
-    pdu::Pdu,
+    pdu::{Pdu, home_of},
     server::Server,
     story::{people::Person, world::World},
 };
@@ -21,10 +25,14 @@ pub(super) enum Limit {
     UnnamedCopy,
     /// An event's server is dead, and neither a member nor any of its witnesses has the key.
     LostKey,
-    /// A server acted on a state, or a list of servers, that its resident had falsified.
+    /// A server had been lied to, and the state that it had for the message was still a false one.
     FalseWitness,
     /// In an open room, a server lacked the removal or the setting that closes a message.
     OpenRoom,
+    /// Under partial state, so did a server with one user in a room whose history was all shared.
+    LoneNewcomer,
+    /// Only a parent whose every copy is destroyed closes the message.
+    LostParent,
     /// Under partial state, a server lacked that for a message of its own.
     ProvisionalState,
 }
@@ -45,6 +53,10 @@ pub(super) fn of_giving(
     message: &Pdu,
     at: Duration,
 ) -> Result<Option<Limit>> {
+    let them = Audience::Server(host);
+    if is_closed_by_a_lost_parent(record, them, message)? {
+        return Ok(Some(Limit::LostParent));
+    }
     for giver in world.servers.iter().filter(|it| it.host != host) {
         let disk = giver.disk_at(at);
         let disks = giver.lost_disks().into_iter().chain([disk]);
@@ -52,12 +64,14 @@ pub(super) fn of_giving(
             let since = disk.first_had(&world.room, message.id()).filter(|&since| since <= at)?;
             Some((disk, since))
         }) {
-            if is_deceived(world, giver, at) {
-                return Ok(Some(Limit::FalseWitness));
+            for then in [since, at].into_iter().filter(|&it| is_deceived(world, giver, it)) {
+                let believed = disk.state_before(&world.room, message, then)?;
+                if is_false(record, believed, them, message)? {
+                    return Ok(Some(Limit::FalseWitness));
+                }
             }
             let held = disk.events_at(&world.room, since)?;
-            if held.is_partial && lacks_what_closes(record, &held, Audience::Server(host), message)?
-            {
+            if held.is_partial && lacks_what_closes(record, &held, them, message)? {
                 if is_open(&held) {
                     return Ok(Some(Limit::OpenRoom));
                 } else if message.origin() == Some(giver.host) {
@@ -77,24 +91,69 @@ pub(super) fn of_showing(
     message: &Pdu,
     at: Duration,
 ) -> Result<Option<Limit>> {
-    let server = world.home_of(person);
-    let held = server.disk_at(at).events_at(&world.room, at)?;
-    Ok(if is_deceived(world, server, at) {
+    let (server, them) = (world.home_of(person), Audience::User(&person.client.id));
+    let disk = server.disk_at(at);
+    let held = disk.events_at(&world.room, at)?;
+    Ok(if is_closed_by_a_lost_parent(record, them, message)? {
+        Some(Limit::LostParent)
+    } else if is_deceived(world, server, at)
+        && is_false(record, disk.state_before(&world.room, message, at)?, them, message)?
+    {
         Some(Limit::FalseWitness)
-    } else if !lacks_what_closes(record, &held, Audience::User(&person.client.id), message)? {
+    } else if !lacks_what_closes(record, &held, them, message)? {
         None
+    } else if is_open(&held) {
+        Some(Limit::OpenRoom)
     } else {
-        is_open(&held).then_some(Limit::OpenRoom)
+        is_lone_newcomer(&held, &person.client.id).then_some(Limit::LoneNewcomer)
     })
+}
+
+/// Whether one of the histories that the surviving events allow has `them` joined at `message`, or its history open
+/// to them where the true one has not.
+pub(super) fn is_closed_by_a_lost_parent(
+    record: &Record,
+    them: Audience<'_>,
+    message: &Pdu,
+) -> Result<bool> {
+    let is_secret = !them.may_read(record, message)?;
+    record.may_be(|history| {
+        Ok(them.is(&["join"], history, &history.state_before(message)?)
+            || is_secret && them.may_read(history, message)?)
+    })
+}
+
+/// Whether the state that a server `believed` to be before `message` is wrong about the setting, or about `them`.
+pub(super) fn is_false(
+    record: &Record,
+    believed: Option<BTreeSet<Id>>,
+    them: Audience<'_>,
+    message: &Pdu,
+) -> Result<bool> {
+    let Some(believed) = believed else { return Ok(false) };
+    let truth = BTreeSet::from_iter(record.state_before(message)?.into_values());
+    Ok(truth.symmetric_difference(&believed).map(|&id| &record[id].pdu).any(|pdu| {
+        pdu.kind == "m.room.history_visibility" || pdu.membership().is_some_and(|it| them.has(it.0))
+    }))
 }
 
 fn is_deceived(world: &World, server: &Server, by: Duration) -> bool {
     world.servers.iter().flat_map(|it| &it.liar).any(|liar| liar.has_deceived(&server.name, by))
 }
 
-/// Whether the room has been public, with no setting stricter than `shared`, by all that is `held`.
+/// Whether the room is public, with no other join rule pending and no setting stricter than `shared`, by all that is `held`.
 pub(super) fn is_open(held: &Events) -> bool {
-    held.all().any(|pdu| pdu.content["join_rule"] == "public") && !held.all().any(is_strict_setting)
+    let is_public = |pdu: &Pdu| pdu.content.get("join_rule").map(|rule| rule == "public");
+    held.in_state().find_map(is_public) == Some(true)
+        && held.pending.iter().filter_map(is_public).all(identity)
+        && !held.all().any(is_strict_setting)
+}
+
+/// Whether the state is partial, has nobody of their server joined but `user`, and all history is shared.
+pub(super) fn is_lone_newcomer(held: &Events, user: &str) -> bool {
+    let members = held.in_state().filter_map(Pdu::membership);
+    let ours = members.filter(|&(other, how)| how == "join" && home_of(other) == home_of(user));
+    held.is_partial && ours.map(|it| it.0).eq([user]) && !held.all().any(is_strict_setting)
 }
 
 fn is_strict_setting(pdu: &Pdu) -> bool {
@@ -114,7 +173,10 @@ pub(super) fn lacks_what_closes(
     let state = record.state_before(message)?;
     let in_state = || state.values().filter_map(|&id| Some(&record.get(id)?.pdu));
     let removals = Vec::from_iter(in_state().filter(|pdu| them.is_made(&["leave", "ban"], pdu)));
-    if removals.is_empty() {
+    let is_no_later_join = |Entry { pdu, .. }: &Entry| {
+        them.is_made(&["join"], pdu) && !record.ancestry([pdu.id()]).contains(&message.id())
+    };
+    if removals.is_empty() && record.entries().any(is_no_later_join) {
         return Ok(record.ancestry([message.id()]).into_iter().any(lacks));
     }
     Ok(in_state().filter(|pdu| is_strict_setting(pdu)).chain(removals).map(Pdu::id).any(lacks))

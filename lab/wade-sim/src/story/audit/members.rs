@@ -147,12 +147,14 @@ fn final_state(
     answers: &[(&Person, AtHome)],
 ) -> Result<NamedState> {
     let claims = answers.iter().filter_map(|(person, answer)| match answer {
-        AtHome::Joined(state) if world.home_of(person).manner != Manner::Passive => Some(state),
+        AtHome::Joined(state) if world.home_of(person).manner != Manner::Passive => {
+            Some((&person.client.id, state))
+        }
         _ => None,
     });
-    let claims = Vec::from_iter(claims);
+    let (users, claims): (Vec<_>, Vec<_>) = claims.unzip();
     let mut best: Option<(usize, NamedState)> = None;
-    for state in record.final_states() {
+    for state in record.histories().flat_map(Record::final_states) {
         let state = state?;
         let votes = claims.iter().filter(|&&claim| *claim == state).count();
         if best.as_ref().is_none_or(|&(most, _)| votes > most) {
@@ -169,10 +171,15 @@ fn final_state(
     let (mut most, mut best) = best.context("the oracle allows no state")?;
     for claim in BTreeSet::from_iter(claims.iter().copied()) {
         let votes = claims.iter().filter(|&&it| it == claim).count();
-        if votes > most && record.is_left_by_setting_aside(claim)? {
+        if votes > most && record.may_be(|it| it.is_left_by_setting_aside(claim))? {
             world.count("states without events from outside the room");
             (most, best) = (votes, claim.clone());
         }
+    }
+    // If no server has a state that the oracle allows, it matters whether they differ among themselves.
+    for (user, claim) in users.iter().zip(&claims).filter(|_| most == 0) {
+        agree(record, claim, claims[0])
+            .with_context(|| format!("converge: {user} and {} differ", users[0]))?;
     }
     Ok(best)
 }

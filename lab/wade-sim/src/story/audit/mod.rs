@@ -71,6 +71,7 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
         if world.home_of(person).manner != Manner::Passive {
             let reader = Reader { world, record, person, honest };
             reader.check_unasked(&timeline)?;
+            reader.check_redactions(&timeline).await?;
             reader.check_told().await?;
         }
     }
@@ -80,7 +81,9 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     for &person in &active {
         if world.has(Twist::ScrollBack) {
             let timeline = Timeline::scrolled_back(world, &person.client).await?;
-            Reader { world, record, person, honest }.check_scrolled_back(&timeline)?;
+            let reader = Reader { world, record, person, honest };
+            reader.check_scrolled_back(&timeline)?;
+            reader.check_redactions(&timeline).await?;
         }
         if let Some(failure) = person.repeat_last_message(world).await? {
             bail!("order: {} repeats a transaction, and gets {failure}", person.client.id);

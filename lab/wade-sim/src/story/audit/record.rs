@@ -20,6 +20,9 @@ use crate::{
     story::world::World,
 };
 
+/// The level that it takes to redact, kick and ban.
+pub(super) const MODERATOR: u64 = 50;
+
 /// How a server holds an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Holding {
@@ -55,6 +58,9 @@ pub(super) struct Record {
     entries: BTreeMap<Id, Entry>,
     /// Parents first.
     order: Vec<Id>,
+    /// The same events, where no destroyed parent had any bearing on the state. No server can tell that
+    /// history from the true one (P8).
+    seeming: Option<Box<Self>>,
 }
 
 impl Record {
@@ -66,17 +72,46 @@ impl Record {
 
     pub(super) fn new(
         version: &str,
-        mut pdus: BTreeMap<Id, Pdu>,
-        mut copies: Copies,
+        pdus: BTreeMap<Id, Pdu>,
+        copies: Copies,
         rogue: Option<Host>,
     ) -> Result<Self> {
-        let oracle = WholeRoom::new(version, pdus.values().map(|pdu| pdu.json.clone()))?;
+        let json = || pdus.values().map(|pdu| pdu.json.clone());
+        let mut record = Self::by(WholeRoom::new(version, json())?, pdus.clone(), &copies, rogue)?;
+        let parents = copies.keys().flat_map(|id| pdus[id].prev_events.clone());
+        let destroyed = Vec::from_iter(parents.filter(|id| !copies.contains_key(id)));
+        if !destroyed.is_empty() {
+            let oracle = WholeRoom::bypassing(version, json(), destroyed)?;
+            record.seeming = Some(Self::by(oracle, pdus, &copies, rogue)?.into());
+        }
+        for Entry { pdu, verdict, fate, holders, .. } in record.entries() {
+            tracing::debug!("{pdu} on {:?} is {verdict:?}, {fate:?}, {holders:?}", pdu.prev_events);
+        }
+        Ok(record)
+    }
+
+    /// The true history, and then any other that the surviving events allow.
+    pub(super) fn histories(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.seeming.as_deref())
+    }
+
+    /// Whether `test` holds in one of the [histories](Self::histories).
+    pub(super) fn may_be(&self, test: impl Fn(&Self) -> Result<bool>) -> Result<bool> {
+        self.histories().try_fold(false, |any, history| Ok(any || test(history)?))
+    }
+
+    fn by(
+        oracle: WholeRoom,
+        mut pdus: BTreeMap<Id, Pdu>,
+        copies: &Copies,
+        rogue: Option<Host>,
+    ) -> Result<Self> {
         let cited: BTreeSet<Id> = pdus.values().flat_map(Pdu::cited).collect();
         let (mut entries, mut order) = (BTreeMap::<Id, Entry>::new(), Vec::new());
         for (id, verdict) in oracle.events() {
             let Some(pdu) = pdus.remove(&id) else { continue };
             ensure!(verdict != Verdict::Pending, "saved: {pdu} cites an event that no disk had");
-            let copies = copies.remove(&id).unwrap_or_default();
+            let copies = copies.get(&id).map_or(&[][..], Vec::as_slice);
             let holders = BTreeMap::from_iter(copies.iter().map(|copy| (copy.host, copy.holding)));
             let is_origin = |host| pdu.origin() == Some(host);
             let passes_it_on = |&host: &Host| rogue != Some(host);
@@ -91,7 +126,6 @@ impl Record {
             } else {
                 Fate::CutOff
             };
-            tracing::debug!("{pdu} on {:?} is {verdict:?}, {fate:?}, {holders:?}", pdu.prev_events);
             let has_content =
                 copies.iter().any(|it| passes_it_on(&it.host) && it.content == pdu.content);
             entries.insert(id, Entry { pdu, verdict, fate, holders, has_content });
@@ -99,11 +133,12 @@ impl Record {
         }
         ensure!(pdus.is_empty(), "a server has stored an event under a wrong ID");
         oracle.confirm()?;
-        Ok(Self { oracle, entries, order })
+        Ok(Self { oracle, entries, order, seeming: None })
     }
 
     /// Demands nothing more for `events`, and of their descendants only that they spread.
     pub(super) fn give_up(&mut self, events: &[Id]) {
+        self.seeming.iter_mut().for_each(|history| history.give_up(events));
         for id in self.order.clone() {
             let is_cut_off = self[id].pdu.cited().any(|cited| self[cited].fate != Fate::Sound);
             self.entries.entry(id).and_modify(|entry| match entry.fate {
@@ -124,8 +159,24 @@ impl Record {
         generations
     }
 
-    pub(super) fn is_redacted(&self, id: Id) -> bool {
-        self.entries().any(|it| it.verdict == Verdict::Accepted && it.pdu.redacts == Some(id))
+    /// Whether its own server has redacted `target`, or a moderator by the levels that they cited or followed.
+    pub(super) fn is_redacted(&self, target: &Pdu) -> Result<bool> {
+        for Entry { pdu, verdict, .. } in self.entries() {
+            if *verdict != Verdict::Accepted || pdu.redacts != Some(target.id()) {
+                continue;
+            }
+            let empowers = |id: &Id| match &self[*id].pdu {
+                create if create.kind == "m.room.create" => create.sender == pdu.sender,
+                levels => levels.content["users"][&pdu.sender].as_u64() >= Some(MODERATOR),
+            };
+            let state = self.state_before(pdu)?;
+            if pdu.origin() == target.origin()
+                || state.values().chain(&pdu.auth_events).any(empowers)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Parents first.

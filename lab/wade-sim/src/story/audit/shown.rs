@@ -115,11 +115,11 @@ impl Reader<'_> {
     ) -> Result<()> {
         let (me, shown) = (&self.person.client.id, timeline.by_id());
         for Entry { pdu, .. } in entries {
-            if self.honest.contains(&pdu.id()) && self.may_see(pdu)? {
+            if self.honest.contains(&pdu.id()) && self.may_see(self.record, pdu)? {
                 let event = shown.get(&pdu.id());
                 let event =
                     event.with_context(|| format!("saved: {me} is not shown {pdu}{when}"))?;
-                let is_whole = event["content"] == pdu.content || self.record.is_redacted(pdu.id());
+                let is_whole = event["content"] == pdu.content || self.record.is_redacted(pdu)?;
                 ensure!(is_whole, "saved: {me} is shown {pdu} without its content{when}");
                 self.world.count("honest messages found in /messages");
             }
@@ -128,20 +128,40 @@ impl Reader<'_> {
     }
 
     fn check_allowed(&self, timeline: &Timeline) -> Result<()> {
-        let (me, shown, events) = (&self.person.client.id, timeline.ids(), timeline.by_id());
+        let (me, shown) = (&self.person.client.id, timeline.ids());
         ensure!(shown.len() == timeline.0.len(), "order: {me} finds an event twice in /messages");
         for Entry { pdu, verdict, .. } in shown.into_iter().filter_map(|id| self.record.get(id)) {
             ensure!(pdu.kind != "org.matrix.dummy_event", "order: {me} is shown {pdu}");
-            let is_accepted = *verdict == Verdict::Accepted;
+            let is_accepted =
+                self.record.may_be(|it| Ok(it[pdu.id()].verdict == Verdict::Accepted))?;
             ensure!(is_accepted, "converge: {me} is shown {pdu}, which is {verdict:?}");
-            let is_secret = pdu.kind == MESSAGE && !self.may_see(pdu)?;
+            let is_secret =
+                pdu.kind == MESSAGE && !self.record.may_be(|it| self.may_see(it, pdu))?;
             ensure!(!is_secret, "privacy: {me} is shown {pdu} despite the history visibility");
-            let own =
-                pdu.redacts.and_then(|id| events.get(&id)).filter(|it| it["sender"] == pdu.sender);
-            let is_undone = own.is_some_and(|it| it["content"].get("body").is_some());
-            ensure!(!is_undone, "privacy: {me} is shown {pdu}, and the text that it redacts");
         }
         Ok(())
+    }
+
+    /// A server that has shown a user's redaction of their own message gives its text no more. An earlier
+    /// page may have had that, if the redaction had yet to be fetched, so it is asked for again.
+    pub(super) async fn check_redactions(&self, timeline: &Timeline) -> Result<()> {
+        let client = &self.person.client;
+        if self.first_redaction_undone(timeline).is_some()
+            && let Some(pdu) =
+                self.first_redaction_undone(&Timeline::as_held(self.world, client).await?)
+        {
+            bail!("privacy: {} is shown {pdu}, and the text that it redacts", client.id);
+        }
+        Ok(())
+    }
+
+    fn first_redaction_undone(&self, timeline: &Timeline) -> Option<&Pdu> {
+        let events = timeline.by_id();
+        events.keys().filter_map(|&id| Some(&self.record.get(id)?.pdu)).find(|pdu| {
+            let own =
+                pdu.redacts.and_then(|id| events.get(&id)).filter(|it| it["sender"] == pdu.sender);
+            own.is_some_and(|it| it["content"].get("body").is_some())
+        })
     }
 
     /// Whatever a sync showed and full state then refused has been withdrawn by a notice (ruling 6).
@@ -160,10 +180,10 @@ impl Reader<'_> {
     }
 
     /// The client-server API's "Room History Visibility", for a user who is joined now.
-    fn may_see(&self, pdu: &Pdu) -> Result<bool> {
-        let state = self.record.state_before(pdu)?;
-        let membership = self.record.membership(&state, &self.person.client.id);
-        Ok(match self.record.visibility(&state) {
+    fn may_see(&self, history: &Record, pdu: &Pdu) -> Result<bool> {
+        let state = history.state_before(pdu)?;
+        let membership = history.membership(&state, &self.person.client.id);
+        Ok(match history.visibility(&state) {
             "joined" => membership == "join",
             "invited" => ["join", "invite"].contains(&membership),
             _ => true,

@@ -9,7 +9,7 @@ use wade_lab_check::history::Id;
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     audience::Audience::{Server, User},
-    limits::{is_open, lacks_what_closes},
+    limits::{is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open, lacks_what_closes},
     record::{Fate, Holding, Record, Surviving},
     unreachable::not_cited_by,
 };
@@ -98,6 +98,12 @@ impl Room {
         let pdus = self.events.iter().map(|pdu| (pdu.id(), pdu.clone())).collect();
         Record::new("11", pdus, copies, None).unwrap()
     }
+}
+
+/// A disk whose current state has the last of `events` in each slot.
+fn holding(events: &[Pdu]) -> Events {
+    let slots = BTreeMap::from_iter(events.iter().map(|it| ((&it.kind, &it.state_key), it.id())));
+    Events { stored: events.to_vec(), state: slots.into_values().collect(), ..Events::default() }
 }
 
 #[test]
@@ -284,7 +290,7 @@ fn a_user_may_not_read_what_only_their_neighbour_may() {
         .map(|it| it.may_read(&record, &message).unwrap());
     assert_eq!(may_read, [true, true, false]);
 
-    let mut held = Events { stored: room.events[..4].to_vec(), ..Events::default() };
+    let mut held = holding(&room.events[..4]);
     assert!(is_open(&held));
     held.pending.push(setting);
     assert!(!is_open(&held), "a pending setting closes the room");
@@ -314,4 +320,73 @@ fn an_event_is_given_up_only_if_nothing_that_is_named_leads_to_it() {
     record.give_up(&[cited.id()]);
     let fates = [&cited, &head, &beside].map(|it| record[it.id()].fate);
     assert_eq!(fates, [Fate::Lost, Fate::CutOff, Fate::Sound]);
+}
+
+#[test]
+fn a_room_that_was_once_public_is_not_open_under_a_later_or_pending_join_rule() {
+    let (mut room, join) = Room::found();
+    let mut earlier = holding(&room.events);
+    earlier.pending.push(room.join_rule("invite", &join));
+    assert!(!is_open(&earlier) && !is_open(&holding(&room.events)));
+}
+
+#[test]
+fn a_newcomer_is_lone_only_under_partial_state_and_without_a_neighbour() {
+    let (mut room, join) = Room::found();
+    let partial = |room: &Room| Events { is_partial: true, ..holding(&room.events) };
+    assert!(is_lone_newcomer(&partial(&room), BOB));
+    assert!(!is_lone_newcomer(&holding(&room.events), BOB));
+    room.member("@cy:s1", "@cy:s1", "join", &[&join], &[]);
+    assert!(!is_lone_newcomer(&partial(&room), BOB));
+}
+
+#[test]
+fn a_missing_ancestor_excuses_no_leak_to_somebody_who_joined_after_the_message() {
+    let (mut room, join) = Room::found();
+    let (message, public) = (room.message(&join, &join), room.events[2].clone());
+    room.member("@carol:s2", "@carol:s2", "join", &[&message], &[&public]);
+    let held = holding(&room.events[2..]);
+    assert!(!lacks_what_closes(&room.record(), &held, Server(2), &message).unwrap());
+}
+
+#[test]
+fn a_lie_excuses_a_leak_only_while_the_state_is_false_about_its_reader() {
+    let (mut room, join) = Room::found();
+    let (founder, stale) = (room.events[1].clone(), holding(&room.events).state);
+    let ban = room.member(FOUNDER, "@carol:s2", "ban", &[&join], &[&founder]);
+    let corrected = holding(&room.events).state;
+    let message = room.message(&ban, &join);
+    let excuses = |state, them| is_false(&room.record(), Some(state), them, &message).unwrap();
+    assert!(excuses(stale.clone(), Server(2)));
+    assert!(!excuses(stale, Server(3)) && !excuses(corrected, Server(2)));
+}
+
+#[test]
+fn a_ban_behind_a_parent_may_go_unnoticed_only_if_that_parent_is_destroyed() {
+    const CAROL: &str = "@carol:s2";
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    let entry = room.member(CAROL, CAROL, "join", &[&join], &[&public]);
+    let ban = room.member(FOUNDER, CAROL, "ban", &[&entry], &[&founder, &entry]);
+    let parent = room.message(&ban, &join);
+    let merge = room.add(BOB, (MESSAGE, None), json!({}), &[&entry, &parent], &[&join]);
+    let after = room.add(BOB, (MESSAGE, None), json!({}), &[&merge, &ban], &[&join]);
+    let is_excused =
+        |room: &Room, it| is_closed_by_a_lost_parent(&room.record(), User(CAROL), it).unwrap();
+    assert!(!is_excused(&room, &merge));
+    room.destroyed.push(parent.id());
+    assert!(is_excused(&room, &merge) && !is_excused(&room, &after));
+}
+
+#[test]
+fn a_redaction_by_somebody_without_the_right_excuses_no_missing_content() {
+    let (mut room, join) = Room::found();
+    let founder = room.events[1].clone();
+    let bobs = room.message(&join, &join);
+    let founders = room.add(FOUNDER, (MESSAGE, None), json!({}), &[&bobs], &[&founder]);
+    for (sender, membership, target) in [(BOB, &join, &founders), (FOUNDER, &founder, &bobs)] {
+        let content = json!({ "redacts": target.event_id });
+        room.add(sender, ("m.room.redaction", None), content, &[&founders], &[membership]);
+    }
+    assert_eq!([&bobs, &founders].map(|it| room.record().is_redacted(it).unwrap()), [true, false]);
 }

@@ -10,7 +10,7 @@ use wade_lab_check::{NamedState, history::Id};
 
 use super::{
     limits::Limit,
-    record::{Entry, Fate, Holding, Record},
+    record::{Entry, Fate, Holding, MODERATOR, Record},
 };
 use crate::{
     client::{Client, items, text},
@@ -103,7 +103,8 @@ fn keyless(world: &World, record: &Record) -> Result<Vec<Id>> {
 fn has_moderator(record: &Record, state: &NamedState, host: Host) -> bool {
     let levels = record.event_in(state, "m.room.power_levels", "");
     let users = levels.and_then(|it| it.content["users"].as_object()).into_iter().flatten();
-    let moderators = users.filter(|(_, level)| level.as_u64() >= Some(50)).map(|(user, _)| user);
+    let moderators =
+        users.filter(|(_, level)| level.as_u64() >= Some(MODERATOR)).map(|(user, _)| user);
     let creator = record.event_in(state, "m.room.create", "").map(|it| &it.sender);
     let mut here = moderators.chain(creator).filter(|user| home_of(user) == Some(host));
     here.any(|user| record.membership(state, user) == "join")
