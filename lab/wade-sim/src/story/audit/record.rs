@@ -77,12 +77,14 @@ impl Record {
         rogue: Option<Host>,
     ) -> Result<Self> {
         let json = || pdus.values().map(|pdu| pdu.json.clone());
-        let mut record = Self::by(WholeRoom::new(version, json())?, pdus.clone(), &copies, rogue)?;
+        let oracle = WholeRoom::new(version, json())?;
+        let order = Vec::from_iter(oracle.events().map(|(id, _)| id));
+        let mut record = Self::by(oracle, &order, pdus.clone(), &copies, rogue)?;
         let parents = copies.keys().flat_map(|id| pdus[id].prev_events.clone());
         let destroyed = Vec::from_iter(parents.filter(|id| !copies.contains_key(id)));
         if !destroyed.is_empty() {
             let oracle = WholeRoom::bypassing(version, json(), destroyed)?;
-            record.seeming = Some(Self::by(oracle, pdus, &copies, rogue)?.into());
+            record.seeming = Some(Self::by(oracle, &order, pdus, &copies, rogue)?.into());
         }
         for Entry { pdu, verdict, fate, holders, .. } in record.entries() {
             tracing::debug!("{pdu} on {:?} is {verdict:?}, {fate:?}, {holders:?}", pdu.prev_events);
@@ -102,14 +104,16 @@ impl Record {
 
     fn by(
         oracle: WholeRoom,
+        parents_first: &[Id],
         mut pdus: BTreeMap<Id, Pdu>,
         copies: &Copies,
         rogue: Option<Host>,
     ) -> Result<Self> {
         let cited: BTreeSet<Id> = pdus.values().flat_map(Pdu::cited).collect();
         let (mut entries, mut order) = (BTreeMap::<Id, Entry>::new(), Vec::new());
-        for (id, verdict) in oracle.events() {
-            let Some(pdu) = pdus.remove(&id) else { continue };
+        let verdicts = BTreeMap::from_iter(oracle.events());
+        for &id in parents_first {
+            let (Some(pdu), verdict) = (pdus.remove(&id), verdicts[&id]) else { continue };
             ensure!(verdict != Verdict::Pending, "saved: {pdu} cites an event that no disk had");
             let copies = copies.get(&id).map_or(&[][..], Vec::as_slice);
             let holders = BTreeMap::from_iter(copies.iter().map(|copy| (copy.host, copy.holding)));
