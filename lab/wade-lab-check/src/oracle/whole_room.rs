@@ -44,6 +44,13 @@ impl WholeRoom {
         self.0.order.iter().map(|&ix| (self.0.graph[ix].event.short_id, self.0.verdict(ix)))
     }
 
+    /// The events whose states the one before `event` is resolved from.
+    pub fn parents(&self, event: Id) -> impl Iterator<Item = Id> {
+        let graph = &self.0.graph;
+        let parents = graph.find(event).into_iter().flat_map(|ix| &graph[ix].parents);
+        parents.map(|&ix| graph[ix].event.short_id)
+    }
+
     /// The resolution of the states after `events`.
     pub fn state_after(&self, events: impl IntoIterator<Item = Id>) -> Result<NamedState, Error> {
         let graph = &self.0.graph;

@@ -289,7 +289,7 @@ impl Record {
     }
 
     pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {
-        self.state_after(pdu.prev_events.iter().copied())
+        self.state_after(self.oracle.parents(pdu.id()))
     }
 
     pub(super) fn state_after(&self, heads: impl IntoIterator<Item = Id>) -> Result<NamedState> {
