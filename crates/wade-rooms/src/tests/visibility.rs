@@ -769,6 +769,59 @@ fn a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_ha
 }
 
 #[test]
+fn a_message_that_was_shown_early_before_a_rejoin_is_read_as_history_though_its_state_is_estimated()
+{
+    let (mut server, mut model, _) = under_full_state();
+    let [_, early] = ["Slow", "Early"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &early);
+    show_early(&mut server, &early, &early);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let parent = model.add(message(FOUNDER, "She has gone"));
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    let events = vec![parent, early.clone()];
+    server.store_outliers(&model, events.clone());
+
+    server.engine.backfill(2, &History { events, ..History::default() }).unwrap();
+    server.run();
+
+    assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == early).count(), 1);
+    server.resync(&model);
+    assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == early).count(), 1);
+}
+
+/// Forged levels have the kick rejected. Full state accepts it if its sender is truly a moderator.
+#[test]
+fn a_message_after_a_kick_that_partial_state_rejects_is_kept_from_its_target_until_full_state() {
+    const CAROL: &str = "@carol:hub";
+    for is_true in [true, false] {
+        let mut model = room();
+        let [carols, mallorys] = [CAROL, MALLORY].map(|it| [model.add(member(it, it, "join"))]);
+        model.add(model.levels(FOUNDER, json!({MALLORY: 90, CAROL: 50})));
+        model.add(member(MALLORY, MALLORY, "leave"));
+        (!is_true).then(|| model.add(member(CAROL, CAROL, "leave")));
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        let before = model.add(message(FOUNDER, "Welcome"));
+        let forgery = model.levels(MALLORY, json!({MALLORY: 90}));
+        let forgery = [model.add_after(forgery, &model.heads(), &mallorys)];
+        let kick = [model.add_after(member(CAROL, ADA, "leave"), &forgery, &carols)];
+        let after = model.add_after(message(FOUNDER, "A secret"), &kick, &[]);
+        follow(&mut server, &model, start);
+        assert!(may_read(&server, ADA, &before) && !may_read(&server, ADA, &after));
+        let since = server.engine.cache().store.position();
+
+        server.resync(&model);
+
+        assert_eq!(model[&kick[0]].accepted, is_true);
+        if !is_true {
+            assert!(may_read(&server, ADA, &after));
+            assert!(server.view().noticed_from(since).unwrap().is_some());
+        }
+    }
+}
+
+#[test]
 fn in_a_closed_room_a_message_passes_a_parent_that_lacks_only_an_auth_event_unless_a_ban_waits_too()
 {
     for is_banned in [false, true] {

@@ -343,6 +343,9 @@ impl Engine {
                 if !gap.ancestry.includes(&event) {
                     self.note_old(&event)?;
                 }
+                if is_allowed && state.is_partial() {
+                    self.hide_abandoned_row(event.index)?;
+                }
                 let finding = page.auth.finding(&event, is_allowed);
                 if self.row_of(event.index)?.is_some_and(|row| row.display != Display::Hidden) {
                     self.keep_below(gap.oldest, &[event.id().to_owned()])?;

@@ -34,13 +34,21 @@ enum Withheld {
 impl Engine {
     /// `message` has just been given a row in the timeline.
     pub(super) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
-        if message.state_key().is_none()
-            && self.buffer.meta(message.index)?.state_for_reading().known().is_none()
-            && self.withholds_without_state(message)?
-        {
+        let is_withheld = match self.buffer.meta(message.index)?.state_for_reading().known() {
+            _ if message.state_key().is_some() => false,
+            Some(state) => self.may_lack_our_removal(state),
+            None => self.withholds_without_state(message)?,
+        };
+        if is_withheld {
             self.mark_withheld(message.index);
         }
         Ok(())
+    }
+
+    /// Whether `state` is provisional, and a removal of one of our users has only been rejected by such a state.
+    fn may_lack_our_removal(&self, state: RoomState) -> bool {
+        state.is_partial()
+            && self.restrictions.held().rejected.has_a_removal_on(&self.identity.server_name)
     }
 
     fn mark_withheld(&mut self, message: EventIndex) {
@@ -94,7 +102,15 @@ impl Engine {
         };
         // A state that has been told since its last verdict has had no notice yet.
         let earlier = EventMeta { grounds: Grounds { told: None, ..earlier.grounds }, ..*earlier };
-        self.owe_notice_if_opened(event, earlier.state_for_reading().known(), now)
+        let earlier = match earlier.state_for_reading().known() {
+            Some(state)
+                if self.may_lack_our_removal(state) && self.was_withheld(event.index)? =>
+            {
+                None
+            }
+            earlier => earlier,
+        };
+        self.owe_notice_if_opened(event, earlier, now)
     }
 
     /// Who reads `message` went by the state `earlier`, if any, and goes by `now` from here on.
@@ -134,6 +150,20 @@ impl Engine {
         {
             self.mark_withheld(message.index);
             self.gap_notices.owe(row.log_index);
+        }
+        Ok(())
+    }
+
+    /// Hides the row in which an earlier participation showed `message` early. Nobody reads that without a state,
+    /// so the message needs a row of history, and clients need no notice.
+    pub(crate) fn hide_abandoned_row(&mut self, message: EventIndex) -> Result<()> {
+        let meta = self.buffer.meta(message)?;
+        if let Some(row) = self.early_row(message)?
+            && row.log_index.participation() < self.log.participation()
+            && meta.log_index.is_none()
+            && !meta.has_known_full_state()
+        {
+            self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
         }
         Ok(())
     }

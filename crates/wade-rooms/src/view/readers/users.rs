@@ -35,6 +35,9 @@ impl View {
             return Ok((is_about_user || event.sender() == user) && !entry.is_backfilled()
                 || self.reads_without_state(user, joined_until, entry, &basis)?);
         };
+        if state.is_partial() && self.may_follow_a_rejected_removal(user, entry, state)? {
+            return Ok(false);
+        }
         let visibility = self.visibility_at(event, state)?;
         if visibility >= HistoryVisibility::Shared
             && entry.log_index < joined_until
@@ -104,6 +107,20 @@ impl View {
         };
         let then = ancestor.known().get(self, slot)?;
         then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
+    }
+
+    /// Whether `entry` came after a removal of `user` which the provisional `state` lacks, perhaps for a forgery.
+    fn may_follow_a_rejected_removal(
+        &self,
+        user: &UserId,
+        entry: &LogEntry,
+        state: RoomState,
+    ) -> Result<bool> {
+        let Some(join) = state.known().get(self, Slot::member(user))? else { return Ok(false) };
+        // The disk may be ahead of the status, which then lacks the reason for the mark.
+        let is_in_doubt = entry.log_index >= self.status.log_end
+            || self.may_be_ended(join, &[&self.status.restrictions.rejected])?;
+        Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
     }
 
     fn was_shown_to_a_lone_newcomer(
