@@ -50,19 +50,48 @@ impl Engine {
         for bridge in Vec::from_iter(self.outlived.keys().copied()) {
             let its_row = self.buffer.meta(bridge)?.log_index;
             if its_row.is_some_and(|it| it < row && it.participation() == row.participation()) {
-                let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
-                let bridge = self.buffer.event(bridge)?;
-                self.drop_outlived_by(&bridge, &bridge, heads, new)?;
+                self.drop_if_outlived(&*self.buffer.event(bridge)?, event, heads)?;
             }
         }
-        if event.slot().is_some_and(|slot| is_power_event(event, slot))
+        if let Some(slot) = event.slot()
             && heads.contains(event.index)
             && heads.indexes().count() > 1
+            && (is_power_event(event, slot) || self.has_a_head_before_a_gap(heads)?)
         {
             for bridge in self.open_bridges_before(row, MOST_BRIDGES)? {
                 if descends(&mut self.buffer, event, &bridge)? != Descent::No {
                     self.drop_outlived_by(&bridge, event, heads, heads.with_states().collect())?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Such a head may be harmless beside a power event, until a later change puts one of its entries in conflict.
+    fn has_a_head_before_a_gap(&self, heads: &Heads) -> Result<bool> {
+        let Some(bridge) = self.last_bridge() else { return Ok(false) };
+        let bridge = self.buffer.event(bridge)?;
+        for head in heads.indexes().take(MOST_BRIDGES) {
+            if seems_newer(&bridge, &*self.buffer.event(head)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// For an `event` that has come to count later than `bridge`. The power event may follow that too.
+    fn drop_if_outlived(&mut self, bridge: &Event, event: &Event, heads: &mut Heads) -> Result<()> {
+        if !seems_newer(bridge, event) {
+            return Ok(());
+        }
+        let others = heads.indexes().filter(|&head| head != event.index && head != bridge.index);
+        for latest in Vec::from_iter([bridge.index].into_iter().chain(others.take(MOST_BRIDGES))) {
+            let latest = self.buffer.event(latest)?;
+            if heads.contains(event.index)
+                && descends(&mut self.buffer, &latest, bridge)? != Descent::No
+            {
+                let new = heads.with_states().filter(|&(head, _)| head == event.index).collect();
+                self.drop_outlived_by(bridge, &latest, heads, new)?;
             }
         }
         Ok(())

@@ -210,14 +210,15 @@ async fn a_newcomer_speaks_after_the_flood(unheard: usize) {
 }
 
 #[tokio::test]
-async fn it_is_taken_with_its_ancestors_if_its_join_comes_by_no_other_way() {
+async fn a_newcomers_message_is_taken_with_its_ancestors_after_a_flood_if_its_join_comes_no_other_way()
+ {
     a_newcomer_speaks_after_the_flood(0).await;
     a_newcomer_speaks_after_the_flood(10).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue: an outsider's junk keeps a newcomer out")]
-async fn so_is_one_whose_join_lies_far_back() {
+async fn a_newcomers_message_is_taken_after_a_flood_though_its_join_lies_far_back() {
     a_newcomer_speaks_after_the_flood(20).await;
 }
 
@@ -331,4 +332,20 @@ async fn what_a_member_pushed_to_us_alone_is_not_broadcast_when_it_joins_again()
         bystander.server.is_pushed(|event| event["content"]["body"] == "Welcome back").await
     };
     assert!(!json!(victim.withstands(attack).await).to_string().contains(&junk));
+}
+
+#[tokio::test]
+async fn a_member_that_has_filled_its_share_of_the_spool_is_refused_and_holds_up_nobody() {
+    let victim = Victim::new().await;
+    let (honest, hostile) = (Member::join(&victim).await, Member::join(&victim).await);
+    let (Quota { name, each, .. }, room) = (members::SPOOLED_BYTES, &victim.room);
+    let at_most = 2 * each / 63_000;
+
+    let make = || orphan(&hostile, room, FAR_AHEAD);
+    let taken =
+        victim.withstands(until_refused(&hostile.server, &victim, (10, at_most), make)).await;
+
+    let spooled = victim.metric(&format!("wade_limit_used{{limit=\"{name}\"}}")).await as usize;
+    assert!(taken < at_most && (each / 2..=each).contains(&spooled), "{taken}, {spooled}");
+    an_early_message_is_taken(&victim, &honest).await;
 }
