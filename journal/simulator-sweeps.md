@@ -36,8 +36,26 @@ The check of 741327 was wrong: a repeated setting is answered with the old event
 | 30 with `--twists visibility,invented-parents` | none breaks `converge` | 2 do (112 and 127). They are not traced, and are probably a regression. |
 
 Of the two usual seeds, 15 has a server that holds a message but knows no state for it, and so does not serve it. Ruling 16 demands that, and the check was left as it is.
-In 296 a newcomer sends its user's message to a server whose only known user has left. That rule closed a gap in delivery of about 65 servers in 1,679, and this leak is its price.
-No large sweep has been run.
+In 296 a newcomer sends its user's message to a server whose only known user has left. That rule closed a gap in delivery of about 65 servers in 1,679, and [has been taken back](who-reads.md#wrong-guesses).
+
+## Excuses that were too kind, and checks that were too harsh
+
+A second reading found four excuses that covered more than the design's limits. Tracing failures found three checks that no server could pass.
+
+| check | was | is |
+|---|---|---|
+| a false witness | Any lie excused every later leak by its victim, so with the twist `liar` nearly all. | The state that the victim's disk had for the message must still have been wrong about the setting or the reader. |
+| an open room | Any public join rule that was ever held counted. | The disk's current state decides. |
+| a missing ancestor | It excused a leak to anybody without a removal, so every newcomer could leak to a later joiner. | The reader needs a join that does not follow the message. |
+| a redaction | Any excused missing content. | Its sender must have had the right. |
+| a lone newcomer | Unknown, though ruling 16 has it. | Recognized from the disk's state. |
+| a destroyed parent | The oracle used its true state. So servers that all agreed failed `converge`, for not knowing that an invented parent was an old one. | A second history, in which such a parent adds nothing, will do as well. Servers must still agree. |
+| text beside its redaction | Paging forwards can itself fetch the redaction, after the page with the text. | The pages are read again. |
+
+## What a seed costs
+
+About 3 s of CPU on a busy machine: a third until the faults end, a quarter for the silent hour, and the rest for the audit and its second hour. The profile is flat. `malloc` and the switching of threads have about 15% each,
+and SQLite 13%. One arena with a large thread cache, and `SCHED_BATCH` against preemption at each handing of the baton, took a seed from 2.7 to 3.5 s down to 2.4 to 3.4 s (three runs each, by turns). That is within the noise, so neither was kept.
 
 Twelve of the 300 once ended at the limit of 20 s of CPU. We replayed four, and none was spinning: lost parents are sought for the whole virtual hour. There is now one limit, of 240 s.
 
