@@ -75,7 +75,9 @@ and which any member could have signed. For the same reason an old head is now f
 ## What no rule can tell
 
 If every change on the branch is both shallower and older than our entry, and ours does not cite it, then two histories fit all that we hold. In one it was replaced. In the other it crossed our entry, and
-wins because that one's sender was later kicked. The right states differ and what we hold does not. A server that lacks the events between does not have the same events as one that can tell, and we leave the branch out.
+wins because that one's sender was later kicked. The right states differ and what we hold does not. A server that lacks the events between does not have the same events as one that can tell, and we leave the branch out until we are told.
+That is a wait with an end. The tip is pushed to our peers, and a witness that joined before the fork names it as a head at the next comparison, even one that merges nothing
+(`a_latecomer_learns_from_a_passive_witness_that_an_overtaken_shallow_change_counts`). If no witness can tell, no request does but for the history itself: a branch that was merged and lost before the kick leaves the same states.
 
 ## A crowd of heads
 

@@ -93,3 +93,6 @@ Seed 913040 (`join-rules,quarrel,deaths`) was the server's fault. A kick's only 
 
 Once the oracle was mended, seed 214 showed a true split. Four honest witnesses had checked a guess, and one of them had corrected another state in the same hearing, after which the cross-check forgot whose word it was.
 A lying witness then replaced the guess, and that passed for the state which had been checked. A state with a new source is now always checked afresh.
+
+Two more came from new seeds. In 2001890 a witness was believed, in the cross-check, on the state behind its own invented parent, and added a forged topic that nobody could take out. It is now a stranger there.
+In 2001500 a lie that kept a moderator in had probably lost by the common descendant at which we compare, while her forged ban on the same branch counted. A state with a moderator who has since gone is now compared by itself.

@@ -3,7 +3,7 @@
 //! A plain peer's answer is tens of megabytes, and a join may have dozens of supplied states. So it
 //! is asked about one event that descends from them all, and about each only if we disagree there.
 //! That misses a lie that has lost to the truth by then, and so it is not done in a small room, nor for
-//! a state that decides who reads a message.
+//! a state that decides who reads a message or has a moderator who has since gone.
 //!
 //! In a large room, a plain server that agrees with us is asked for a further list only where no
 //! second witness has confirmed the state (ruling 24, checking has an end).
@@ -167,9 +167,10 @@ impl Hearing {
         let mut decisive = Vec::new();
         for one in supplied {
             let index = one.index;
-            match !self.is_spared(index)
-                && self.room.read(move |view| view.decides_who_reads(index)).await?
-            {
+            let is_decisive = move |view: &View| -> Result<_> {
+                Ok(view.decides_who_reads(index)? || view.has_a_departed_moderator(index)?)
+            };
+            match !self.is_spared(index) && self.room.read(is_decisive).await? {
                 true => decisive.push(one),
                 false => self.findings.answered.push(index),
             }

@@ -1,7 +1,7 @@
 //! Asking whether a server has an event that we hold, and under whose signature.
 
 use http::StatusCode;
-use ruma::{EventId, OwnedServerName, api::federation::event::get_event};
+use ruma::{EventId, OwnedEventId, OwnedServerName, api::federation::event::get_event};
 use wade_graph::{Unverified, Verified};
 use wade_keys::{Refused, Route, verify::parse};
 use wade_rooms::View;
@@ -46,12 +46,16 @@ impl PeerClient {
             }
             Ok(if missing.is_empty() || view.is_witness(&server)? { missing } else { Vec::new() })
         };
-        for parent in self.room.read(missing).await? {
-            if matches!(self.sighting(&parent).await, Sighting::Denied | Sighting::Useless) {
-                return Ok(true);
+        Ok(self.withholds_any(&self.room.read(missing).await?).await)
+    }
+
+    pub(super) async fn withholds_any(&self, events: &[OwnedEventId]) -> bool {
+        for event in events {
+            if matches!(self.sighting(event).await, Sighting::Denied | Sighting::Useless) {
+                return true;
             }
         }
-        Ok(false)
+        false
     }
 
     pub async fn sighting(&self, id: &EventId) -> Sighting {

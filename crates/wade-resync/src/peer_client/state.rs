@@ -174,6 +174,9 @@ impl PeerClient {
             let present = self.room.until(|status| status.is_steady).await.state.full();
             OptionFuture::from(present.map(|it| self.trust(index, it))).await.transpose()
         };
+        if self.may_have_made_up(event, state.clone()).await? {
+            return compare(Trust::Stranger).await;
+        }
         let mut corrected = 0;
         if trust().await? != Some(Trust::Vouched) {
             // It may have a member to show that the state's source left out.
@@ -192,6 +195,18 @@ impl PeerClient {
         comparison.corrected += corrected;
         comparison.differing += corrected;
         Ok((comparison, heard))
+    }
+
+    /// Whether the server wrote `event`, tells another `state` there than we have, and withholds a parent. No
+    /// honest witness could take out what it adds.
+    async fn may_have_made_up(&self, event: &Event, state: Arc<StateIds>) -> Result<bool> {
+        let index = event.index;
+        let agrees = move |view: &View| {
+            view.meta(index)?.supplied().map_or(Ok(true), |ours| view.is_same(ours, &state))
+        };
+        Ok(event.author() == Some(&self.server)
+            && !self.room.read(agrees).await?
+            && self.withholds_any(event.prev_events()).await)
     }
 
     /// How far this server is believed where it differs from `ours` on the state before `event`.

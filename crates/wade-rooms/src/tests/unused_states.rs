@@ -127,6 +127,27 @@ fn a_supplied_state_whose_members_decide_who_reads_a_message_is_checked() {
 }
 
 #[test]
+fn a_supplied_state_that_hides_a_moderators_leave_is_checked_by_itself() {
+    let (mut model, carol) = (room(), "@carol:hub");
+    let join = model.add(member(carol, carol, "join"));
+    model.add(model.levels(FOUNDER, json!({carol: 50})));
+    model.add(member(carol, carol, "leave"));
+    let (mut server, mut model, heads) = a_join_beside_branches_in(model, 1);
+    let said = model.add_after(message(MALLORY, "hello"), &heads, &[]);
+    let mut lie = model[&said].before.clone();
+    lie.extend(model.oracle.state_of([join]));
+    server.push(&model, &said);
+    server.store_outliers(&model, [said.clone()]);
+
+    server.supply_state_as(&model, &said, &lie);
+
+    let view = server.view();
+    for event in view.events_with_supplied_state().unwrap() {
+        assert_eq!(view.has_a_departed_moderator(event.index).unwrap(), event.id() == said);
+    }
+}
+
+#[test]
 fn one_event_stands_for_any_number_of_supplied_states() {
     let (mut server, mut model, heads) = a_join_beside_branches(100);
     let mut latest = model.heads();

@@ -4,12 +4,12 @@ use std::{collections::HashMap, sync::Arc};
 
 use roaring::{MultiOps, RoaringBitmap};
 use ruma::{OwnedEventId, api::Direction};
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::{Display, EventMeta, FullGround, LogIndex, StateBefore};
 
 use crate::{
     Result, View,
-    engine::{SUPPLIED_FIELD, SuppliedAt, decides_who_reads},
+    engine::{SUPPLIED_FIELD, SuppliedAt, decides_who_reads, moderators_in},
 };
 
 /// The heads that a join leaves uncited are merged within seconds, even at hundreds a second.
@@ -131,6 +131,23 @@ impl View {
     pub fn decides_who_reads(&self, event: EventIndex) -> Result<bool> {
         let at_join = self.state_at_start_of(self.status.log_end.participation())?;
         decides_who_reads(self, &*self.event(event)?, self.meta(event)?.supplied_state, at_join)
+    }
+
+    /// Whether the state that was supplied before `event` has a moderator who is out of the present one. If that
+    /// is a lie, it loses in the first merge, and yet a forged ban on the same branch would count and then win.
+    pub fn has_a_departed_moderator(&self, event: EventIndex) -> Result<bool> {
+        let Some(supplied) = self.meta(event)?.supplied_state else { return Ok(false) };
+        for user in moderators_in(self, self.version(), supplied)? {
+            let is_in = |state: State| -> Result<_> {
+                Ok(state
+                    .get(self, Slot::member(&user))?
+                    .is_some_and(|it| it.membership == Some(Membership::Join)))
+            };
+            if is_in(supplied)? && !is_in(self.status.state.known())? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// No child of one of `events` has an earlier row.

@@ -8,7 +8,7 @@ use wade_protocol::heads;
 use super::attacker::{Member, Signed, event, push, until_refused};
 use crate::{
     harness::{Puppet, Speaks, Victim, World, eventually},
-    joining::{converge, promote, public_room},
+    joining::{self, Pen, converge, pdu, promote, public_room},
 };
 
 /// The join of yet another user of the member's server.
@@ -142,6 +142,41 @@ async fn a_latecomer_merges_a_shallow_change_that_nobody_names_while_the_room_go
         bob.state(&room).await.values().any(|id| *id == change.0).then_some(())
     };
     eventually("the change counts", counts).await;
+}
+
+/// The old topic wins, since the sender of the newer one has been kicked. To the latecomer it looks like its own past.
+#[tokio::test]
+async fn a_latecomer_learns_from_a_passive_witness_that_an_overtaken_shallow_change_counts() {
+    let world = World::new();
+    let ((mut hub, hubs_gate), home, author) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    hub.stop().await;
+    hub.set("federation.repair", false).start().await;
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), hub.user("cleo"), home.user("bob"));
+    for user in [author.user().as_str(), &cleo.id, &bob.id] {
+        promote(&ada, &room, user).await;
+    }
+    let pen = Pen::of(&author, &hub, &ada, &room).await.at_depth(15);
+    let parent = ada.say(&room, "Welcome").await;
+    let old = pen.event("m.room.topic", Some(""), json!({ "topic": "Soldering" }), &parent);
+    cleo.join(&room, hub.name()).await;
+    for _ in 0..20 {
+        ada.say(&room, "And so on").await;
+    }
+    cleo.set_state(&room, "m.room.topic", json!({ "topic": "Knitting" })).await;
+    ada.act(&room, "kick", &cleo).await.ok();
+    hubs_gate.forbid(&["/backfill/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    joining::push(&author, &home, &[pdu(&old)]).await.ok();
+
+    for user in [&ada, &bob] {
+        let counts =
+            async || user.state(&room).await.values().any(|id| id == old.id()).then_some(());
+        eventually("the old topic counts", counts).await;
+    }
 }
 
 /// Its events are valid on the state before the ban, so each is a head, a tip, or waits to be one.

@@ -1,7 +1,7 @@
 //! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
-use axum::{Json, Router, routing::get};
-use ruma::OwnedEventId;
+use axum::{Json, Router, http::Uri, routing::get};
+use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
 use serde_json::json;
 use tokio::sync::watch;
 use wade_protocol::{
@@ -127,4 +127,50 @@ async fn a_witness_that_withholds_the_parent_of_its_own_event_can_only_guess_the
 
     let answer = async || is_guessed(&author, &hub, &room, bait.id().as_str()).await;
     assert!(eventually("it takes the author's word", answer).await);
+}
+
+#[tokio::test]
+async fn a_witness_adds_no_forgery_to_the_state_behind_the_withheld_parent_of_its_old_event() {
+    let world = World::new();
+    let (lie, told) = watch::channel((String::new(), Vec::<String>::new()));
+    let state_ids = async move |uri: Uri| {
+        let (bait, mut ids) = told.borrow().clone();
+        // The forgery comes last, and elsewhere it tells the truth.
+        ids.pop_if(|_| !uri.to_string().contains(bait.trim_start_matches('$')));
+        Json(json!({ "pdu_ids": ids, "auth_chain_ids": [] }))
+    };
+    let routes = Router::new().route("/_matrix/federation/v1/state_ids/{room}", get(state_ids));
+    let ((hub, hubs_gate), newcomer, author) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.wade(),
+        Puppet::serving(&world, routes)
+    );
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    promote(&ada, &room, author.user().as_str()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await.at_depth(15);
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["events"]["m.room.topic"] = 100.into();
+    let last = ada.set_state(&room, "m.room.power_levels", levels).await;
+    let forgery = pen.event("m.room.topic", Some(""), json!({ "topic": "Mine" }), &last);
+    let transaction =
+        json!({ "origin": author.name(), "origin_server_ts": 1, "pdus": [pdu(&forgery)] });
+    author.put(author.name(), "/_matrix/federation/v1/send/1", transaction.to_string()).await.ok();
+    let bait = pen.message("Psst", &invented_id());
+    for _ in 0..20 {
+        ada.say(&room, "And so on").await;
+    }
+    let state = Vec::from_iter(ada.state(&room).await.into_values());
+    lie.send_replace((bait.id().into(), [state.clone(), vec![forgery.id().into()]].concat()));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    hubs_gate.invent("/state_ids/", json!({ "pdu_ids": state, "auth_chain_ids": [] }));
+
+    push(&author, &newcomer, &[pdu(&bait)]).await.ok();
+    newcomer.logs("cannot prove us wrong").await;
+
+    let listed = eventually("it tells its state there", async || {
+        let request = get_room_state_ids::v1::Request::new(bait.id().into(), room.parse().unwrap());
+        Some(author.ask(newcomer.name(), request).await).filter(|answer| answer.status == 200)
+    });
+    assert!(!listed.await.ok().to_string().contains(forgery.id().as_str()));
 }
