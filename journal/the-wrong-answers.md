@@ -23,7 +23,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 |---|---|---|---|---|
 | W2 | X | Before version 12, a forged create event keeps us out of the true room even after the creator's server is back. | Fixed | `a_false_create_event_of_another_room_version_is_overturned_once_the_creator_is_back` |
 | W6 | A | A message is shown before its state is known, to a user whom that state shuts out. | Fixed, but for the price of ruling 16 in an open room and for a lone newcomer | `outside_an_open_room_a_message_waits_for_its_state_even_if_we_have_one_user` |
-| W7 | A | In a long history a newcomer reads what was said under a stricter setting that lost. | **Partly open** | `history_that_was_not_always_shared_needs_a_state_unless_full_state_shows_no_earlier_stay` |
+| W7 | A | In a long history a newcomer reads what was said under a stricter setting that lost. | Fixed | `after_a_reinstallation_partial_state_opens_no_secret_that_a_former_user_heard` |
 | W8 | B | In a large room a lie about the members beside our join goes unchecked. | Fixed | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W9 | H | A demotion that crosses a redaction, or cites old parents, brings the redacted content back. | Fixed | `a_redaction_stands_if_its_sender_is_demoted_afterwards_on_old_parents` |
 | W13 | H | What a banned user pushes on old parents under partial state stays in the timeline under full state. | Fixed | `a_banned_users_message_under_partial_state_is_withdrawn_though_their_server_is_listed` |
@@ -45,7 +45,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_used` |
 | W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `peers_learn_that_a_device_was_lost_with_a_disk` |
 | W42 | B | A member's lie about the state before an old event has us reject that event. | Fixed | `a_witness_takes_out_a_later_leave_that_is_beside_our_join_too` |
-| W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901, which still fails). | **Open**, and not reproduced |  |
+| W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901). | Fixed | `an_estimate_for_a_messages_old_row_does_not_overrule_the_state_of_its_new_one` |
 | W45 | X | A redacted copy stays blank if only a server that is out of the room has the content. | Fixed | `content_is_sought_from_a_server_that_has_since_been_put_out` |
 | W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | Fixed | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
 | W50 | C | A witness's correction does not reach an earlier stay that is sealed. | Fixed | `a_correction_reaches_an_earlier_participation_that_is_still_sealed` |
@@ -88,9 +88,9 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_has_a_side_branch` |
 | W102 | E | Every scroll is out of order if an event between the two is never given to us. | Fixed | `a_late_message_comes_before_a_descendant_beyond_an_event_that_never_comes` |
 | W103 | E | A page taken from our incomplete store puts later scrolls out of order. | Fixed | `a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store` |
-| W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | **Partly open**: a backlog that stands still, or has no witness's event | `a_gap_stays_open_however_long_its_backlog_takes` |
+| W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | Fixed where a witness has built on the gap. Otherwise a silent member's invented parent looks the same. | `a_gap_that_a_witness_has_built_on_stays_open_at_a_standstill_until_its_backlog_comes` |
 | W106 | H | A user who is out has a soft-failed message shown by making up a stay. | Fixed | `a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay` |
-| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | **Partly open**: beyond 2,000 events from a known state | `no_scroll_shows_what_they_said_under_a_mute_that_has_lost` |
+| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | Fixed, but for a peer that serves a rejected message as accepted | `a_long_history_has_a_message_that_crossed_its_senders_ban_or_mute` |
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | Fixed | `a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | Struck: it has no record, and [did not recur](lost-disks.md#two-reports-that-did-not-recur) |  |

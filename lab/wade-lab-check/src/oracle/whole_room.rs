@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::RawValue;
 
-use super::{Ix, Oracle, Verdict, resolve::Role};
+use super::{Graph, Ix, Oracle, Verdict, resolve::Role};
 use crate::{
     Error,
     history::{History, Id, Pdu},
@@ -22,15 +22,33 @@ impl WholeRoom {
         version: &str,
         pdus: impl IntoIterator<Item = Box<RawValue>>,
     ) -> Result<Self, Error> {
+        Self::bypassing(version, pdus, [])
+    }
+
+    /// The same, except that a parent which is `lost` adds nothing to the state before an event that has others.
+    pub fn bypassing(
+        version: &str,
+        pdus: impl IntoIterator<Item = Box<RawValue>>,
+        lost: impl IntoIterator<Item = Id>,
+    ) -> Result<Self, Error> {
         let mut history = History::default();
         version.clone_into(&mut history.room.version);
         history.pdus.extend(pdus.into_iter().map(Pdu));
-        Oracle::new(&history).map(Self)
+        let mut graph = Graph::read(&history)?;
+        graph.bypass(&lost.into_iter().filter_map(|id| graph.find(id)).collect());
+        Oracle::of(graph, &history).map(Self)
     }
 
     /// Every event, each after its parents and its auth events.
     pub fn events(&self) -> impl Iterator<Item = (Id, Verdict)> {
         self.0.order.iter().map(|&ix| (self.0.graph[ix].event.short_id, self.0.verdict(ix)))
+    }
+
+    /// The events whose states the one before `event` is resolved from.
+    pub fn parents(&self, event: Id) -> impl Iterator<Item = Id> {
+        let graph = &self.0.graph;
+        let parents = graph.find(event).into_iter().flat_map(|ix| &graph[ix].parents);
+        parents.map(|&ix| graph[ix].event.short_id)
     }
 
     /// The resolution of the states after `events`.
