@@ -59,7 +59,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator, with crashes | A resident saved a joiner's key after its join, and after a crash nobody could verify that join. | | |
 | `wild`, seeds 30, 42 and 47 | A user left during partial state and came back. History from before the first join was then checked against that partial state, and showed forged events. | `history_from_before_a_participation_that_never_had_full_state_is_checked_by_the_next` | "rooms: check history by the next full state if a participation never had one" |
 | simulator, with a lying resident | A gap was bridged by a peer's state, which had a user's leave. When the gap was filled, her earlier messages soft-failed against it. | `a_message_in_a_gap_is_not_hidden_by_its_senders_leave_that_came_after_it` | |
-| simulator, with changing join rules | A join lost to the closing of the room. The user was then invited, and her first messages stayed hidden though nobody had removed her. | `it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he_is_then_let_in` | |
+| simulator, with changing join rules | A join lost to the closing of the room. The user was then invited, and her first messages stayed hidden though nobody had removed her. | `a_hidden_message_reaches_history_if_its_senders_join_crossed_a_closing_and_he_is_then_let_in` | |
 | simulator, with lost disks | Nobody could add our join to the graph, and the user was banned meanwhile. We did not join again, and she stayed joined at home. | `a_user_whose_join_nobody_can_add_and_who_is_banned_meanwhile_does_not_stay_joined_at_home` | |
 | simulator, with a lying resident | A resident with the wrong state let a banned user in. The others rejected the join and refused us the state before it, so the user stayed joined at home. | `a_server_whose_join_we_reject_may_have_the_state_before_it` | |
 | simulator, with clocks put back | The room's first events looked newer than our join, so we followed parents to the creation and showed it as news. | `the_creation_comes_first_though_clocks_that_were_put_back_led_us_to_it` | |
@@ -87,7 +87,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | the same | A message stayed without its content: its author had got it back redacted after a lost disk, so nobody else was asked; or the search was dropped because one commit failed; or a commit failed, was on the disk, and the cache kept the redacted copy. | `a_message_gets_its_content_from_another_server_if_its_own_has_none_either`, `content_that_a_commit_has_restored_is_shown_though_the_commit_reported_a_failure` | |
 | simulator, with `join-rules` | A leave or ban that was shown from outside the room was shown again when the graph brought it. | `a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come` | |
 | the same | A client that missed the absence between two participations kept old state, if its sync found the new one partial. | `lazy_and_eager_clients_are_told_of_the_members_after_an_absence_that_ends_under_partial_state` | |
-| the same | A user whose join had lost to a join rule, and who left and was then let in, counted as removed, so their messages stayed hidden. | `so_it_does_if_he_has_left_of_his_own_accord_in_between` | |
+| the same | A user whose join had lost to a join rule, and who left and was then let in, counted as removed, so their messages stayed hidden. | `a_message_that_crossed_a_closing_reaches_history_though_its_sender_left_before_he_was_let_in` | |
 | simulator | A rejoin turned the heads into tips, of which only 32 from each server were kept. The rest were never passed on, and would have changed the state. | `a_rejoin_keeps_every_one_of_a_members_hundred_heads_as_a_tip` | |
 | random rejoins | A message that was shown early, and then became a parent of our next join, ended the backfill after that join. Its parents never came. | `each_event_is_shown_once_and_then_in_its_real_order_whatever_the_forks_and_the_clocks` | |
 | the same | Under partial state, an event whose full state we knew from an earlier participation was asked about without end, since each answer was ignored. | the same | |
@@ -100,9 +100,9 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | simulator | Events that came with a join that failed, or as history before a rejoin, were never passed on. | `what_came_with_a_join_that_failed_is_a_tip_once_another_has_succeeded` | |
 | writing a test | A witness took an event out of the state at our join, and the resident, which could have shown it to be true, was never asked. | `a_witness_without_the_key_cannot_take_a_dead_servers_events_out_of_a_short_history_for_good` | |
 | simulator, with `join-rules` and `old-parents` | Resolution dropped a join, and the state then had only an older leave, or none. That was taken for leaving by choice, so the user's server was never told. | `a_server_that_left_is_owed_the_heads_if_we_had_counted_its_return_before_that_lost` | |
-| the same | Messages stayed soft-failed: against an invite that had crossed the sender's join, in a participation that ended before the sender was let in, or against a leave that had come first across two gaps. | `a_message_is_shown_though_our_state_has_only_an_invite_that_crossed_its_senders_join`, `so_it_does_if_he_is_let_in_while_we_are_out`, `a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps` | |
+| the same | Messages stayed soft-failed: against an invite that had crossed the sender's join, in a participation that ended before the sender was let in, or against a leave that had come first across two gaps. | `a_message_is_shown_though_our_state_has_only_an_invite_that_crossed_its_senders_join`, `a_message_that_crossed_a_closing_reaches_history_if_its_sender_is_let_in_while_we_are_out`, `a_message_is_shown_though_its_senders_leave_came_first_across_two_gaps` | |
 | simulator, with `scroll-back` | History ended at a lost event, and was not shown at all once every peer was dead, though we held it. | `history_goes_on_from_what_we_hold_and_past_a_lost_event` | |
-| the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
+| the same | A message was kept out of history because its sender's server had lost that join with a disk, and made another beside it. | `history_has_what_was_said_on_a_join_that_lost_only_to_the_users_next` | |
 | simulator, with forgeries | A notice of withdrawal was lost if the room was an invite at that moment. | `a_notice_that_falls_while_the_room_is_an_invite_comes_with_the_join` | |
 | simulator, with liars and forgeries | So was one that fell between a client's last sync and its user's leave, if the next sync found an invite. | `a_notice_that_fell_between_the_last_sync_and_the_leave_comes_with_the_next_join` | |
 | simulator, seed 10,142,339 | A server whose join had lost to its user's earlier knock was shown the heads once, too early to count them, and never again. | `a_server_that_goes_on_beside_its_users_recent_knock_is_shown_the_heads_again` | |

@@ -8,6 +8,6 @@ A new join emptied that list. Nothing cited the forgery again, so it never had a
 
 **The fix.** The list outlasts a join, and its events are taken up again when the state is full.
 
-**Test.** `so_it_is_if_we_leave_and_join_again_before_the_forgery_has_been_judged`.
+**Test.** `news_that_cites_forged_levels_is_withdrawn_though_we_rejoin_before_they_are_judged`.
 
 **The cost.** One state for each event that is still listed. What an older build has forgotten is not found again.

@@ -7,7 +7,7 @@
 **The fix.** The walk itself passes such an event, so its parents take their turn with the other branches. Other servers are still asked for a better copy, but one that is out of reach is not waited for.
 And a page that has used up its three backfills ends at the first event whose parent is still to come.
 
-**The tests.** `history_goes_on_in_order_past_events_that_cannot_be_stored` and `nor_does_it_wait_for_that_server_though_it_is_still_a_member`.
+**The tests.** `history_goes_on_in_order_past_events_that_cannot_be_stored` and `a_scroll_does_not_wait_for_a_dead_server_without_a_key_though_it_is_still_a_member`.
 
 **The cost.** If a key's owner and every witness that has the key are all away just then, that scroll lacks the owner's messages, and only a later one has them.
 

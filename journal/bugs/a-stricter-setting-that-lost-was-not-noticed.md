@@ -7,7 +7,7 @@
 **The fix.** A setting is the first only if it cites the first power levels. And a history of up to 1,000 generations is fetched ahead, for up to ten pages, so that the states of a page are worked out and rest on nobody's word.
 In a longer one we still rely on the peer, which withholds the content of such a message unless one of our users was in the room then. A state for each branch of each page would cost a large room tens of megabytes.
 
-**The tests.** `what_was_said_under_a_setting_that_lost_in_resolution_stays_secret` and `so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion`.
+**The tests.** `what_was_said_under_a_setting_that_lost_in_resolution_stays_secret` and `a_short_history_keeps_the_secrets_of_a_setting_that_lost_to_its_senders_demotion`.
 
 **The cost.** The first page of a short history waits for up to ten more, and each is fetched twice.
 

@@ -148,7 +148,7 @@ fn history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room(
 
 /// Her server lost her first join with its disk, so the second does not follow it.
 #[test]
-fn but_not_what_was_said_on_a_join_that_lost_only_to_the_users_next() {
+fn history_has_what_was_said_on_a_join_that_lost_only_to_the_users_next() {
     let mut model = room();
     let fork = model.heads();
     model.add(member(EVE, EVE, "join"));
@@ -324,7 +324,7 @@ fn news_that_cites_power_levels_forged_before_the_join_is_withdrawn() {
 }
 
 #[test]
-fn so_it_is_if_we_leave_and_join_again_before_the_forgery_has_been_judged() {
+fn news_that_cites_forged_levels_is_withdrawn_though_we_rejoin_before_they_are_judged() {
     for (restarts, is_denied) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut model = room();
         let forgery = forged_levels(&mut model).remove(0);
@@ -356,7 +356,7 @@ fn so_it_is_if_we_leave_and_join_again_before_the_forgery_has_been_judged() {
 }
 
 #[test]
-fn so_it_is_if_every_peer_denies_the_state_before_the_forgery() {
+fn news_that_cites_forged_levels_is_withdrawn_though_every_peer_denies_the_state_before_them() {
     let mut model = room();
     let forgery = forged_levels(&mut model).remove(0);
     cite_newest(&mut model);

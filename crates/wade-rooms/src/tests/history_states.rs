@@ -83,7 +83,7 @@ pub(super) fn a_join_after_a_demoted_moderators_secret() -> (Server, Model, [Own
 }
 
 #[test]
-fn so_it_does_in_a_short_history_if_the_setting_lost_to_its_senders_demotion() {
+fn a_short_history_keeps_the_secrets_of_a_setting_that_lost_to_its_senders_demotion() {
     let (mut server, model, [secret, open]) = a_join_after_a_demoted_moderators_secret();
     let events = vec![open.clone(), secret.clone()];
     server.store_outliers(&model, events.clone());
@@ -148,7 +148,7 @@ fn a_false_depth_does_not_put_a_users_leave_before_what_they_said() {
 }
 
 #[test]
-fn nor_their_return_after_what_they_said() {
+fn a_false_depth_does_not_put_a_users_return_after_what_they_said() {
     let mut model = room();
     model.add(member(CAROL, CAROL, "join"));
     model.add(member(CAROL, CAROL, "leave"));

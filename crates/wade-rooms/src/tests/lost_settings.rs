@@ -104,7 +104,7 @@ fn a_room_that_has_lost_its_setting_gives_a_later_server_no_old_message_without_
 }
 
 #[test]
-fn it_gives_what_was_shared_once_it_knows_the_states() {
+fn a_room_that_has_lost_its_setting_gives_what_was_shared_once_it_knows_the_states() {
     let (mut server, model, secret) = a_join_after_two_settings_have_lost(None);
     let is_message = |id: &&OwnedEventId| model[*id].event.state_key().is_none();
     let open = model.order.iter().rfind(is_message).unwrap();

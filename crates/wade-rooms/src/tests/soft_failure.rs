@@ -43,18 +43,18 @@ fn a_message_is_shown_though_our_state_does_not_have_its_senders_join_yet() {
 }
 
 #[test]
-fn it_is_hidden_if_its_sender_was_banned_meanwhile() {
+fn a_message_is_hidden_if_its_sender_was_banned_while_their_join_was_on_its_way() {
     assert!(!is_shown_after(|model| drop(model.add(member(FOUNDER, BOB, "ban")))));
 }
 
 #[test]
-fn it_is_hidden_if_the_room_was_closed_meanwhile() {
+fn a_message_is_hidden_if_the_room_was_closed_while_its_senders_join_was_on_its_way() {
     let closing = || draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
     assert!(!is_shown_after(|model| drop(model.add(closing()))));
 }
 
 #[test]
-fn it_reaches_history_if_the_ban_is_undone_and_not_if_its_sender_is_merely_let_in_again() {
+fn a_hidden_message_reaches_history_if_the_ban_is_undone_and_not_if_its_sender_is_merely_let_in() {
     for is_undone in [true, false] {
         let mut model = room();
         let mut server = ada_joins(&mut model);
@@ -79,7 +79,7 @@ fn it_reaches_history_if_the_ban_is_undone_and_not_if_its_sender_is_merely_let_i
 }
 
 #[test]
-fn it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he_is_then_let_in() {
+fn a_hidden_message_reaches_history_if_its_senders_join_crossed_a_closing_and_he_is_then_let_in() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -98,7 +98,7 @@ fn it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he
 }
 
 #[test]
-fn so_it_does_if_he_has_left_of_his_own_accord_in_between() {
+fn a_message_that_crossed_a_closing_reaches_history_though_its_sender_left_before_he_was_let_in() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -116,7 +116,7 @@ fn so_it_does_if_he_has_left_of_his_own_accord_in_between() {
 }
 
 #[test]
-fn so_it_does_if_he_is_let_in_while_we_are_out() {
+fn a_message_that_crossed_a_closing_reaches_history_if_its_sender_is_let_in_while_we_are_out() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);

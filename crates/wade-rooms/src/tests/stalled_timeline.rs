@@ -84,7 +84,7 @@ fn a_message_does_not_pass_its_parent_which_has_only_just_begun_to_wait_for_a_st
 }
 
 #[test]
-fn nor_its_senders_earlier_one_which_we_hold_beyond_a_gap() {
+fn a_message_does_not_pass_its_senders_earlier_one_which_we_hold_beyond_a_gap() {
     let (mut server, mut model) = in_a_conversation();
     let [_, first, _, second, other] =
         said(&mut model, [MALLORY, FOUNDER, MALLORY, FOUNDER, MALLORY]);

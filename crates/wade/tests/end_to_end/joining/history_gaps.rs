@@ -185,7 +185,7 @@ async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serve
 }
 
 #[tokio::test]
-async fn nor_does_it_wait_for_that_server_though_it_is_still_a_member() {
+async fn a_scroll_does_not_wait_for_a_dead_server_without_a_key_though_it_is_still_a_member() {
     assert_scroll_passes_a_dead_server("stay").await;
 }
 
@@ -249,12 +249,12 @@ async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scrol
 }
 
 #[tokio::test]
-async fn so_it_does_if_its_place_is_before_an_earlier_join() {
+async fn an_old_message_that_news_has_cited_waits_for_its_place_before_an_earlier_join() {
     first_scroll_places_an_old_message(Comes::CitedAfterRejoin).await;
 }
 
 #[tokio::test]
-async fn so_it_does_if_it_was_pushed_as_news() {
+async fn an_old_message_that_was_pushed_as_news_waits_for_its_place_in_a_first_scroll() {
     first_scroll_places_an_old_message(Comes::Pushed).await;
 }
 
