@@ -22,6 +22,8 @@ use crate::{
 
 const UNIT: &str = include_str!("../../../deploy/wade.service");
 const UNIT_FILE: &str = "/etc/systemd/system/wade.service";
+/// The Debian package has the same unit, for its own program.
+const PACKAGED_UNIT_FILE: &str = "/usr/lib/systemd/system/wade.service";
 /// The unit's `StateDirectory` and `ExecStart`.
 const SYSTEM_DATA_DIR: &str = "/var/lib/wade";
 const SYSTEM_PROGRAM: &str = "/usr/local/bin/wade";
@@ -55,7 +57,7 @@ impl Init {
         secrets.secret(SIGNING_KEY_FILE, new_signing_key)?;
         secrets.secret(REGISTRATION_TOKEN_FILE, new_token)?;
         let admin_token = secrets.secret(ADMIN_TOKEN_FILE, new_token)?;
-        if self.systemd && !Path::new(UNIT_FILE).exists() {
+        if self.needs_a_unit() {
             write_new(Path::new(UNIT_FILE), UNIT)?;
         }
         // Last, so that a run that failed can be repeated.
@@ -66,6 +68,10 @@ impl Init {
         }
         println!("If anything does not work, `wade doctor` says why.");
         Ok(())
+    }
+
+    fn needs_a_unit(&self) -> bool {
+        self.systemd && ![UNIT_FILE, PACKAGED_UNIT_FILE].iter().any(|it| Path::new(it).exists())
     }
 
     fn host(&self) -> &OwnedServerName {
@@ -89,7 +95,7 @@ impl Init {
              not; add --behind-proxy to go without one"
         );
         ensure!(
-            !self.systemd || Path::new(SYSTEM_PROGRAM).exists(),
+            !self.needs_a_unit() || Path::new(SYSTEM_PROGRAM).exists(),
             "the systemd unit runs {SYSTEM_PROGRAM}, so copy this program there first"
         );
         Ok(())

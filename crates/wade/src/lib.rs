@@ -44,7 +44,7 @@ use crate::settings::Settings;
 
 /// A Matrix homeserver that joins huge rooms in seconds.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM"), ")"))]
 struct Arguments {
     /// The settings file [default: ./wade.toml, or else /etc/wade/wade.toml]
     ///

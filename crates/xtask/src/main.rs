@@ -6,6 +6,7 @@ mod checks;
 mod interop;
 mod known_issues;
 mod lab;
+mod package;
 mod postgres;
 mod shell;
 mod side_by_side;
@@ -28,6 +29,7 @@ usage: cargo xtask quick             format, lints, unit tests, and end-to-end t
        cargo xtask postgres [FILTER] only the end-to-end tests, on PostgreSQL
        cargo xtask known-issues [FILTER]  only the stories of open bugs, which must still break
        cargo xtask scenario NAME     one of the lab's scenarios, with its report in target/lab/
+       cargo xtask package [PROFILE] a tarball and a Debian package, in target/package/
        cargo demo [--exit]           join a generated room from a cold server, on a page";
 
 fn main() -> ExitCode {
@@ -42,6 +44,8 @@ fn main() -> ExitCode {
         Some((task, filters)) if task == "postgres" => run_with(postgres::tests(), filters),
         Some((task, filters)) if task == "known-issues" => run_with(known_issues::tests(), filters),
         Some((task, [name])) if task == "scenario" => run_with(lab::scenario(name), &[]),
+        Some((task, [])) if task == "package" => package::package("release"),
+        Some((task, [profile])) if task == "package" => package::package(profile),
         Some((task, options)) if task == "demo" => lab::demo(options),
         _ => Err(anyhow!("unknown task\n{USAGE}")),
     };
