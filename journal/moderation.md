@@ -38,3 +38,14 @@ database's 31,665 pages. Meanwhile a client's write took 12 ms, and 60 ms at wor
 ## Whether it still stands
 
 Yes. It costs a restart, and any of our users' leaves that were not delivered by then are lost.
+
+## Denying a server
+
+The lists are applied where every request leaves and where every request is authenticated, so no endpoint can forget them. But a denied server's events also come through other members. Only the last option was built.
+
+| | |
+|---|---|
+| Drop them | Everybody else's events cite them, so we would seek them for ever, and our state would differ from the room's. |
+| Add the lists to each room's ACL | That decides who may push, and not whose events are shown. |
+| Soft-fail them | It is decided once, so a list that is put right would not bring them back, nor hide earlier spam. |
+| **Hold them, and treat their senders as ignored** | Syncs, history, search, threads and pushes already ask one type whom a user ignores. |

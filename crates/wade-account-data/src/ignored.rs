@@ -1,4 +1,5 @@
-//! The users whom a user ignores (Client-Server API, "Ignoring Users").
+//! The users whom a user ignores (Client-Server API, "Ignoring Users"). Those of the servers that the
+//! operator denies count among them, since other members of a room pass their events on.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,17 +8,29 @@ use std::{
 
 use ruma::{UserId, events::GlobalAccountDataEventType};
 use serde::{Deserialize, de::IgnoredAny};
+use wade_graph::ServerAcl;
 use wade_store::{Result, Store};
 
-use crate::parse_or_default;
+use crate::{invites::blocks_invites, parse_or_default};
 
 /// Cheap to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct IgnoredUsers(Arc<BTreeSet<String>>);
+#[derive(Clone, Debug, Default)]
+pub struct IgnoredUsers {
+    users: Arc<BTreeSet<String>>,
+    blocks_invites: bool,
+    servers: Arc<ServerAcl>,
+}
+
+/// The operator's lists do not change while the server runs.
+impl PartialEq for IgnoredUsers {
+    fn eq(&self, other: &Self) -> bool {
+        self.users == other.users && self.blocks_invites == other.blocks_invites
+    }
+}
 
 impl IgnoredUsers {
     /// This blocks. Nobody can ignore themselves.
-    pub fn read(store: &Store, user: &UserId) -> Result<Self> {
+    pub fn read(store: &Store, user: &UserId, servers: Arc<ServerAcl>) -> Result<Self> {
         #[derive(Default, Deserialize)]
         struct Content {
             ignored_users: BTreeMap<String, IgnoredAny>,
@@ -26,15 +39,23 @@ impl IgnoredUsers {
         let content: Content =
             parse_or_default(store.account_data(user, None, &event_type)?.as_deref());
         let others = content.ignored_users.into_keys().filter(|id| id != user.as_str());
-        Ok(Self(Arc::new(others.collect())))
+        Ok(Self {
+            users: Arc::new(others.collect()),
+            blocks_invites: blocks_invites(store, user)?,
+            servers,
+        })
     }
 
     pub fn contains(&self, user: &UserId) -> bool {
-        self.0.contains(user.as_str())
+        self.users.contains(user.as_str()) || !self.servers.allows(user.server_name())
+    }
+
+    pub fn hides_invites_from(&self, user: &UserId) -> bool {
+        self.blocks_invites || self.contains(user)
     }
 
     /// Roughly the bytes of memory that it holds.
     pub fn weight(&self) -> usize {
-        self.0.iter().map(|id| id.len() + size_of::<String>()).sum()
+        self.users.iter().map(|id| id.len() + size_of::<String>()).sum()
     }
 }

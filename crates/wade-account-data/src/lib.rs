@@ -4,6 +4,7 @@
 //! are kept here by those who know what they mean. Only the list of ignored users is read here.
 
 mod ignored;
+mod invites;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -17,7 +18,7 @@ use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store};
 
-pub use self::ignored::IgnoredUsers;
+pub use self::{ignored::IgnoredUsers, invites::check_takes_invites};
 
 /// Room for an `m.direct` that lists a few thousand rooms.
 const MAX_ITEM_BYTES: usize = 512 << 10;

@@ -94,7 +94,7 @@ impl Accounts {
     ) -> Result<()> {
         let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
         link.add_account(user_id, account, displayname.as_deref().unwrap_or(user_id.localpart()));
-        self.commit_new_account(link).await
+        self.commit_new_account(link, user_id, Role::User).await
     }
 
     pub async fn is_admin_token_spent(&self, token: &str) -> Result<bool> {
@@ -116,12 +116,15 @@ impl Accounts {
         let account =
             Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
         batch.add_account(user_id, account, user_id.localpart());
-        self.commit_new_account(batch).await
+        self.commit_new_account(batch, user_id, role).await
     }
 
-    async fn commit_new_account(&self, batch: Batch) -> Result<()> {
+    async fn commit_new_account(&self, batch: Batch, user: &UserId, role: Role) -> Result<()> {
         match self.store.commit(batch).await {
-            Ok(_) => Ok(()),
+            Ok(_) => {
+                tracing::info!(%user, ?role, "registered");
+                Ok(())
+            }
             Err(wade_store::Error::Conflict) => Err(user_in_use()),
             Err(error) => Err(error.into()),
         }

@@ -98,6 +98,7 @@ impl Sessions {
             new.address.map(|address| address.to_string()),
         );
         self.commit(user, batch).await?;
+        tracing::info!(%user, device = ?device_id, from = new.address.map(tracing::field::display), "logged in");
         Ok(Started { device_id, tokens })
     }
 

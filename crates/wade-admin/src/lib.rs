@@ -5,6 +5,7 @@
 
 mod admin;
 mod history;
+mod invites;
 mod media;
 mod notices;
 mod page;

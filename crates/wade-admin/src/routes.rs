@@ -7,14 +7,22 @@ use http::Method;
 use wade_http::Routes;
 
 use crate::{
-    media, notices, redaction, reports, rooms, server, services::Services, status, tokens, users,
+    invites, media, notices, redaction, reports, rooms, server, services::Services, status, tokens,
+    users,
 };
 
 type Api = Routes<Services>;
 
 pub(crate) fn all(services: Services) -> Api {
-    let modules = [media, reports, rooms, server, status, tokens, users];
+    let modules = [invites, media, reports, rooms, server, status, tokens, users];
     modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
+}
+
+#[rustfmt::skip]
+fn invites(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_wade/admin/v1/invites", invites::list)
+        .serve_raw(Method::POST, "/_wade/admin/v1/invites/reject", invites::reject)
 }
 
 #[rustfmt::skip]

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
 
 use ruma::{OwnedRoomId, RoomAliasId, ServerName, UserId, api::error::ErrorCode};
 use wade_http::{MatrixError, Result};
-use wade_limits::{Leases, Payer, strangers};
+use wade_limits::{Leases, Payer, RateLimiter, RateLimits, strangers};
 use wade_net::WebClient;
 use wade_store::{Batch, Store, accounts::Account};
 
@@ -21,6 +21,7 @@ pub struct Appservices {
     store: Store,
     /// Anybody can make us ask an application service something.
     pub(crate) queries: Leases<Payer>,
+    outsiders_queries: Arc<RateLimiter<Payer>>,
 }
 
 impl Appservices {
@@ -41,7 +42,16 @@ impl Appservices {
             }
             all.push(Appservice::new(registration, us, web.clone())?);
         }
-        Ok(Self { all: all.into(), store, queries: Leases::new(strangers::APPSERVICE_QUERIES) })
+        Ok(Self {
+            all: all.into(),
+            store,
+            queries: Leases::new(strangers::APPSERVICE_QUERIES),
+            outsiders_queries: RateLimiter::new(
+                strangers::APPSERVICE_QUERY_RATE,
+                RateLimits::Enforced,
+            )
+            .into(),
+        })
     }
 
     /// Gives each sender an account, and each new application service its cursor: it is owed what
@@ -127,6 +137,7 @@ impl Appservices {
                 return Ok(Some(found.room_id));
             }
             let Some(owner) = owners.next() else { return Ok(None) };
+            self.admit_query(&payer)?;
             self.queries
                 .run(payer.clone(), 1, owner.query(&["rooms", alias.as_str()], &[]))
                 .await?;
@@ -137,9 +148,20 @@ impl Appservices {
     /// if there is none.
     pub async fn provision(&self, payer: Payer, user: &UserId) -> Result<()> {
         for owner in self.all.iter().filter(|it| it.has_user(user)) {
-            self.queries.run(payer.clone(), 1, owner.provision(&self.store, user)).await??;
+            let id = user.to_owned();
+            if self.store.read(move |store| store.account(&id)).await?.is_none() {
+                self.admit_query(&payer)?;
+                self.queries.run(payer.clone(), 1, owner.provision(&self.store, user)).await??;
+            }
         }
         Ok(())
+    }
+
+    fn admit_query(&self, payer: &Payer) -> Result<()> {
+        match payer {
+            Payer::User(_) => Ok(()),
+            Payer::Stranger(_) | Payer::Member(_) => Ok(self.outsiders_queries.admit(payer)?),
+        }
     }
 }
 

@@ -25,7 +25,8 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Memberships, Notices, StateWait, Successors, UpgradesElsewhere, search::Searches,
+        Aliases, Invites, Memberships, Notices, StateWait, Successors, UpgradesElsewhere,
+        search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
@@ -49,6 +50,7 @@ wade_http::services! {
         filters: Filters,
         limiters: Arc<Limiters>,
         indexer: Indexer,
+        invites: Invites,
         media: Media,
         memberships: Memberships,
         nonces: Arc<Nonces>,
@@ -114,7 +116,7 @@ impl Services {
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
         let poller = Poller::start(&store, rooms.clone());
         let Push { notifications, pushers } =
-            Push::start(store.clone(), poller.clone(), web.push_gateways);
+            Push::start(store.clone(), poller.clone(), web.push_gateways, settings.servers.clone());
         appservices.start_feeds(&wade_appservices::Sources {
             rooms: rooms.clone(),
             typing: typing.clone(),
@@ -183,6 +185,7 @@ impl Services {
             directory,
             identity_keys: encryption.identity_keys,
             one_time_keys: encryption.one_time_keys,
+            invites: Invites::new(store.clone(), settings.rate_limits),
             filters: Filters::new(store.clone()),
             limiters,
             indexer,

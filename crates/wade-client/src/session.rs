@@ -13,10 +13,11 @@ use ruma::{
 use serde::Deserialize;
 use wade_accounts::{Accounts, Authenticated, Sessions};
 use wade_appservices::{Appservice, Appservices};
+use wade_graph::ServerAcl;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
 
-use crate::{rate_limit::Limiters, suspension};
+use crate::{rate_limit::Limiters, settings::Settings, suspension};
 
 /// A caller with a valid access token, or an application service that acts for one of its users.
 #[derive(Clone, Debug)]
@@ -26,6 +27,8 @@ pub(crate) struct Session {
     /// an ID of its own here, and [`Self::device`] tells the two apart.
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
+    /// The servers whose users the caller hears from.
+    pub servers: Arc<ServerAcl>,
     proof: Arc<Proof>,
 }
 
@@ -44,7 +47,7 @@ struct Assertion {
     unstable_device_id: Option<OwnedDeviceId>,
 }
 
-type Parts = (Sessions, Accounts, Appservices, Arc<Limiters>);
+type Parts = (Sessions, Accounts, Appservices, Arc<Limiters>, Arc<Settings>);
 
 impl Session {
     /// For paths that name a user, who must be the caller.
@@ -60,6 +63,10 @@ impl Session {
         }
     }
 
+    pub(crate) fn is_rate_limited(&self) -> bool {
+        self.appservice().is_none_or(|it| it.is_rate_limited_as(&self.user_id))
+    }
+
     /// Fails for an application service that has named no device.
     pub(crate) fn device(&self) -> Result<&DeviceId> {
         match &*self.proof {
@@ -70,15 +77,16 @@ impl Session {
         }
     }
 
-    fn of_token(proof: Authenticated) -> Self {
+    fn of_token(proof: Authenticated, servers: Arc<ServerAcl>) -> Self {
         let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
-        Self { user_id, device_id, is_suspended, proof: Proof::AccessToken(proof).into() }
+        Self { user_id, device_id, is_suspended, servers, proof: Proof::AccessToken(proof).into() }
     }
 
     async fn asserted_by(
         appservice: Appservice,
         Assertion { user_id, device_id, unstable_device_id }: Assertion,
         (sessions, accounts): (&Sessions, &Accounts),
+        servers: Arc<ServerAcl>,
     ) -> Result<Self> {
         let user_id = user_id.unwrap_or_else(|| appservice.sender().to_owned());
         if !appservice.has_user(&user_id) {
@@ -94,7 +102,7 @@ impl Session {
         let has_device = named.is_some();
         let device_id = named.unwrap_or_else(|| format!("appservice:{}", appservice.id()).into());
         let proof = Proof::Appservice { appservice, has_device }.into();
-        Ok(Self { user_id, device_id, is_suspended, proof })
+        Ok(Self { user_id, device_id, is_suspended, servers, proof })
     }
 }
 
@@ -110,16 +118,21 @@ where
 
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         let token = request.access_token()?;
-        let (sessions, accounts, appservices, limiters) = Parts::from_ref(services);
+        let (sessions, accounts, appservices, limiters, settings) = Parts::from_ref(services);
+        let servers = settings.servers.clone();
         let session = match appservices.authenticate(&token, request.ip()).cloned() {
-            Some(it) => Self::asserted_by(it, request.query()?, (&sessions, &accounts)).await?,
-            None => Self::of_token(sessions.authenticate(&token, request.address()).await?),
+            Some(it) => {
+                Self::asserted_by(it, request.query()?, (&sessions, &accounts), servers).await?
+            }
+            None => {
+                Self::of_token(sessions.authenticate(&token, request.address()).await?, servers)
+            }
         };
         if session.is_suspended && needs_good_standing(request) {
             return Err(suspension::refusal());
         }
         if !is_read_only(request.http().method(), request.http().uri().path())
-            && session.appservice().is_none_or(|it| it.is_rate_limited_as(&session.user_id))
+            && session.is_rate_limited()
         {
             limiters.changes.admit(&session.user_id)?;
         }

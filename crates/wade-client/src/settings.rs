@@ -1,10 +1,10 @@
 //! What the operator has chosen about clients.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use ruma::OwnedServerName;
 use wade_ephemeral::PresenceMode;
-use wade_graph::RoomVersion;
+use wade_graph::{RoomVersion, ServerAcl};
 use wade_http::{MatrixError, Result};
 use wade_limits::RateLimits;
 use wade_net::WebClient;
@@ -12,6 +12,10 @@ use wade_net::WebClient;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub server_name: OwnedServerName,
+    /// The servers with which the operator federates.
+    pub servers: Arc<ServerAcl>,
+    /// Whether the room directory may be read without logging in.
+    pub has_public_directory: bool,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
     pub public_url: Option<String>,
     /// For clients that ask for a refresh token.

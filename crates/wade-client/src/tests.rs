@@ -51,6 +51,8 @@ impl Api {
         let remote = federation.await.unwrap().remote();
         let settings = Settings {
             server_name,
+            servers: Default::default(),
+            has_public_directory: false,
             public_url: None,
             access_token_lifetime: Duration::from_hours(1),
             turn: None,

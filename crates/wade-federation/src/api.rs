@@ -102,6 +102,7 @@ wade_http::services! {
         pub(crate) gossip: Gossip,
         pub(crate) repair: Repair,
         pub(crate) rooms: Rooms,
+        pub(crate) servers: Arc<wade_graph::ServerAcl>,
         pub(crate) store: Store,
         pub(crate) streams: Streams,
     }

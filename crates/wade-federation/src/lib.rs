@@ -113,6 +113,7 @@ impl Federation {
             relay_above,
             ..
         } = settings;
+        let servers = transport.servers().clone();
         rooms.reach_policy_servers_through(policy_servers::Client(transport.clone()));
         let keys = KeyRing::open(
             identity.clone(),
@@ -216,6 +217,7 @@ impl Federation {
         Ok(Self {
             reports: Reports { delivery: delivery.clone(), resyncs },
             api: Api {
+                servers,
                 appservices: features.appservices,
                 directory: features.directory,
                 indexer: features.indexer,

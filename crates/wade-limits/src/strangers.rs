@@ -58,6 +58,12 @@ pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16)
 /// user that does not exist, or about another network. Users and peers share it with strangers.
 pub const APPSERVICE_QUERIES: Budget = Budget::shared("appservice_queries", 64);
 
+/// Those questions, unless they are our own users'. A bridge may create a room or an account for each.
+pub const APPSERVICE_QUERY_RATE: Rate = Rate {
+    quota: Quota { name: "appservice_query_rate", each: 100, light: 10, total: 1000 },
+    period: Duration::from_hours(1),
+};
+
 /// Registrations, and anything else at which a stranger could guess a secret.
 pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_secs(150));
 
@@ -88,11 +94,16 @@ pub const JOINS: Rate = Rate {
 /// Joins and knocks that succeed in one room, so that a flood there leaves the others their share.
 pub const JOINS_TO_ROOM: Rate = Rate::each("joins_to_room", 200, Duration::from_mins(1));
 
-/// Invites for our users. A bridge may invite somebody to some dozens of rooms at once.
+/// Invites for our users. Somebody may invite some dozens of them at once.
 pub const INVITES: Rate = Rate {
     quota: Quota { name: "invites", each: 100, light: 5, total: 1000 },
     period: Duration::from_mins(10),
 };
+
+/// Invites for one of our users from one server, and from all servers.
+pub const INVITES_FROM_A_SERVER: Rate =
+    Rate::each("invites_from_a_server", 10, Duration::from_mins(30));
+pub const INVITES_TO_A_USER: Rate = Rate::each("invites_to_a_user", 30, Duration::from_mins(30));
 
 /// Bytes of the invites that one of our users has not answered, by the server that sent them. They
 /// are all in that user's first sync. An invite with its preview usually has about 3 KiB.

@@ -18,6 +18,9 @@ pub const REQUEST_BYTES: Quota =
 /// Requests that change something.
 pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10));
 
+/// Invites. There is room for a whole team at once.
+pub const INVITES: Rate = Rate::each("user_invites", 100, Duration::from_mins(10));
+
 /// Profiles and aliases that we are looking up on other servers. A client that opens a list of
 /// mentions asks for a screenful at once.
 pub const REMOTE_LOOKUPS: Budget =

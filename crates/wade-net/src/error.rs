@@ -8,6 +8,7 @@ use ruma::ServerName;
 use serde::Deserialize;
 
 pub(crate) const TOO_LARGE: &str = "the body is too large";
+pub(crate) const DENIED: &str = "this server's operator does not federate with it";
 
 /// Why a request brought no usable answer.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +68,7 @@ impl Error {
     pub fn for_caller(&self, server: &ServerName) -> String {
         match self {
             Self::Refused(_) | Self::Bare(_) | Self::BadAnswer(_) => format!("{server}: {self}"),
+            Self::Unreachable(why) if why == DENIED => format!("{server}: {why}"),
             Self::Unreachable(_) | Self::TimedOut | Self::Local(_) => {
                 tracing::debug!("{server} could not be reached: {self}");
                 format!("{server} could not be reached")

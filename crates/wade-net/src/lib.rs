@@ -42,6 +42,7 @@ pub use ipnet::IpNet;
 use ipnet::{Ipv4Net, Ipv6Net};
 use ruma::OwnedServerName;
 pub use url::Url;
+use wade_graph::ServerAcl;
 
 use self::address::AddressPolicy;
 pub use self::{
@@ -68,6 +69,8 @@ pub struct Settings {
     pub hosts: HashMap<OwnedServerName, SocketAddr>,
     /// DNS servers to ask in place of the system's.
     pub name_servers: Vec<SocketAddr>,
+    /// The servers with which the operator federates. No other is contacted, or even looked up.
+    pub servers: Arc<ServerAcl>,
     /// Takes the place of the internet: of discovery, TCP and TLS, and so of all the above.
     pub network: Option<Arc<dyn Network>>,
 }

@@ -28,7 +28,7 @@ use ruma::{
 use serde::de::DeserializeOwned;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
-use wade_graph::{Identity, escaping::Rewriter};
+use wade_graph::{Identity, ServerAcl, escaping::Rewriter};
 use wade_limits::{Leases, has_too_many_items, members, sizes};
 
 pub use self::download::Download;
@@ -37,6 +37,7 @@ use crate::{
     connect::{Connection, Connector, Parked},
     discovery::{DefaultPorts, Discovery},
     dns::Search,
+    error::DENIED,
     own_answer::{self, LastAnswers},
     pool::{Length, Pool, Turn},
     x_matrix,
@@ -119,6 +120,7 @@ enum Afterwards {
 }
 
 struct Shared {
+    servers: Arc<ServerAcl>,
     identity: Arc<Identity>,
     connector: Arc<Connector>,
     discovery: Discovery,
@@ -220,6 +222,7 @@ impl Transport {
         let arriving = Leases::new(members::ARRIVING_ANSWER_BYTES);
         Ok(Self(
             Arc::new(Shared {
+                servers: settings.servers,
                 identity,
                 connector,
                 discovery,
@@ -237,6 +240,11 @@ impl Transport {
     /// [put](Self::put_canonical). There can be only one.
     pub fn on_answer(&self, listener: impl Fn(&ServerName) + Send + Sync + 'static) {
         assert!(self.0.on_answer.set(Box::new(listener)).is_ok(), "there are two listeners");
+    }
+
+    /// The servers with which the operator federates.
+    pub fn servers(&self) -> &Arc<ServerAcl> {
+        &self.0.servers
     }
 
     fn has_answered(&self, server: &ServerName) {
@@ -432,6 +440,9 @@ impl Transport {
         request: Request<Bytes>,
         length: Length,
     ) -> Result<Exchange, Error> {
+        if !self.0.servers.allows(server) {
+            return Err(Error::unreachable(DENIED));
+        }
         let (turn, target) = (self.0.pool.turn(server, length).await?, request.uri().clone());
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.

@@ -11,6 +11,9 @@ mod rules;
 mod timeline;
 mod unread;
 
+use std::sync::Arc;
+
+use wade_graph::ServerAcl;
 use wade_net::WebClient;
 use wade_poll::Poller;
 use wade_store::Store;
@@ -29,8 +32,8 @@ pub struct Push {
 
 impl Push {
     /// Resumes each pusher where it was.
-    pub fn start(store: Store, poller: Poller, web: WebClient) -> Self {
-        let notifications = Notifications::new(store.clone());
+    pub fn start(store: Store, poller: Poller, web: WebClient, servers: Arc<ServerAcl>) -> Self {
+        let notifications = Notifications::new(store.clone(), servers);
         Self { pushers: Pushers::start(store, poller, notifications.clone(), web), notifications }
     }
 }

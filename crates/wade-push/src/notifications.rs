@@ -10,6 +10,7 @@ use quick_cache::{Weighter, sync::Cache};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId, push::Action};
 use serde_json::value::RawValue;
 use wade_account_data::IgnoredUsers;
+use wade_graph::ServerAcl;
 use wade_rooms::{LogIndex, Mark, Result, View};
 use wade_store::{
     Store,
@@ -42,6 +43,7 @@ pub struct Notifications(Arc<Shared>);
 
 struct Shared {
     store: Store,
+    servers: Arc<ServerAcl>,
     timelines: Timelines,
     users: Cache<OwnedUserId, (usize, Arc<Mutex<UserProgress>>), ByBytes>,
 }
@@ -82,9 +84,9 @@ struct Preferences {
 }
 
 impl Notifications {
-    pub(crate) fn new(store: Store) -> Self {
+    pub(crate) fn new(store: Store, servers: Arc<ServerAcl>) -> Self {
         let users = Cache::with_weighter(1024, USERS_BYTES, ByBytes);
-        Self(Arc::new(Shared { store, timelines: Timelines::default(), users }))
+        Self(Arc::new(Shared { store, servers, timelines: Timelines::default(), users }))
     }
 
     /// The list that is kept here anyway, which spares a sync the read. This blocks.
@@ -98,10 +100,10 @@ impl Notifications {
         user_id: &UserId,
         work: impl FnOnce(&mut Recipient) -> Result<T, E>,
     ) -> Result<T, E> {
-        let Shared { store, timelines, users } = &*self.0;
+        let Shared { store, servers, timelines, users } = &*self.0;
         let (old_weight, shared) = users.get(user_id).unwrap_or_default();
         let mut user = shared.lock();
-        user.refresh(store, user_id)?;
+        user.refresh(store, user_id, servers)?;
         let answer =
             work(&mut Recipient { timelines, user: &mut user, budget: MAX_EVENTS_PER_REQUEST });
         let weight = (user.weight + 256 * user.receipts.len()).next_multiple_of(1024);
@@ -113,12 +115,17 @@ impl Notifications {
 }
 
 impl UserProgress {
-    fn refresh(&mut self, store: &Store, user_id: &UserId) -> wade_store::Result<()> {
+    fn refresh(
+        &mut self,
+        store: &Store,
+        user_id: &UserId,
+        servers: &Arc<ServerAcl>,
+    ) -> wade_store::Result<()> {
         let index = store.changes();
         let head = index.head();
         let changed = self.read_at.map_or(Kinds::ALL, |at| index.changed(&user_id.into(), at));
         if changed.has(Kind::AccountData) {
-            self.read_preferences(store, user_id)?;
+            self.read_preferences(store, user_id, servers)?;
         }
         if changed.has(Kind::Receipts) {
             for receipt in store.receipts_of(user_id, self.read_at.unwrap_or_default().position)? {
@@ -130,12 +137,17 @@ impl UserProgress {
     }
 
     /// Most changes of account data are read markers, which leave everything as it is.
-    fn read_preferences(&mut self, store: &Store, user_id: &UserId) -> wade_store::Result<()> {
+    fn read_preferences(
+        &mut self,
+        store: &Store,
+        user_id: &UserId,
+        servers: &Arc<ServerAcl>,
+    ) -> wade_store::Result<()> {
         /// What the default rules take once they are compiled.
         const DEFAULT_RULES_BYTES: usize = 8192;
         let stored = PushRulesContent::stored(store, user_id)?;
         let stored_rules = stored.as_ref().map(|json| json.get().to_owned());
-        let ignored = IgnoredUsers::read(store, user_id)?;
+        let ignored = IgnoredUsers::read(store, user_id, servers.clone())?;
         let is_same =
             |old: &Preferences| old.stored_rules == stored_rules && old.ignored == ignored;
         if !self.preferences.as_ref().is_some_and(is_same) {
@@ -199,7 +211,8 @@ impl Recipient<'_> {
     /// The actions for an invite, if it notifies.
     pub fn invite(&self, room: &RoomId, invite: &RawValue) -> Result<Option<Vec<Action>>> {
         let Preferences { rules, ignored, .. } = self.user.preferences();
-        let event = ParsedEvent::new(invite).filter(|event| !ignored.contains(&event.sender));
+        let event =
+            ParsedEvent::new(invite).filter(|event| !ignored.hides_invites_from(&event.sender));
         let Some(event) = event else { return Ok(None) };
         let context = RoomContext { id: room, view: None, display_name: None };
         Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))

@@ -45,6 +45,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         Appservices::new(settings.appservices, &identity.server_name, store.clone(), &bridges)?;
     let enrolling = appservices.clone();
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
+    let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = home.open_rooms().await?;
     if let Some(last_commit) = LastCommit::of(storage) {
@@ -91,6 +92,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
+        servers,
+        has_public_directory: settings.has_public_directory,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
         livekit_service_url: settings.livekit_service_url,

@@ -152,7 +152,12 @@ async fn check_password(
     limiters.logins.admit(&address)?;
     let user_id = accounts.identify_with_password(&name).await?.ok_or_else(wrong_password)?;
     limiters.admit_login_to(&user_id, address)?;
-    let proof = accounts.prove(&user_id, password).await?.ok_or_else(wrong_password)?;
+    let Some(proof) = accounts.prove(&user_id, password).await? else {
+        // A name that is nobody's may be a password in the wrong field.
+        let user = accounts.has_password(&user_id).await?.then_some(user_id.as_str());
+        tracing::info!(user, from = %address, "a login failed");
+        return Err(wrong_password());
+    };
     Ok((user_id, proof))
 }
 

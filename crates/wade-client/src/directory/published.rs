@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use http::StatusCode;
 use ruma::{
     RoomId,
     api::client::{
@@ -11,6 +12,7 @@ use ruma::{
         },
         room::Visibility,
     },
+    api::error::ErrorCode,
     events::TimelineEventType,
 };
 use wade_accounts::{Accounts, Role};
@@ -26,6 +28,10 @@ pub(crate) async fn list(
     enquirer: Enquirer,
     list::Request { server, limit, since, .. }: list::Request,
 ) -> Result<Json<Page>> {
+    if enquirer.user_id().is_none() && !settings.has_public_directory {
+        let why = "Log in to see the directory";
+        return Err(MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, why));
+    }
     if enquirer.user_id().is_none()
         && server.as_ref().is_some_and(|server| *server != settings.server_name)
     {

@@ -31,7 +31,7 @@ pub(crate) struct Viewer {
 impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
         let joined_until = view.joined_until(&session.user_id)?;
-        let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
+        let ignored = IgnoredUsers::read(view.store(), &session.user_id, session.servers.clone())?;
         let known_until = view.status().log_end;
         let mut viewer = Self { joined_until, known_until, ..Self::joined(view, session, ignored) };
         viewer.is_shut_out = joined_until == LogIndex::MIN

@@ -22,19 +22,21 @@ use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
 
-use super::{Aliases, Memberships, Successors, aliases::Age, content_from, send::check_state};
+use super::{
+    Aliases, Invites, Memberships, Successors, aliases::Age, content_from, send::check_state,
+};
 use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and authorized.
 const MAX_EVENTS: usize = 1000;
 
 pub(crate) async fn create(
-    (settings, rooms, aliases, directory, memberships, successors): (
+    (settings, rooms, aliases, directory, (memberships, invites), successors): (
         Arc<Settings>,
         Rooms,
         Aliases,
         Directory,
-        Memberships,
+        (Memberships, Invites),
         Successors,
     ),
     session: Session,
@@ -46,6 +48,7 @@ pub(crate) async fn create(
     if is_published {
         directory.check_may_publish(&creator).await?;
     }
+    invites.admit(&session, request.invite.clone()).await?;
     let introduction = memberships.introduction(&creator, None).await?;
     let mut drafts = blueprint.drafts(introduction.clone())?;
     let mut invites_abroad = Vec::new();

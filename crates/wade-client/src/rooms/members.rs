@@ -22,7 +22,7 @@ use wade_graph::{Draft, Membership};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
 
-use super::{Aliases, Memberships, Notices, Successors, content_from, find, texts};
+use super::{Aliases, Invites, Memberships, Notices, Successors, content_from, find, texts};
 use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
@@ -101,13 +101,14 @@ pub(crate) async fn joined_rooms(
 }
 
 pub(crate) async fn invite(
-    (memberships, rooms): (Memberships, Rooms),
+    (memberships, rooms, invites): (Memberships, Rooms, Invites),
     session: Session,
     request: invite::Request,
 ) -> Result<invite::Response> {
     let InvitationRecipient::UserId(invitee) = request.recipient else {
         return Err(MatrixError::forbidden("This server invites only by user ID"));
     };
+    invites.admit(&session, vec![invitee.user_id.clone()]).await?;
     let content =
         memberships.invitation(&session.user_id, &invitee.user_id, invitee.reason).await?;
     let draft = Draft::membership(&session.user_id, &invitee.user_id, Membership::Invite, content);

@@ -199,6 +199,17 @@ impl Memberships {
         self.state_wait.send(&room, leave, None).await.map(drop)
     }
 
+    /// Rejects an invite for `user`, unless they have answered it, and has them forget the room.
+    pub async fn reject_invite(&self, id: &RoomId, user: &UserId) -> Result<()> {
+        let record = self.record(id, user).await?;
+        let Some(invite) = record.filter(|it| it.membership == Membership::Invite) else {
+            return Ok(());
+        };
+        self.leave(id, user, None).await?;
+        // They would lose what they may read of an earlier stay.
+        if invite.departure.is_none() { self.forget(id, user).await } else { Ok(()) }
+    }
+
     /// Leaves each of the user's rooms, and ends their invites and knocks.
     pub async fn leave_all(&self, user: &UserId) -> Result<()> {
         let owner = user.to_owned();

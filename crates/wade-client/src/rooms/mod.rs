@@ -6,6 +6,7 @@ pub(crate) mod create;
 pub(crate) mod dates;
 mod excerpts;
 pub(crate) mod history;
+mod invites;
 pub(crate) mod members;
 mod memberships;
 mod notices;
@@ -28,7 +29,7 @@ use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
 pub(crate) use self::{
-    aliases::Aliases, state_wait::StateWait, successors::Successors,
+    aliases::Aliases, invites::Invites, state_wait::StateWait, successors::Successors,
     upgrades_elsewhere::UpgradesElsewhere,
 };
 pub use self::{memberships::Memberships, notices::Notices};

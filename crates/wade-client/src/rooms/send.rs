@@ -15,7 +15,9 @@ use wade_http::{Incoming, MatrixError, Result};
 use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
-use super::{Aliases, Memberships, Notices, StateWait, content_from, find, relations, texts};
+use super::{
+    Aliases, Invites, Memberships, Notices, StateWait, content_from, find, relations, texts,
+};
 use crate::{session::Session, suspension};
 
 /// Other servers refuse an event that is dated past the validity of our key, and everything after it
@@ -64,12 +66,12 @@ pub(crate) async fn redact(
 }
 
 pub(crate) async fn send_state(
-    (rooms, state_wait, remote, aliases, (memberships, notices)): (
+    (rooms, state_wait, remote, aliases, (memberships, notices, invites)): (
         Rooms,
         StateWait,
         Remote,
         Aliases,
-        (Memberships, Notices),
+        (Memberships, Notices, Invites),
     ),
     session: Session,
     request: send_state::Request,
@@ -78,11 +80,14 @@ pub(crate) async fn send_state(
     refuse_delay(&raw)?;
     let date = date(&session, request.timestamp)?;
     let draft = Draft {
-        sender: session.user_id,
+        sender: session.user_id.clone(),
         kind: Draft::kind_named(&raw.path_args()[1]),
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
+    if draft.stated_membership() == Some(Membership::Invite) {
+        invites.admit(&session, draft.state_key.iter().flat_map(|it| it.parse()).collect()).await?;
+    }
     let is_own = draft.state_key.as_deref() == Some(draft.sender.as_str());
     if is_own
         && draft.stated_membership() == Some(Membership::Join)

@@ -161,6 +161,7 @@ impl Delegates {
             // We broadcast a peer's joins and leaves for it, and it has those already.
             let known = |peer: &OwnedServerName| match peer {
                 _ if peer == sender => Some(Fate::Taken),
+                _ if !self.transport.servers().allows(peer) => Some(Fate::Missed),
                 _ => (!stretch.readers.contains(peer)).then_some(Fate::Missed),
             };
             let known = Vec::from_iter(peers.iter().map(known));

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ruma::{OwnedRoomId, RoomId};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName};
 use wade_http::MatrixError;
 use wade_limits::{Address, Exceeded, RateLimiter, RateLimits, strangers};
 
@@ -15,6 +15,8 @@ struct Limiters {
     joins: RateLimiter<Address>,
     joins_to_room: RateLimiter<OwnedRoomId>,
     invites: RateLimiter<Address>,
+    invites_from_a_server: RateLimiter<(OwnedUserId, OwnedServerName)>,
+    invites_to_a_user: RateLimiter<OwnedUserId>,
 }
 
 impl EntryRates {
@@ -23,6 +25,8 @@ impl EntryRates {
             joins: RateLimiter::new(strangers::JOINS, limits),
             joins_to_room: RateLimiter::new(strangers::JOINS_TO_ROOM, limits),
             invites: RateLimiter::new(strangers::INVITES, limits),
+            invites_from_a_server: RateLimiter::new(strangers::INVITES_FROM_A_SERVER, limits),
+            invites_to_a_user: RateLimiter::new(strangers::INVITES_TO_A_USER, limits),
         }))
     }
 
@@ -42,5 +46,10 @@ impl EntryRates {
 
     pub(super) fn invite(&self, address: Address) -> Result<(), Exceeded> {
         self.0.invites.admit(&address)
+    }
+
+    pub(super) fn invite_of(&self, user: &OwnedUserId, from: &ServerName) -> Result<(), Exceeded> {
+        self.0.invites_from_a_server.admit(&(user.clone(), from.to_owned()))?;
+        self.0.invites_to_a_user.admit(user)
     }
 }

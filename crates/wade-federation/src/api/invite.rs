@@ -7,6 +7,7 @@ use ruma::{
     serde::Raw,
 };
 use serde_json::value::RawValue;
+use wade_account_data::check_takes_invites;
 use wade_appservices::Appservices;
 use wade_graph::{Membership, RoomVersion};
 use wade_http::MatrixError;
@@ -65,6 +66,8 @@ pub(crate) async fn invite(
         is_outsiders.is_some_and(|it| it.local_members > 0 && !it.destinations.contains(&origin));
     let check = move |store: &Store| -> wade_http::Result<_> {
         check_quota(store, &user, &room, &origin, size)?;
+        check_takes_invites(store, &user)?;
+        rates.invite_of(&user, &origin)?;
         Ok(store.membership(&user, &room)?.map(|record| record.membership))
     };
     let present = store.read(check).await?;

@@ -32,6 +32,9 @@ impl Caller<Api> for Peer {
         if claim.origin == *us {
             return Err(MatrixError::unauthorized("A server does not federate with itself"));
         }
+        if !api.servers.allows(&claim.origin) {
+            return Err(MatrixError::forbidden("This server does not federate with yours"));
+        }
 
         let held = api.keys.request_key(&claim.origin, &claim.key_id);
         if !api.request_checker.signed(&claim, request, us, held).await? {

@@ -147,6 +147,13 @@ impl Store {
             .collect())
     }
 
+    /// Each of our users with each room to which they are invited. It reads the whole table.
+    pub fn all_invited(&self) -> Result<Vec<(OwnedUserId, OwnedRoomId)>> {
+        let sql =
+            "SELECT user_id, room_id FROM memberships WHERE membership = ?1 ORDER BY position";
+        self.rows(sql, params![Packed(Membership::Invite)])
+    }
+
     /// Those of our users who have had to do with a room. No index serves this.
     pub fn users_in(&self, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
         let sql = "SELECT user_id, membership FROM memberships WHERE room_id = ?1";

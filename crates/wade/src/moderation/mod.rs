@@ -1,6 +1,7 @@
 //! The commands for moderating a running server. Each is a few requests to its admin API.
 
 mod api;
+mod invites;
 mod media;
 mod reports;
 mod rooms;
@@ -25,6 +26,9 @@ pub(crate) enum Command {
     /// List, block, leave and purge rooms.
     #[command(subcommand)]
     Rooms(rooms::Command),
+    /// List open invites, and reject a wave of them.
+    #[command(subcommand)]
+    Invites(invites::Command),
     /// Read and dismiss what users have reported.
     #[command(subcommand)]
     Reports(reports::Command),
@@ -40,6 +44,7 @@ impl Command {
             Self::Users(command) => command.run(&api).await,
             Self::Tokens(command) => command.run(&api).await,
             Self::Rooms(command) => command.run(&api).await,
+            Self::Invites(command) => command.run(&api).await,
             Self::Reports(command) => command.run(&api).await,
             Self::Media(command) => command.run(&api).await,
         }

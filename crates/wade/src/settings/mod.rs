@@ -2,6 +2,7 @@
 
 mod login;
 mod retention;
+mod servers;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use wade_client::{PasswordLogin, PresenceMode, Turn};
-use wade_graph::RoomVersion;
+use wade_graph::{RoomVersion, ServerAcl};
 use wade_limits::RateLimits;
 use wade_net::Url;
 use wade_store::postgres;
@@ -59,6 +60,7 @@ pub(crate) struct Settings {
     pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
+    pub has_public_directory: bool,
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
@@ -130,7 +132,7 @@ impl Settings {
     }
 
     fn read(mut source: Source) -> Result<Self> {
-        let server_name = source.take("server_name")?;
+        let server_name: Option<OwnedServerName> = source.take("server_name")?;
         let data_dir: PathBuf = source.take("data_dir")?.unwrap_or_else(|| "data".into());
         let log = source.take("log")?.unwrap_or_default();
         let log_format = source.take("log_format")?.unwrap_or_default();
@@ -142,7 +144,9 @@ impl Settings {
             Some(true) | None => RateLimits::Enforced,
         };
         let memory_mib: Option<std::num::NonZeroU32> = source.take("limits.memory_mib")?;
-        let federation = Federation::read(&mut source, rate_limits)?;
+        let servers = servers::read(&mut source, server_name.as_deref())?;
+        let federation = Federation::read(&mut source, servers, rate_limits)?;
+        let has_public_directory = source.take("rooms.public_directory")?.unwrap_or(false);
         let has_acme = source.take("acme.enabled")?.unwrap_or(false);
         let acme_directory: Option<String> = source.take("acme.directory")?;
         let acme_contact = source.take("acme.contact")?;
@@ -214,6 +218,7 @@ impl Settings {
             default_room_version: room_version
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
+            has_public_directory,
             partial_state_wait: Duration::from_secs(wait_s.into()),
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
@@ -245,7 +250,11 @@ impl Settings {
 
 impl Federation {
     /// `None` if only half of the TLS pair is there.
-    fn read(source: &mut Source, rate_limits: RateLimits) -> Result<Option<Self>> {
+    fn read(
+        source: &mut Source,
+        servers: ServerAcl,
+        rate_limits: RateLimits,
+    ) -> Result<Option<Self>> {
         let listen = source.take("federation.listen")?;
         let serve_clients = source.take("federation.serve_clients")?.unwrap_or(false);
         let certificates = source.take("federation.tls_cert")?.map(|path| source.resolve(path));
@@ -257,6 +266,7 @@ impl Federation {
             allow_ips: allow_ips.into_iter().map(|range| range.0).collect(),
             hosts: source.take("federation.hosts")?.unwrap_or_default(),
             name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
+            servers: servers.into(),
             network: None,
         };
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);

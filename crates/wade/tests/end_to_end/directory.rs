@@ -75,7 +75,7 @@ async fn the_directory_lists_what_moderators_publish_with_the_largest_first() {
     let large = ada.create_room(json!({ "preset": "public_chat", "name": "Lobby" })).await;
     bob.join(&large, server.name()).await;
     let names = async |query: &str| {
-        texts(&server.client().get(&format!("/publicRooms?{query}")).await.ok()["chunk"], "/name")
+        texts(&bob.get(&format!("/publicRooms?{query}")).await.ok()["chunk"], "/name")
     };
     assert_eq!(names("").await, ["Soldering"]);
 
@@ -142,7 +142,7 @@ async fn a_published_room_is_listed_only_while_anybody_could_enter_or_read_it() 
     let room = ada.create_room(json!({ "visibility": "public" })).await;
     for (rule, count) in [("invite", 0), ("knock", 1), ("restricted", 0), ("public", 1)] {
         ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": rule, "allow": [] })).await;
-        let page = server.client().get("/publicRooms").await.ok();
+        let page = ada.get("/publicRooms").await.ok();
         assert_eq!(texts(&page["chunk"], "/room_id").len(), count, "{rule}");
     }
 }
@@ -204,4 +204,13 @@ async fn an_odd_item_in_a_peers_directory_space_or_list_of_servers_hides_no_othe
     let found =
         ada.get(&format!("/directory/room/{}", escape(&format!("#club:{peer}")))).await.ok();
     assert_eq!(found["servers"], json!(["a.test"]));
+}
+
+#[tokio::test]
+async fn the_directory_is_closed_to_anonymous_readers_unless_the_operator_opens_it() {
+    let mut server = World::new().wade().await;
+    let room = server.user("ada").await.create_room(json!({ "visibility": "public" })).await;
+    server.client().get("/publicRooms").await.refused(401, "M_MISSING_TOKEN");
+    server.set("rooms.public_directory", true).crash_and_restart().await;
+    assert_eq!(texts(&server.client().get("/publicRooms").await.ok()["chunk"], "/room_id"), [room]);
 }

@@ -108,6 +108,7 @@ const UNRELATED: &[&str] = &[
     "/_synapse/admin/v2/rooms/delete_status/",
     "/_synapse/admin/v2/rooms/{room_id}/delete_status",
     "/_synapse/admin/v2/users",
+    "/_wade/admin/v1/invites",
     "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
     "/_wade/admin/v1/disk",

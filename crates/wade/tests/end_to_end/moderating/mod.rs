@@ -1,12 +1,14 @@
 //! What an operator does about users, rooms and files, from the command line, and what a
 //! room does through its policy server.
 
+mod invites;
 mod keys;
 mod media;
 mod notices;
 mod policy_servers;
 mod reports;
 mod rooms;
+mod servers;
 mod tokens;
 mod users;
 

@@ -129,3 +129,17 @@ async fn a_muted_users_messages_are_redacted_by_an_admin_and_a_misspelt_name_is_
     let complaint = try_wade(&home, &format!("users redact eve --room {room}x")).await.unwrap_err();
     assert!(complaint.contains("does not have that room"), "{complaint}");
 }
+
+#[tokio::test]
+async fn registrations_and_logins_are_in_the_log_but_no_name_that_may_be_a_password() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    for name in ["ada", "hunter2"] {
+        log_in(&server, name, "guess").await.refused(403, "M_FORBIDDEN");
+    }
+    let log = server.log();
+    for what in ["registered", "logged in", "a login failed"] {
+        assert!(super::line_with(&log, what).contains(&ada.id), "{log}");
+    }
+    assert!(log.matches("a login failed").count() == 2 && !log.contains("hunter2"), "{log}");
+}

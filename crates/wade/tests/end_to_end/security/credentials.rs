@@ -47,7 +47,6 @@ const PUBLIC: &[&str] = &[
     "GET /profile/{}",
     "GET /profile/{}/avatar_url",
     "GET /profile/{}/displayname",
-    "GET /publicRooms",
     "GET /room_summary/{}",
     "GET /im.nheko.summary/summary/{}",
     "GET /im.nheko.summary/rooms/{}/summary",

@@ -1,0 +1,23 @@
+//! A user's wish not to be invited (Client-Server API, "Invite permission").
+
+use http::StatusCode;
+use ruma::UserId;
+use serde_json::Value;
+use wade_http::MatrixError;
+use wade_store::Store;
+
+use crate::parse_or_default;
+
+pub(crate) fn blocks_invites(store: &Store, user: &UserId) -> wade_store::Result<bool> {
+    let stored = store.account_data(user, None, "m.invite_permission_config")?;
+    Ok(parse_or_default::<Value>(stored.as_deref())["default_action"] == "block")
+}
+
+/// This blocks.
+pub fn check_takes_invites(store: &Store, user: &UserId) -> wade_http::Result<()> {
+    if blocks_invites(store, user)? {
+        let why = format!("{user} takes no invites");
+        return Err(MatrixError::new(StatusCode::FORBIDDEN, "M_INVITE_BLOCKED", why));
+    }
+    Ok(())
+}

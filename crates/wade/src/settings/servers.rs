@@ -1,0 +1,38 @@
+//! The lists of servers with which the operator federates, or does not.
+
+use anyhow::{Result, bail, ensure};
+use ruma::ServerName;
+use serde_json::json;
+use wade_graph::ServerAcl;
+
+use super::source::Source;
+
+pub(super) fn read(source: &mut Source, us: Option<&ServerName>) -> Result<ServerAcl> {
+    let mut allowed = patterns(source, "federation.allowed_servers")?;
+    let denied = patterns(source, "federation.denied_servers")?.unwrap_or_default();
+    if allowed.is_none() && denied.is_empty() {
+        return Ok(ServerAcl::default());
+    }
+    allowed.get_or_insert_with(|| vec!["*".into()]).extend(us.map(|us| us.host().to_owned()));
+    let servers = ServerAcl::from_content(&json!({ "allow": allowed, "deny": denied }));
+    ensure!(
+        us.is_none_or(|us| servers.allows(us)),
+        "wrong value for `federation.denied_servers`: it covers this server's own name"
+    );
+    Ok(servers)
+}
+
+/// Refuses what could never match, since the operator would take the server for denied.
+fn patterns(source: &mut Source, name: &'static str) -> Result<Option<Vec<String>>> {
+    let patterns: Option<Vec<String>> = source.take(name)?;
+    let is_host = |pattern: &String| {
+        let example = ServerName::parse(pattern.replace(['*', '?'], "0"));
+        example.is_ok_and(|it| it.port().is_none() && !it.host().split('.').any(str::is_empty))
+    };
+    if let Some(odd) = patterns.iter().flatten().find(|pattern| !is_host(pattern)) {
+        bail!(
+            "wrong value for `{name}`: write `{odd}` like example.org or *.example.org, without a port"
+        );
+    }
+    Ok(patterns)
+}

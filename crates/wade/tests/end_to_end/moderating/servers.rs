@@ -1,0 +1,58 @@
+//! The operator's lists of allowed and denied servers. Those go by host, and Eve's is `localhost`.
+
+use serde_json::json;
+
+use crate::{
+    harness::{Puppet, Server, World},
+    joining::has_membership,
+};
+
+const LISTS: [(&str, &str); 2] =
+    [("federation.denied_servers", "local*"), ("federation.allowed_servers", "127.0.0.1")];
+
+#[tokio::test]
+async fn a_server_that_the_operator_shuts_out_is_neither_answered_nor_contacted() {
+    for (setting, pattern) in LISTS {
+        let world = World::new();
+        let (mut home, eves) = tokio::join!(world.wade(), Puppet::on_another_host(&world));
+        let (ada, friend) = tokio::join!(home.user("ada"), Puppet::new(&world));
+        let room = ada.create_public_room().await;
+        eves.join(&room, home.name()).await;
+        home.kill();
+        let asked = eves.requests().len();
+        home.set(setting, [pattern]).start().await;
+
+        eves.make_join(&room, home.name()).await.refused(403, "M_FORBIDDEN");
+        let refusal = ada.get(&format!("/profile/{}", eves.user())).await.refused(502, "M_UNKNOWN");
+        assert!(refusal["error"].to_string().contains("does not federate"), "{refusal}");
+        let file = ada.get(&format!("/_matrix/client/v1/media/download/{}/a", eves.name())).await;
+        assert_ne!(file.status, 200);
+        friend.join(&room, home.name()).await;
+        ada.say(&room, "Among friends").await;
+        friend.is_pushed(|pdu| pdu["content"]["body"] == "Among friends").await;
+        assert_eq!(eves.requests()[asked..], [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn what_others_pass_on_from_a_denied_server_counts_in_the_state_and_is_not_shown() {
+    let world = World::new();
+    let hostile = Server::new(&world).on_another_host().started();
+    let (hub, mut home, hostile) = tokio::join!(world.wade(), world.wade(), hostile);
+    let (bob, ada, eve) = tokio::join!(hub.user("bob"), home.user("ada"), hostile.user("eve"));
+    let room = bob.create_public_room().await;
+    eve.join(&room, hub.name()).await;
+    ada.join(&room, hub.name()).await;
+    has_membership(&ada, &room, &eve, "join").await;
+    home.set("federation.denied_servers", ["localhost"]).crash_and_restart().await;
+
+    let spam = json!({ "body": "Spam", "m.mentions": { "user_ids": [ada.id] } });
+    eve.send(&room, "m.room.message", spam).await;
+    eve.leave(&room).await;
+    has_membership(&bob, &room, &eve, "leave").await;
+    ada.sees(&room, &bob.say(&room, "She has gone").await).await;
+
+    has_membership(&ada, &room, &eve, "leave").await;
+    assert_eq!(ada.history(&room).await, ["She has gone"]);
+    assert_eq!(crate::push::unread(&ada, &room).await, [1, 0]);
+}
