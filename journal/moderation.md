@@ -49,3 +49,8 @@ The lists are applied where every request leaves and where every request is auth
 | Add the lists to each room's ACL | That decides who may push, and not whose events are shown. |
 | Soft-fail them | It is decided once, so a list that is put right would not bring them back, nor hide earlier spam. |
 | **Hold them, and treat their senders as ignored** | Syncs, history, search, threads and pushes already ask one type whom a user ignores. |
+
+## Erasure
+
+Synapse shows a latecomer an erased user's messages as empty husks. We leave them out, as an ignored user's are, since a search would otherwise still find a husk by its words, and a thread would count it.
+Other servers need the husks for the graph, and get them. The erased are kept in memory, since every event that leaves is tested.

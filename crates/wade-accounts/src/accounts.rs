@@ -8,7 +8,10 @@ use wade_appservices::Appservices;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
 
-use crate::{passwords::Passwords, tokens::hash};
+use crate::{
+    passwords::Passwords,
+    tokens::{hash, now},
+};
 
 /// The sender of server notices, whose name nobody may take.
 pub const NOTICES_LOCALPART: &str = "_server";
@@ -119,7 +122,8 @@ impl Accounts {
         self.commit_new_account(batch, user_id, role).await
     }
 
-    async fn commit_new_account(&self, batch: Batch, user: &UserId, role: Role) -> Result<()> {
+    async fn commit_new_account(&self, mut batch: Batch, user: &UserId, role: Role) -> Result<()> {
+        batch.set_created(user, now());
         match self.store.commit(batch).await {
             Ok(_) => {
                 tracing::info!(%user, ?role, "registered");
@@ -160,9 +164,15 @@ impl Accounts {
         Ok(hash.filter(|_| matches).map(PasswordProof))
     }
 
-    /// Refuses an account into which nobody may log in any more.
+    /// Refuses an account into which nobody may log in.
     pub async fn require_active(&self, user_id: &UserId) -> Result<()> {
-        self.find_active(user_id).await.map(drop)
+        self.find_active(user_id).await?;
+        self.require_unlocked(user_id).await
+    }
+
+    pub async fn require_unlocked(&self, user_id: &UserId) -> Result<()> {
+        let user_id = user_id.to_owned();
+        refuse_if_locked(self.store.read(move |store| store.is_locked(&user_id)).await?)
     }
 
     pub async fn has_password(&self, user_id: &UserId) -> Result<bool> {
@@ -226,6 +236,19 @@ impl Accounts {
         let user_id = user_id.to_owned();
         Ok(self.store.read(move |store| store.account(&user_id)).await?)
     }
+}
+
+/// The client keeps its session, which works again once the lock is lifted.
+pub(crate) fn refuse_if_locked(is_locked: bool) -> Result<()> {
+    if is_locked {
+        let refusal = MatrixError::new(
+            StatusCode::UNAUTHORIZED,
+            ErrorCode::UserLocked,
+            "Your account is locked",
+        );
+        return Err(refusal.with_field("soft_logout", true));
+    }
+    Ok(())
 }
 
 fn user_in_use() -> MatrixError {

@@ -15,7 +15,10 @@ use wade_store::{
 };
 use wade_tasks::spawn;
 
-use crate::tokens::{Tokens, family, hash, now};
+use crate::{
+    accounts::refuse_if_locked,
+    tokens::{Tokens, family, hash, now},
+};
 
 /// More than the devices that a large server has online.
 const TOKENS_KEPT: usize = 20_000;
@@ -45,7 +48,17 @@ pub struct Authenticated {
     pub user_id: OwnedUserId,
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
+    /// From the rates of changes and invites.
+    pub is_exempt: bool,
+    is_locked: bool,
     token: TokenHash,
+}
+
+impl Authenticated {
+    /// A locked account may only log out.
+    pub fn require_unlocked(&self) -> Result<()> {
+        refuse_if_locked(self.is_locked)
+    }
 }
 
 /// Cheap to clone.
@@ -123,8 +136,8 @@ impl Sessions {
                 recording.await.ok();
             }
         }
-        let Device { user_id, device_id, is_suspended, .. } = device;
-        Ok(Authenticated { user_id, device_id, is_suspended, token: hash })
+        let Device { user_id, device_id, is_suspended, is_exempt, is_locked, .. } = device;
+        Ok(Authenticated { user_id, device_id, is_suspended, is_exempt, is_locked, token: hash })
     }
 
     /// `session` as it is now, unless its device has been logged out. Its token may have been
@@ -137,8 +150,9 @@ impl Sessions {
             }
             found => found,
         };
-        let Device { is_suspended, .. } = device.ok_or_else(|| unknown_token(false))?;
-        Ok(Authenticated { is_suspended, ..session })
+        let Device { is_suspended, is_exempt, is_locked, .. } =
+            device.ok_or_else(|| unknown_token(false))?;
+        Ok(Authenticated { is_suspended, is_exempt, is_locked, ..session })
     }
 
     /// The answer to a token that does not work. Its successor may not have reached the client, or
@@ -224,15 +238,9 @@ impl Sessions {
         self.commit(user, batch).await
     }
 
-    /// It holds for all of the user's sessions at once, and for later ones.
-    pub async fn set_suspended(&self, user: &UserId, is_suspended: bool) -> Result<()> {
-        let mut batch = Batch::default();
-        batch.set_suspended(user, is_suspended);
-        self.commit(user, batch).await
-    }
-
-    /// Even a commit that fails may have reached the disk.
-    async fn commit(&self, user: &UserId, batch: Batch) -> Result<()> {
+    /// Commits a change that holds for all of the user's sessions at once. Even a commit that fails
+    /// may have reached the disk.
+    pub async fn commit(&self, user: &UserId, batch: Batch) -> Result<()> {
         let outcome = self.device_lists.commit(batch).await;
         let mut recent = self.recent.lock();
         recent.devices.retain(|_, device| device.user_id != user);

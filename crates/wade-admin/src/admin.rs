@@ -68,6 +68,7 @@ where
 }
 
 async fn require_admin(accounts: &Accounts, session: &Authenticated) -> Result<()> {
+    session.require_unlocked()?;
     match accounts.role(&session.user_id).await? {
         Role::Admin if !session.is_suspended => Ok(()),
         _ => Err(MatrixError::forbidden("You are not an admin of this server")),

@@ -7,12 +7,15 @@ use wade_graph::Prefix;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_media::{Media, MediaUri};
 use wade_rooms::{LogEntry, Room, Rooms, View};
-use wade_store::{Store, media::MediaRecord};
+use wade_store::{
+    Store,
+    media::{MediaRecord, MediaUsage},
+};
 
 use crate::{
     admin::Admin,
     history,
-    page::{Direction, Page, with_next},
+    page::{Direction, Page, sorted_by, with_next},
     rooms, users,
 };
 
@@ -36,6 +39,33 @@ pub(crate) async fn of_user(
         }));
     }
     Ok(Json(with_next(json!({ "media": files, "total": total }), "next_token", next)))
+}
+
+/// How much each user has uploaded.
+pub(crate) async fn statistics(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
+    #[derive(serde::Deserialize)]
+    struct Query {
+        #[serde(default)]
+        search_term: String,
+        order_by: Option<String>,
+    }
+    let Query { search_term, order_by } = request.query()?;
+    let count = move |store: &Store| -> Result<_> {
+        let mut users = Vec::new();
+        for account in store.account_summaries(None)? {
+            let (id, name) = (account.user_id, account.profile.displayname.unwrap_or_default());
+            let MediaUsage { files, bytes } = store.uploaded_media_usage(&id)?;
+            if files > 0 && [id.as_str(), &name].iter().any(|it| it.contains(&search_term)) {
+                users.push(json!({
+                    "user_id": id, "displayname": name, "media_count": files, "media_length": bytes,
+                }));
+            }
+        }
+        Ok(users)
+    };
+    let users = sorted_by(store.read(count).await?, order_by.as_deref().unwrap_or("user_id"))?;
+    let Page { items, total, next, .. } = Page::of(users, Direction::Forward, &request)?;
+    Ok(Json(with_next(json!({ "users": items, "total": total }), "next_token", next)))
 }
 
 pub(crate) async fn in_room(

@@ -1,7 +1,8 @@
 //! Paging through a list by offset, as Synapse's admin API does.
 
 use serde::Deserialize;
-use wade_http::{Incoming, Result};
+use serde_json::Value;
+use wade_http::{Incoming, MatrixError, Result};
 
 const DEFAULT_LIMIT: usize = 100;
 
@@ -46,13 +47,17 @@ impl<T> Page<T> {
 }
 
 /// Adds `name` to an answer only if there is a next page, which is how clients know that there is.
-pub(crate) fn with_next(
-    mut answer: serde_json::Value,
-    name: &str,
-    next: Option<impl Into<serde_json::Value>>,
-) -> serde_json::Value {
+pub(crate) fn with_next(mut answer: Value, name: &str, next: Option<impl Into<Value>>) -> Value {
     if let Some(next) = next {
         answer[name] = next.into();
     }
     answer
+}
+
+pub(crate) fn sorted_by(mut items: Vec<Value>, field: &str) -> Result<Vec<Value>> {
+    if items.iter().any(|item| item.get(field).is_none()) {
+        return Err(MatrixError::invalid_param(format!("This list cannot be ordered by {field}")));
+    }
+    items.sort_by_cached_key(|it| (it[field].as_u64(), it[field].as_str().map(str::to_owned)));
+    Ok(items)
 }

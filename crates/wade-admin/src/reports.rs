@@ -12,6 +12,7 @@ use wade_store::{
 use crate::{
     admin::Admin,
     page::{Direction, Page, with_next},
+    rooms::list::Details,
 };
 
 pub(crate) async fn all(parts: (Store, Rooms), _: Admin, request: Incoming) -> Result<Json<Value>> {
@@ -67,8 +68,9 @@ async fn list(
 async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
     let Report { reporter, subject: Reported { room_id, event_id, user_id }, reason, time } =
         report;
-    let mut event = None;
+    let (mut event, mut details) = (None, None);
     if let Some((room, id)) = room_id.as_ref().and_then(|id| rooms.get(id)).zip(event_id.clone()) {
+        details = room.read(Details::of).await?;
         event = room.read(move |view| view.find(&id)?.map(|it| view.shown(it)).transpose()).await?;
     }
     Ok(json!({
@@ -77,6 +79,8 @@ async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
         "user_id": reporter,
         "reason": reason,
         "room_id": room_id,
+        "name": details.as_ref().map(|it| &it.name),
+        "canonical_alias": details.as_ref().map(|it| &it.canonical_alias),
         "event_id": event_id,
         "sender": user_id,
         "event_json": event.map(|shown| shown.event.to_object()),

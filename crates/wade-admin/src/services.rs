@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wade_accounts::{Accounts, RegistrationTokens, Sessions};
-use wade_client::{Memberships, Notices, Profiles};
+use wade_client::{Closing, Memberships, Notices, Profiles};
 use wade_media::Media;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -15,6 +15,7 @@ wade_http::services! {
     /// peers, since some of them keep things in memory.
     pub struct Services {
         pub accounts: Accounts,
+        pub closing: Closing,
         pub media: Media,
         pub memberships: Memberships,
         pub monitor: Arc<Monitor>,

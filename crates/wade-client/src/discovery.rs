@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ruma::api::client::discovery::{discover_homeserver, get_capabilities, get_supported_versions};
 use serde_json::{Value, json};
+use wade_accounts::{Accounts, Role};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
 
@@ -74,12 +75,12 @@ pub(crate) async fn versions(
 
 /// Each is stated even if it is the default, which ruma's type would leave out.
 pub(crate) async fn capabilities(
-    settings: Arc<Settings>,
-    _: Session,
+    (settings, accounts): (Arc<Settings>, Accounts),
+    session: Session,
     _: get_capabilities::v3::Request,
 ) -> Result<Json<Value>> {
     let available = RoomVersion::ALL.map(|version| (version.id().to_string(), "stable"));
-    Ok(Json(json!({ "capabilities": {
+    let mut capabilities = json!({
         "m.3pid_changes": { "enabled": false },
         "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
         "m.get_login_token": { "enabled": false },
@@ -89,5 +90,9 @@ pub(crate) async fn capabilities(
         },
         "m.set_avatar_url": { "enabled": true },
         "m.set_displayname": { "enabled": true },
-    }})))
+    });
+    if accounts.role(&session.user_id).await? == Role::Admin {
+        capabilities["m.account_moderation"] = json!({ "lock": true, "suspend": true });
+    }
+    Ok(Json(json!({ "capabilities": capabilities })))
 }

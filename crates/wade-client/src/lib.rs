@@ -43,6 +43,7 @@ use wade_store::Store;
 
 use self::services::Services;
 pub use self::{
+    account::Closing,
     profile::Profiles,
     rooms::{Memberships, Notices},
     settings::{PasswordLogin, Registration, Settings, Turn, WebClients},
@@ -52,6 +53,7 @@ pub use self::{
 pub struct ClientApi {
     pub router: Router,
     pub accounts: Accounts,
+    pub closing: Closing,
     pub memberships: Memberships,
     pub notices: Notices,
     pub profiles: Profiles,
@@ -71,6 +73,7 @@ impl ClientApi {
         let services = Services::new(settings, store, rooms, remote, features, web);
         Self {
             accounts: FromRef::from_ref(&services),
+            closing: FromRef::from_ref(&services),
             memberships: FromRef::from_ref(&services),
             notices: FromRef::from_ref(&services),
             profiles: FromRef::from_ref(&services),

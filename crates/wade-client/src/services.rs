@@ -18,7 +18,7 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Applications, AppserviceUsers, Nonces, Reauthentication},
+    account::{Applications, AppserviceUsers, Closing, Nonces, Reauthentication},
     appservices,
     filters::Filters,
     lookups::Lookups,
@@ -41,6 +41,7 @@ wade_http::services! {
         appservices: Appservices,
         appservice_users: AppserviceUsers,
         backups: Backups,
+        closing: Closing,
         device_lists: DeviceLists,
         directory: Directory,
         openid_tokens: OpenIdTokens,
@@ -139,6 +140,18 @@ impl Services {
             aliases: aliases.clone(),
         };
         wade_tasks::spawn_service("following upgrades", upgrades.follow());
+        let sessions = Sessions::new(
+            store.clone(),
+            encryption.device_lists.clone(),
+            settings.access_token_lifetime,
+        );
+        let memberships = Memberships::new(
+            store.clone(),
+            rooms.clone(),
+            remote.clone(),
+            lookups.clone(),
+            state_wait,
+        );
         Self {
             sources: Sources {
                 encryption: EncryptionSync::new(&encryption),
@@ -147,11 +160,13 @@ impl Services {
                 receipts: receipts.clone(),
                 typing: typing.clone(),
             },
-            sessions: Sessions::new(
-                store.clone(),
-                encryption.device_lists.clone(),
-                settings.access_token_lifetime,
-            ),
+            closing: Closing {
+                accounts: accounts.clone(),
+                memberships: memberships.clone(),
+                rooms: rooms.clone(),
+                sessions: sessions.clone(),
+            },
+            sessions,
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
             openid_tokens,
@@ -191,13 +206,7 @@ impl Services {
             indexer,
             previews: web.previews.map(|web| Previews::new(media.clone(), web)),
             media,
-            memberships: Memberships::new(
-                store.clone(),
-                rooms.clone(),
-                remote.clone(),
-                lookups.clone(),
-                state_wait,
-            ),
+            memberships,
             applications: Arc::default(),
             nonces: Arc::default(),
             state_wait,

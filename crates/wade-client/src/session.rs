@@ -64,7 +64,10 @@ impl Session {
     }
 
     pub(crate) fn is_rate_limited(&self) -> bool {
-        self.appservice().is_none_or(|it| it.is_rate_limited_as(&self.user_id))
+        match &*self.proof {
+            Proof::AccessToken(proof) => !proof.is_exempt,
+            Proof::Appservice { appservice, .. } => appservice.is_rate_limited_as(&self.user_id),
+        }
     }
 
     /// Fails for an application service that has named no device.
@@ -93,6 +96,7 @@ impl Session {
             return Err(MatrixError::forbidden("The application service cannot act as that user"));
         }
         let is_suspended = accounts.is_suspended(&user_id).await?;
+        accounts.require_unlocked(&user_id).await?;
         let named = device_id.or(unstable_device_id);
         if let Some(id) = &named
             && sessions.devices(&user_id).await?.iter().all(|device| device.device_id != *id)
@@ -128,6 +132,11 @@ where
                 Self::of_token(sessions.authenticate(&token, request.address()).await?, servers)
             }
         };
+        if let Proof::AccessToken(proof) = &*session.proof
+            && !is_logout(request)
+        {
+            proof.require_unlocked()?;
+        }
         if session.is_suspended && needs_good_standing(request) {
             return Err(suspension::refusal());
         }
@@ -146,9 +155,16 @@ where
     ) -> impl Future<Output = Result<()>> + Send + 'static {
         let (sessions, accounts, ..) = Parts::from_ref(services);
         let (session, needs_good_standing) = (self.clone(), needs_good_standing(request));
+        let is_logout = is_logout(request);
         async move {
             let is_suspended = match &*session.proof {
-                Proof::AccessToken(proof) => sessions.confirm(proof.clone()).await?.is_suspended,
+                Proof::AccessToken(proof) => {
+                    let proof = sessions.confirm(proof.clone()).await?;
+                    if !is_logout {
+                        proof.require_unlocked()?;
+                    }
+                    proof.is_suspended
+                }
                 Proof::Appservice { .. } => accounts.is_suspended(&session.user_id).await?,
             };
             if is_suspended && needs_good_standing { Err(suspension::refusal()) } else { Ok(()) }
@@ -158,6 +174,10 @@ where
     fn payer(&self, _: &S) -> Option<Payer> {
         Some(Payer::User(self.user_id.clone()))
     }
+}
+
+fn is_logout(request: &Incoming) -> bool {
+    request.http().uri().path().split('/').nth(4) == Some("logout")
 }
 
 /// Whether a suspended user is refused `request`.

@@ -46,6 +46,7 @@ pub(crate) struct Caches {
     /// The weight of each room's pending events.
     pub(crate) pending: Claims<RoomNumber>,
     pub(crate) latest_rows: LatestRows,
+    pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -65,6 +66,7 @@ impl Default for Caches {
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),
+            erased_users: RwLock::default(),
         }
     }
 }

@@ -69,6 +69,8 @@ impl Rooms {
         if let Err(error) = rooms.0.store.read(Store::unlist_purged_rooms).await {
             tracing::warn!("purged rooms stay until the next start: {error}");
         }
+        let erased = rooms.0.store.read(Store::erased_users).await?;
+        rooms.0.caches.erased_users.write().extend(erased);
         rooms.blocking(Shared::load_the_rest).await?;
         if rooms.0.store.is_remote() {
             wade_tasks::spawn(crate::read_ahead::warm_up(rooms.all()));
@@ -79,6 +81,24 @@ impl Rooms {
     /// Call it once, before any event is sent or received.
     pub fn reach_policy_servers_through(&self, client: impl PolicyClient + 'static) {
         self.0.policy_client.get_or_init(|| Box::new(client));
+    }
+
+    /// Keeps what one of our users has said from everybody who was not there, or ends that.
+    pub async fn set_erased(&self, user: &UserId, is_erased: bool) -> Result<()> {
+        let user = user.to_owned();
+        self.blocking(move |rooms| {
+            let mut batch = Batch::default();
+            batch.set_erased(&user, is_erased);
+            rooms.store.commit_blocking(batch)?;
+            let mut erased = rooms.caches.erased_users.write();
+            if is_erased {
+                erased.insert(user)
+            } else {
+                erased.remove(&user)
+            };
+            Ok(())
+        })
+        .await
     }
 
     /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.

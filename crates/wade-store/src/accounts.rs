@@ -35,6 +35,11 @@ pub struct AccountSummary {
     pub is_admin: bool,
     pub is_deactivated: bool,
     pub is_suspended: bool,
+    pub is_locked: bool,
+    pub is_exempt: bool,
+    pub is_erased: bool,
+    /// In milliseconds since 1970, or 0 if it is not known.
+    pub created: u64,
     /// When one of its devices was last used, in milliseconds since 1970.
     pub last_seen: Option<u64>,
 }
@@ -68,6 +73,15 @@ impl Store {
         self.value(sql, params![user])
     }
 
+    pub fn is_locked(&self, user: &UserId) -> Result<bool> {
+        let sql = "SELECT is_locked FROM accounts WHERE user_id = ?1";
+        Ok(self.value(sql, params![user])? == Some(true))
+    }
+
+    pub fn erased_users(&self) -> Result<Vec<OwnedUserId>> {
+        self.values("SELECT user_id FROM accounts WHERE is_erased = 1", params![])
+    }
+
     /// The accounts whose IDs differ from `user` at most in the case of letters, and whether each
     /// has a password.
     pub fn namesakes(&self, user: &UserId) -> Result<Vec<(OwnedUserId, bool)>> {
@@ -79,21 +93,37 @@ impl Store {
     /// Every account in the order of their IDs, or only that of `user`.
     pub fn account_summaries(&self, user: Option<&UserId>) -> Result<Vec<AccountSummary>> {
         let sql = "SELECT user_id, displayname, avatar_url, is_admin, is_deactivated, is_suspended,
+                      is_locked, is_exempt, is_erased, created,
                       (SELECT MAX(last_seen) FROM devices WHERE devices.user_id = accounts.user_id)
                    FROM accounts WHERE user_id = ?1 OR ?1 = '' ORDER BY user_id";
-        let summary =
-            |(user_id, displayname, url, is_admin, is_deactivated, is_suspended, last_seen)| {
-                let profile =
-                    Profile { displayname, avatar_url: Option::<String>::map(url, Into::into) };
-                AccountSummary {
-                    user_id,
-                    profile,
-                    is_admin,
-                    is_deactivated,
-                    is_suspended,
-                    last_seen,
-                }
-            };
+        let summary = |(
+            user_id,
+            displayname,
+            url,
+            is_admin,
+            is_deactivated,
+            is_suspended,
+            is_locked,
+            is_exempt,
+            is_erased,
+            created,
+            last_seen,
+        )| {
+            let profile =
+                Profile { displayname, avatar_url: Option::<String>::map(url, Into::into) };
+            AccountSummary {
+                user_id,
+                profile,
+                is_admin,
+                is_deactivated,
+                is_suspended,
+                is_locked,
+                is_exempt,
+                is_erased,
+                created,
+                last_seen,
+            }
+        };
         let rows = self.rows(sql, params![user.map_or("", UserId::as_str)])?;
         Ok(rows.into_iter().map(summary).collect())
     }
@@ -136,6 +166,31 @@ impl Batch {
     pub fn set_suspended(&mut self, user: &UserId, is_suspended: bool) {
         let sql = "UPDATE accounts SET is_suspended = ?2 WHERE user_id = ?1";
         self.push(sql, params![user, is_suspended]);
+    }
+
+    pub fn set_locked(&mut self, user: &UserId, is_locked: bool) {
+        self.push(
+            "UPDATE accounts SET is_locked = ?2 WHERE user_id = ?1",
+            params![user, is_locked],
+        );
+    }
+
+    pub fn set_exempt(&mut self, user: &UserId, is_exempt: bool) {
+        self.push(
+            "UPDATE accounts SET is_exempt = ?2 WHERE user_id = ?1",
+            params![user, is_exempt],
+        );
+    }
+
+    pub fn set_erased(&mut self, user: &UserId, is_erased: bool) {
+        self.push(
+            "UPDATE accounts SET is_erased = ?2 WHERE user_id = ?1",
+            params![user, is_erased],
+        );
+    }
+
+    pub fn set_created(&mut self, user: &UserId, created: u64) {
+        self.push("UPDATE accounts SET created = ?2 WHERE user_id = ?1", params![user, created]);
     }
 
     pub fn reactivate_account(&mut self, user: &UserId) {

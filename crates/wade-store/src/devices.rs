@@ -32,8 +32,10 @@ pub struct Device {
     pub token_expiry: Option<u64>,
     /// Whether the tokens came from a refresh, and have not been used since.
     pub has_unused_tokens: bool,
-    /// Whether its account is.
+    /// These three are about its account.
     pub is_suspended: bool,
+    pub is_locked: bool,
+    pub is_exempt: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,8 @@ type Columns = (
     Option<u64>,
     Option<TokenHash>,
     bool,
+    bool,
+    bool,
 );
 
 fn device(columns: Columns) -> Device {
@@ -65,6 +69,8 @@ fn device(columns: Columns) -> Device {
         token_expiry,
         previous,
         is_suspended,
+        is_locked,
+        is_exempt,
     ) = columns;
     Device {
         user_id,
@@ -75,6 +81,8 @@ fn device(columns: Columns) -> Device {
         token_expiry,
         has_unused_tokens: previous.is_some(),
         is_suspended,
+        is_locked,
+        is_exempt,
     }
 }
 
@@ -82,7 +90,8 @@ impl Store {
     /// Those that were seen most recently come first.
     pub fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash, is_suspended FROM devices JOIN accounts USING (user_id)
+                   previous_refresh_hash, is_suspended, is_locked, is_exempt
+                   FROM devices JOIN accounts USING (user_id)
                    WHERE user_id = ?1 ORDER BY last_seen DESC";
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
     }
@@ -100,7 +109,8 @@ impl Store {
 
     pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash, is_suspended FROM devices JOIN accounts USING (user_id)
+                   previous_refresh_hash, is_suspended, is_locked, is_exempt
+                   FROM devices JOIN accounts USING (user_id)
                    WHERE token_hash = ?1";
         Ok(self.row(sql, params![token])?.map(device))
     }

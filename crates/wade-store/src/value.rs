@@ -182,4 +182,4 @@ macro_rules! rows {
     };
 }
 
-rows!(A B C D E F G H I);
+rows!(A B C D E F G H I J K);

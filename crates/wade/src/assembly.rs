@@ -112,6 +112,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let ClientApi {
         router,
         accounts,
+        closing,
         memberships,
         notices,
         profiles,
@@ -127,6 +128,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     );
     let admin_services = wade_admin::Services {
         accounts,
+        closing,
         media,
         memberships,
         monitor: monitor.clone(),

@@ -19,8 +19,9 @@ use crate::{
 #[derive(Serialize)]
 pub(crate) struct Details {
     room_id: OwnedRoomId,
-    name: Option<String>,
-    canonical_alias: Option<String>,
+    pub name: Option<String>,
+    topic: Option<String>,
+    pub canonical_alias: Option<String>,
     joined_members: u32,
     joined_local_members: u32,
     state_events: u32,
@@ -42,7 +43,7 @@ pub(crate) struct Details {
 }
 
 impl Details {
-    fn of(view: &View) -> wade_rooms::Result<Option<Self>> {
+    pub(crate) fn of(view: &View) -> wade_rooms::Result<Option<Self>> {
         let (store, status) = (view.store(), view.status());
         if store.purge_of(view.id())? == Some(Purge::AwaitingRestart) {
             return Ok(None);
@@ -59,6 +60,7 @@ impl Details {
         Ok(Some(Self {
             room_id: view.id().to_owned(),
             name: text(StateEventType::RoomName, "name")?,
+            topic: text(StateEventType::RoomTopic, "topic")?,
             canonical_alias: text(StateEventType::RoomCanonicalAlias, "alias")?,
             joined_members: tally.joined,
             joined_local_members: status.local_members,

@@ -1,8 +1,10 @@
 //! The rooms that this server has.
 
 pub(crate) mod block;
+pub(crate) mod context;
 pub(crate) mod delete;
 pub(crate) mod list;
+pub(crate) mod power;
 pub(crate) mod state;
 
 use ruma::OwnedRoomId;

@@ -16,17 +16,23 @@ pub(crate) async fn members(rooms: Rooms, _: Admin, request: Incoming) -> Result
 }
 
 pub(crate) async fn all(rooms: Rooms, _: Admin, request: Incoming) -> Result<JsonStream> {
-    let describe = |event: &Event| {
-        json!({
-            "event_id": event.id(),
-            "type": event.type_name(),
-            "state_key": event.state_key(),
-            "sender": event.sender(),
-            "origin_server_ts": event.origin_server_ts(),
-            "content": event.content_as::<Value>(),
-        })
-    };
     list(&named(&rooms, &request)?, "state", |_| true, describe).await
+}
+
+pub(super) fn describe(event: &Event) -> Value {
+    let mut described = json!({
+        "event_id": event.id(),
+        "room_id": event.room_id(),
+        "type": event.type_name(),
+        "sender": event.sender(),
+        "origin_server_ts": event.origin_server_ts(),
+        "content": event.content_as::<Value>(),
+        "unsigned": {},
+    });
+    if let Some(key) = event.state_key() {
+        described["state_key"] = key.into();
+    }
+    described
 }
 
 /// Answers with `total`, and a list under `name`. The events are read as they are written out, since

@@ -4,14 +4,14 @@ use ruma::{OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role, Sessions};
-use wade_client::{Memberships, Profiles};
+use wade_client::{Closing, Memberships, Profiles};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::ProfileChange};
 
-use super::{find, list::describe, named};
+use super::{find, list::describe_alone, named, standing::Restriction};
 use crate::admin::Admin;
 
-/// What is left out stays as it is. The last three are Synapse's, and can only be empty here.
+/// What is left out stays as it is. The last two are Synapse's, and can only be empty here.
 #[derive(Deserialize)]
 struct Changes {
     password: Option<String>,
@@ -28,7 +28,6 @@ struct Changes {
 impl Changes {
     fn check(&self) -> Result<()> {
         let unsupported = match self {
-            Self { locked: Some(true), .. } => "locking; suspend the account instead",
             Self { threepids: Some(ids), .. } if !ids.is_empty() => "third-party IDs",
             Self { user_type: Some(_), .. } => "types of user",
             _ => return Ok(()),
@@ -39,25 +38,28 @@ impl Changes {
 
 /// Creates the account if there is none.
 pub(crate) async fn put(
-    (store, accounts, sessions, profiles, memberships): (
+    (store, accounts, sessions, profiles, memberships, closing): (
         Store,
         Accounts,
         Sessions,
         Profiles,
         Memberships,
+        Closing,
     ),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (user, changes): (OwnedUserId, Changes) = (request.path_arg(0)?, request.json()?);
     changes.check()?;
-    match find(&store, &request).await? {
+    let account = find(&store, &request).await?;
+    let was_locked = account.as_ref().is_some_and(|it| it.is_locked);
+    match account {
         None if accounts.available(user.localpart()).await? != user => {
             return Err(MatrixError::invalid_param("That cannot be a user of this server"));
         }
         None => accounts.create(&user, None, Role::User).await?,
         Some(account) if !account.is_deactivated => {}
-        Some(_) if changes.deactivated == Some(false) => accounts.reactivate(&user).await?,
+        Some(_) if changes.deactivated == Some(false) => closing.undo(&user).await?,
         Some(_) => return Err(deactivated()),
     }
     if let Some(password) = changes.password {
@@ -75,10 +77,13 @@ pub(crate) async fn put(
         memberships.announce_profile(&user).await?;
     }
     if changes.deactivated == Some(true) {
-        close(&accounts, &sessions, &memberships, &user).await?;
+        closing.by_an_admin(&user, false).await?;
+    }
+    if let Some(is_locked) = changes.locked.filter(|&it| it != was_locked) {
+        Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
     }
     admin.did(format_args!("has created or changed the account {user}"));
-    Ok(Json(describe(&named(&store, &request).await?)))
+    Ok(Json(describe_alone(&named(&store, &request).await?)))
 }
 
 pub(crate) async fn reset_password(
@@ -101,23 +106,8 @@ pub(crate) async fn reset_password(
     Ok(Json(json!({})))
 }
 
-pub(crate) async fn suspend(
-    (store, sessions): (Store, Sessions),
-    admin: Admin,
-    request: Incoming,
-) -> Result<Json<Value>> {
-    #[derive(Deserialize)]
-    struct Body {
-        suspend: bool,
-    }
-    let (user, Body { suspend }) = (named(&store, &request).await?.user_id, request.json()?);
-    sessions.set_suspended(&user, suspend).await?;
-    admin.did(format_args!("has {} {user}", if suspend { "suspended" } else { "unsuspended" }));
-    Ok(Json(json!({ format!("user_{user}_suspended"): suspend })))
-}
-
 pub(crate) async fn deactivate(
-    (store, accounts, sessions, memberships): (Store, Accounts, Sessions, Memberships),
+    (store, closing): (Store, Closing),
     admin: Admin,
     request: Incoming,
 ) -> Result<Json<Value>> {
@@ -127,13 +117,8 @@ pub(crate) async fn deactivate(
         erase: bool,
     }
     let (user, Body { erase }) = (named(&store, &request).await?.user_id, request.json()?);
-    if erase {
-        let why = "This server cannot hide messages from those who join later. \
-                   Redact the user's messages, and then deactivate the account without that option";
-        return Err(MatrixError::invalid_param(why));
-    }
-    close(&accounts, &sessions, &memberships, &user).await?;
-    admin.did(format_args!("has deactivated {user}"));
+    closing.by_an_admin(&user, erase).await?;
+    admin.did(format_args!("has {} {user}", if erase { "erased" } else { "deactivated" }));
     Ok(Json(json!({ "id_server_unbind_result": "success" })))
 }
 
@@ -146,17 +131,6 @@ async fn set_password(
 ) -> Result<()> {
     let change = accounts.password_change(user, password).await?;
     sessions.end_with(change, user, |_| logout_devices.unwrap_or(true)).await
-}
-
-/// The rooms come last, so that the user cannot join them again meanwhile. It can be repeated.
-async fn close(
-    accounts: &Accounts,
-    sessions: &Sessions,
-    memberships: &Memberships,
-    user: &UserId,
-) -> Result<()> {
-    sessions.end_with(accounts.deactivation(user), user, |_| true).await?;
-    memberships.leave_all(user).await
 }
 
 fn deactivated() -> MatrixError {

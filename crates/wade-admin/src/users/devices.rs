@@ -30,6 +30,21 @@ pub(crate) async fn list(
     ))
 }
 
+/// Tools look for all connections under one nameless device, where Synapse puts them.
+pub(crate) async fn whois(
+    (store, sessions): (Store, Sessions),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let user = named(&store, &request).await?.user_id;
+    let connection = |it: Device| json!({ "ip": it.last_address, "last_seen": it.last_seen });
+    let all = Vec::from_iter(sessions.devices(&user).await?.into_iter().map(connection));
+    Ok(Json(
+        json!({ "user_id": user, "devices": { "": { "sessions": [{ "connections": all }] } } }),
+    ))
+}
+
+/// Deletes the device in the path, or else those in the body.
 pub(crate) async fn delete(
     (store, sessions): (Store, Sessions),
     admin: Admin,
@@ -39,7 +54,11 @@ pub(crate) async fn delete(
     struct Body {
         devices: Vec<OwnedDeviceId>,
     }
-    let (user, Body { devices }) = (named(&store, &request).await?.user_id, request.json()?);
+    let user = named(&store, &request).await?.user_id;
+    let devices = match request.path_args().get(1) {
+        Some(one) => vec![one.as_str().into()],
+        None => request.json::<Body>()?.devices,
+    };
     sessions.end(&user, |device| devices.iter().any(|chosen| chosen == device)).await?;
     admin.did(format_args!("has logged out devices of {user}"));
     Ok(Json(json!({})))

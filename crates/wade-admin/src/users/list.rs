@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wade_accounts::Accounts;
 use wade_client::Memberships;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::AccountSummary};
@@ -18,9 +19,11 @@ struct Filter {
     name: Option<String>,
     /// Part of the user ID.
     user_id: Option<String>,
+    /// Whether only those are wanted, or only the others.
+    deactivated: Option<bool>,
     /// Whether to include them.
     #[serde(default)]
-    deactivated: bool,
+    locked: bool,
     admins: Option<bool>,
     order_by: Option<String>,
 }
@@ -33,20 +36,35 @@ impl Filter {
         self.name.as_ref().is_none_or(|part| names.iter().any(|name| has(name, part)))
             && self.user_id.as_ref().is_none_or(|part| has(account.user_id.as_str(), part))
             && self.admins.is_none_or(|wanted| wanted == account.is_admin)
-            && (self.deactivated || !account.is_deactivated)
+            && self.deactivated.is_none_or(|wanted| wanted == account.is_deactivated)
+            && (self.locked || !account.is_locked)
     }
 }
 
-pub(crate) async fn all(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
+/// In this version `deactivated` says whether to include them.
+pub(crate) async fn all_v2(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
     let filter: Filter = request.query()?;
+    let deactivated = (filter.deactivated != Some(true)).then_some(false);
+    list(store, Filter { deactivated, ..filter }, request).await
+}
+
+pub(crate) async fn all_v3(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
+    list(store, request.query()?, request).await
+}
+
+async fn list(store: Store, filter: Filter, request: Incoming) -> Result<Json<Value>> {
     let mut accounts = store.read(|store| store.account_summaries(None)).await?;
     accounts.retain(|account| filter.passes(account));
     match filter.order_by.as_deref() {
         None | Some("name") => {}
         Some("displayname") => accounts.sort_by_key(|it| it.profile.displayname.clone()),
         Some("last_seen_ts") => accounts.sort_by_key(|it| it.last_seen),
-        Some(_) => {
-            return Err(MatrixError::invalid_param("Order by name, displayname or last_seen_ts"));
+        Some("creation_ts") => accounts.sort_by_key(|it| it.created),
+        Some("admin") => accounts.sort_by_key(|it| it.is_admin),
+        Some("deactivated") => accounts.sort_by_key(|it| it.is_deactivated),
+        Some("locked") => accounts.sort_by_key(|it| it.is_locked),
+        Some(other) => {
+            return Err(MatrixError::invalid_param(format!("Users cannot be ordered by {other}")));
         }
     }
     let Page { items, total, next, .. } = Page::of(accounts, Direction::Forward, &request)?;
@@ -55,7 +73,20 @@ pub(crate) async fn all(store: Store, _: Admin, request: Incoming) -> Result<Jso
 }
 
 pub(crate) async fn one(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
-    Ok(Json(describe(&named(&store, &request).await?)))
+    Ok(Json(describe_alone(&named(&store, &request).await?)))
+}
+
+pub(crate) async fn availability(
+    accounts: Accounts,
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Query {
+        username: String,
+    }
+    accounts.available(&request.query::<Query>()?.username).await?;
+    Ok(Json(json!({ "available": true })))
 }
 
 pub(crate) async fn joined_rooms(
@@ -67,7 +98,14 @@ pub(crate) async fn joined_rooms(
     Ok(Json(json!({ "total": rooms.len(), "joined_rooms": rooms })))
 }
 
-pub(super) fn describe(account: &AccountSummary) -> Value {
+/// Synapse gives the time of creation in seconds here, and in milliseconds in a list.
+pub(super) fn describe_alone(account: &AccountSummary) -> Value {
+    let mut user = describe(account);
+    user["creation_ts"] = (account.created / 1000).into();
+    user
+}
+
+fn describe(account: &AccountSummary) -> Value {
     json!({
         "name": account.user_id,
         "displayname": account.profile.displayname,
@@ -76,5 +114,11 @@ pub(super) fn describe(account: &AccountSummary) -> Value {
         "suspended": account.is_suspended,
         "deactivated": account.is_deactivated,
         "last_seen_ts": account.last_seen,
+        "creation_ts": account.created,
+        "locked": account.is_locked,
+        "erased": account.is_erased,
+        "is_guest": false,
+        "shadow_banned": false,
+        "user_type": null,
     })
 }

@@ -3,6 +3,8 @@
 pub(crate) mod change;
 pub(crate) mod devices;
 pub(crate) mod list;
+pub(crate) mod records;
+pub(crate) mod standing;
 
 use ruma::OwnedUserId;
 use wade_http::{Incoming, MatrixError, Result};

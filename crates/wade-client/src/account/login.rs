@@ -114,6 +114,7 @@ pub(crate) async fn login(
         }
         _ => return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type")),
     };
+    accounts.require_unlocked(&user_id).await?;
     let new = NewSession {
         device_id: login.device_id,
         display_name: login.initial_device_display_name,

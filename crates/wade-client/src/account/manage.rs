@@ -10,11 +10,11 @@ use ruma::{
     authentication::TokenType,
 };
 use wade_accounts::{Accounts, OpenIdTokens, Sessions};
-use wade_http::{MatrixError, Result};
+use wade_http::Result;
 use wade_sso::Action;
 
-use super::{Interactive, Reauthentication};
-use crate::{rooms::Memberships, session::Session, settings::Settings};
+use super::{Closing, Interactive, Reauthentication};
+use crate::{session::Session, settings::Settings};
 
 pub(crate) async fn change_password(
     (stage, accounts, sessions, settings): (Reauthentication, Accounts, Sessions, Arc<Settings>),
@@ -32,21 +32,13 @@ pub(crate) async fn change_password(
 }
 
 pub(crate) async fn deactivate(
-    (stage, accounts, sessions, memberships): (Reauthentication, Accounts, Sessions, Memberships),
+    (stage, closing): (Reauthentication, Closing),
     session: Session,
     request: deactivate::Request,
 ) -> Result<Interactive<deactivate::Response>> {
-    if request.erase {
-        let why = "This server cannot hide your messages from those who join later. \
-                   Remove them first, or deactivate the account without that option";
-        return Err(MatrixError::invalid_param(why));
-    }
-    let user_id = &session.user_id;
-    // The rooms come first, so that the user can try again if the server stops halfway.
     let close = async {
-        memberships.leave_all(user_id).await?;
-        sessions.end_with(accounts.deactivation(user_id), user_id, |_| true).await?;
-        // The account never had a third-party ID, so none is left bound.
+        closing.by_its_user(&session.user_id, request.erase).await?;
+        // We bind nothing at identity servers, so nothing is left bound.
         Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
     };
     stage.guard(&session, Action::DeactivateAccount, request.auth, close).await

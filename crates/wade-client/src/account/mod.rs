@@ -2,6 +2,7 @@
 
 mod applications;
 mod appservice;
+mod closing;
 pub(crate) mod fallback;
 mod interactive;
 pub(crate) mod login;
@@ -11,6 +12,7 @@ pub(crate) mod register;
 pub(crate) mod shared_secret;
 pub(crate) mod sso;
 
+pub use self::closing::Closing;
 pub(crate) use self::{
     applications::Applications,
     appservice::AppserviceUsers,

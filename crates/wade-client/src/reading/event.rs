@@ -22,7 +22,7 @@ pub(crate) enum Context {
 
 /// It borrows the stored JSON when it is serialized, so content is never parsed or copied.
 pub(crate) struct ClientEvent {
-    shown: Shown,
+    pub(super) shown: Shown,
     version: RoomVersion,
     context: Context,
     /// The state event that it replaced, with redactions applied.

@@ -79,10 +79,16 @@ impl Viewer {
         self.view.user_may_see_state_at(&self.session.user_id, self.joined_until, mark)
     }
 
-    /// Of an ignored user's events only the state is shown ("Ignoring Users").
+    /// Whether the sender of `event` has had it erased for those who, like the user, were not there.
+    fn is_erased(&self, event: &Event) -> Result<bool> {
+        Ok(self.view.is_erased(event) && self.membership_after(event)? != Some(Membership::Join))
+    }
+
+    /// Of an ignored or erased user's events only the state is shown ("Ignoring Users").
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
         if self.is_shut_out
-            || entry.event.state_key().is_none() && self.ignored.contains(entry.event.sender())
+            || entry.event.state_key().is_none()
+                && (self.ignored.contains(entry.event.sender()) || self.is_erased(&entry.event)?)
         {
             return Ok(false);
         }
@@ -129,6 +135,11 @@ impl Viewer {
             let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
             let membership = self.membership_after(&event)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
+            for profile in [&mut presented.shown.event].into_iter().chain(&mut presented.replaced) {
+                if self.is_erased(profile)? {
+                    *profile = self.view.without_content(profile);
+                }
+            }
             presented.membership = membership;
             presented.transaction_id = transaction_id;
             Ok(presented)

@@ -260,7 +260,7 @@ impl Memberships {
     }
 
     /// Sends any member event into a room that one of our users is in.
-    pub(super) async fn set(&self, room: &Room, mut draft: Draft) -> Result<OwnedEventId> {
+    pub async fn set(&self, room: &Room, mut draft: Draft) -> Result<OwnedEventId> {
         if !is_resident(room) {
             self.state_wait.require_joined(room, &draft.sender).await?;
         }

@@ -33,6 +33,17 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     };
     accounts(steps)?;
 
+    let sql = "SELECT name, COALESCE(creation_ts, 0) FROM users ORDER BY name";
+    steps.copy("dates of registration", sql, |(user, seconds): (OwnedUserId, i64), batch| {
+        batch.set_created(&user, seconds.unsigned_abs().saturating_mul(1000));
+        Ok(())
+    })?;
+    let sql = "SELECT user_id FROM ratelimit_override WHERE COALESCE(messages_per_second, 0) = 0 ORDER BY 1";
+    steps.copy("exemptions from rate limits", sql, |(user,): (OwnedUserId,), batch| {
+        batch.set_exempt(&user, true);
+        Ok(())
+    })?;
+
     let sql = "SELECT user_id, displayname, avatar_url FROM profiles ORDER BY user_id";
     steps.copy("profiles", sql, |(user, name, avatar): (_, _, Option<String>), batch| {
         let user = local(user)?;

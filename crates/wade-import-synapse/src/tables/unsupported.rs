@@ -10,7 +10,10 @@ const LISTS: &[(&str, &str)] = &[
     ("email addresses and phone numbers", "SELECT user_id || ' ' || address FROM user_threepids"),
     ("custom profile fields", "SELECT user_id FROM profiles WHERE CAST(fields AS TEXT) <> '{}'"),
     ("expiry dates of accounts", "SELECT user_id FROM account_validity"),
-    ("exceptions to rate limits", "SELECT user_id FROM ratelimit_override"),
+    (
+        "users' own rate limits",
+        "SELECT user_id FROM ratelimit_override WHERE messages_per_second <> 0",
+    ),
     ("delayed events", "SELECT user_localpart || ' in ' || room_id FROM delayed_events"),
     (
         "bridges' own directories",

@@ -5,6 +5,7 @@ mod anachronisms;
 mod ancestry;
 mod chains;
 mod disclosure;
+mod erased;
 mod excerpts;
 mod heads;
 mod history;

@@ -62,6 +62,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("followed_upgrades.sql"),
     include_str!("to_device_stranger_times.sql"),
     include_str!("spool.sql"),
+    include_str!("account_standing.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -40,12 +40,17 @@ impl Api {
         })
     }
 
-    /// A user's whole ID, escaped for a path. A bare name is taken for one of this server's.
-    pub(super) fn user(&self, name: &str) -> String {
+    /// A user's whole ID. A bare name is taken for one of this server's.
+    pub(super) fn user_id(&self, name: &str) -> String {
         match name.contains(':') {
-            true => escape(name),
-            false => escape(&format!("@{}:{}", name.trim_start_matches('@'), self.server_name)),
+            true => name.to_owned(),
+            false => format!("@{}:{}", name.trim_start_matches('@'), self.server_name),
         }
+    }
+
+    /// The same, escaped for a path.
+    pub(super) fn user(&self, name: &str) -> String {
+        escape(&self.user_id(name))
     }
 
     pub(super) async fn get(&self, path: &str) -> Result<Value> {

@@ -15,6 +15,8 @@ use super::{
 pub(crate) enum Command {
     /// List every room, the largest first.
     List,
+    /// Give a user the power of this server's strongest member of a room, and invite them.
+    MakeAdmin { room: OwnedRoomId, user: String },
     /// Let nobody here join a room or be invited to it. Those who are in it stay.
     Block { room: OwnedRoomId },
     /// End a block.
@@ -40,6 +42,11 @@ impl Command {
         };
         match self {
             Self::List => list(api).await?,
+            Self::MakeAdmin { room, user } => {
+                let body = json!({ "user_id": api.user_id(&user) });
+                api.call(Method::POST, &format!("{}/make_room_admin", path(&room)), body).await?;
+                println!("{user} is an admin of {room}");
+            }
             Self::Block { room } => {
                 set_blocked(&room, true).await?;
                 println!("{room} is blocked");

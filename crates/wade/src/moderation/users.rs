@@ -39,8 +39,21 @@ pub(crate) enum Command {
     Suspend { user: String },
     /// End a suspension.
     Unsuspend { user: String },
+    /// Let a user do nothing at all, without logging them out.
+    Lock { user: String },
+    /// End a lock.
+    Unlock { user: String },
+    /// Lift the rate limits of a user, such as a moderation bot.
+    Exempt { user: String },
+    /// End an exemption.
+    Unexempt { user: String },
     /// Close an account, and leave its rooms. Redact its messages first, if you mean to.
-    Deactivate { user: String },
+    Deactivate {
+        user: String,
+        /// Also keep its messages from everybody who was not in the room at the time.
+        #[arg(long)]
+        erase: bool,
+    },
     /// Redact all messages of a user, who may be on another server.
     Redact {
         user: String,
@@ -58,11 +71,12 @@ impl Command {
         let call = async |method, path: &str, user: &str, body: Value| {
             api.call(method, &format!("{path}/{}", api.user(user)), body).await
         };
-        let set_admin = async |user: &str, admin: bool| {
+        let change = async |user: &str, changes: Value| {
             // Otherwise a misspelt name would create an account.
             call(Method::GET, "v2/users", user, Value::Null).await?;
-            call(Method::PUT, "v2/users", user, json!({ "admin": admin })).await
+            call(Method::PUT, "v2/users", user, changes).await
         };
+        let exemption = |user: &str| format!("v1/users/{}/override_ratelimit", api.user(user));
         let password = new_token();
         match self {
             Self::List => list(api).await?,
@@ -79,11 +93,11 @@ impl Command {
                 println!("Logged {user} out everywhere. The new password is {password}");
             }
             Self::Promote { user } => {
-                set_admin(&user, true).await?;
+                change(&user, json!({ "admin": true })).await?;
                 println!("{user} is an admin");
             }
             Self::Demote { user } => {
-                set_admin(&user, false).await?;
+                change(&user, json!({ "admin": false })).await?;
                 println!("{user} is not an admin");
             }
             Self::Notify { user, text } => {
@@ -101,8 +115,24 @@ impl Command {
                 call(Method::PUT, "v1/suspend", &user, json!({ "suspend": false })).await?;
                 println!("{user} is not suspended");
             }
-            Self::Deactivate { user } => {
-                call(Method::POST, "v1/deactivate", &user, json!({})).await?;
+            Self::Lock { user } => {
+                change(&user, json!({ "locked": true })).await?;
+                println!("{user} is locked");
+            }
+            Self::Unlock { user } => {
+                change(&user, json!({ "locked": false })).await?;
+                println!("{user} is not locked");
+            }
+            Self::Exempt { user } => {
+                api.call(Method::POST, &exemption(&user), json!({})).await?;
+                println!("{user} has no rate limits");
+            }
+            Self::Unexempt { user } => {
+                api.call(Method::DELETE, &exemption(&user), json!({})).await?;
+                println!("{user} has the usual rate limits");
+            }
+            Self::Deactivate { user, erase } => {
+                call(Method::POST, "v1/deactivate", &user, json!({ "erase": erase })).await?;
                 println!("{user} is deactivated");
             }
             Self::Redact { user, room, reason } => redact(api, &user, room, reason).await?,
@@ -112,9 +142,9 @@ impl Command {
 }
 
 async fn list(api: &Api) -> Result<()> {
-    let answer = api.get(&format!("v2/users?deactivated=true&{EVERYTHING}")).await?;
+    let answer = api.get(&format!("v2/users?deactivated=true&locked=true&{EVERYTHING}")).await?;
     let row = |user: &Value| {
-        let flags = flags(user, &["admin", "suspended", "deactivated"]);
+        let flags = flags(user, &["admin", "suspended", "locked", "deactivated", "erased"]);
         [text(&user["name"]), flags, time(&user["last_seen_ts"]), text(&user["displayname"])]
     };
     table::print(["USER", "IS", "LAST SEEN", "NAME"], items(&answer["users"]).map(row))

@@ -79,9 +79,6 @@ async fn a_deactivated_account_leaves_its_rooms_and_its_name_stays_taken() {
     ada.join(&joined, server.name()).await;
     bob.act(&invited, "invite", &ada).await.ok();
     let auth = password(&ada, PASSWORD);
-    ada.post("/account/deactivate", json!({ "auth": auth, "erase": true }))
-        .await
-        .refused(400, "M_INVALID_PARAM");
     ada.post("/account/deactivate", json!({ "auth": auth })).await.ok();
 
     whoami(&ada).await.refused(401, "M_UNKNOWN_TOKEN");

@@ -51,6 +51,8 @@ enum Conduct {
 const UNRELATED: &[&str] = &[
     "/.well-known/",
     "/account/",
+    "/admin/lock/",
+    "/admin/suspend/",
     "/admin/whois/",
     "/appservice/",
     "/auth/",
@@ -95,19 +97,24 @@ const UNRELATED: &[&str] = &[
     "/_matrix/media/",
     "/_synapse/admin/v1/deactivate/",
     "/_synapse/admin/v1/event_reports",
+    "/_synapse/admin/v1/federation/",
     "/_synapse/admin/v1/media/",
     "/_synapse/admin/v1/register",
     "/_synapse/admin/v1/registration_tokens",
     "/_synapse/admin/v1/reset_password/",
     "/_synapse/admin/v1/send_server_notice",
     "/_synapse/admin/v1/server_version",
+    "/_synapse/admin/v1/statistics/",
     "/_synapse/admin/v1/suspend/",
     "/_synapse/admin/v1/user/redact_status/",
     "/_synapse/admin/v1/user/{user_id}/media/",
+    "/_synapse/admin/v1/username_available",
     "/_synapse/admin/v1/users/",
+    "/_synapse/admin/v1/whois/",
     "/_synapse/admin/v2/rooms/delete_status/",
     "/_synapse/admin/v2/rooms/{room_id}/delete_status",
     "/_synapse/admin/v2/users",
+    "/_synapse/admin/v3/users",
     "/_wade/admin/v1/invites",
     "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
@@ -273,6 +280,12 @@ async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /v1/rooms" | "GET /v1/rooms/{room_id}" => (Flagged, operator.get(&about(room)).await),
         "GET /v1/rooms/{room_id}/block" | "GET /v1/room/{room_id}/media" => {
             (Same, operator.get(&about(room)).await)
+        }
+        "POST /v1/rooms/{room_id}/make_room_admin" => {
+            (Refused, operator.post(&about(room), json!({ "user_id": bob.id })).await)
+        }
+        "GET /v1/rooms/{room_id}/context/{event_id}" => {
+            (Acts, operator.get(&about(room).replace("{event_id}", &scene.message)).await)
         }
         "PUT /v1/rooms/{room_id}/block" => {
             (Acts, operator.put(&about(room), json!({ "block": false })).await)

@@ -9,7 +9,9 @@ mod policy_servers;
 mod reports;
 mod rooms;
 mod servers;
+mod standing;
 mod tokens;
+mod tools;
 mod users;
 
 use serde_json::{Value, json};

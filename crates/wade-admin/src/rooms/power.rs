@@ -1,0 +1,77 @@
+//! Lending the power that one of our users has in a room.
+
+use ruma::{
+    OwnedUserId,
+    events::{StateEventType, TimelineEventType, room::power_levels::UserPowerLevel},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wade_client::Memberships;
+use wade_graph::{AuthEvents, Draft, Membership, Slot};
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_rooms::{Error, Rooms, View};
+
+use super::named;
+use crate::admin::Admin;
+
+/// What is given by a creator, who outranks every level.
+const ADMINS_LEVEL: i32 = 100;
+
+/// Our most powerful member gives a user their own level, and invites them if they are not in the room.
+pub(crate) async fn make_admin(
+    (rooms, memberships): (Rooms, Memberships),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Body {
+        user_id: Option<OwnedUserId>,
+    }
+    let room = named(&rooms, &request)?;
+    let user = request.json::<Body>()?.user_id.unwrap_or_else(|| admin.user_id.clone());
+    let target = user.clone();
+    let (levels, invite) = room.read(move |view| promotion(view, target)).await?;
+    if let Some(levels) = levels {
+        room.send(levels, None).await?;
+    }
+    admin.did(format_args!("has made {user} an admin of {}", room.id()));
+    if let Some(invite) = invite {
+        memberships.set(&room, invite).await?;
+    }
+    Ok(Json(json!({})))
+}
+
+/// The new levels and the invite, each if it is needed.
+fn promotion(view: &View, user: OwnedUserId) -> Result<(Option<Draft>, Option<Draft>)> {
+    let state = view.status().state;
+    state.full().ok_or(Error::PartialState)?;
+    if user.server_name() == view.status().us && view.store().account(&user)?.is_none() {
+        return Err(MatrixError::not_found("No such user on this server"));
+    }
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let powers = AuthEvents::select(view, state, &slots, &AuthEvents::default())?;
+    let ours = view.store().users_in(view.id())?.into_iter().filter(|it| it.1 == Membership::Join);
+    let strongest = ours.map(|(user, _)| (powers.power_of(view.version(), &user), user)).max();
+    let strongest = strongest.filter(|(_, user)| powers.moderators(view.version()).contains(user));
+    let (power, sender) = strongest
+        .ok_or_else(|| MatrixError::forbidden("No user of this server has power in that room"))?;
+    let level = match power {
+        UserPowerLevel::Int(level) => level,
+        _ => ADMINS_LEVEL.into(),
+    };
+
+    let is_in =
+        matches!(state.known_membership(view, &user)?, Some(Membership::Join | Membership::Invite));
+    let invite = (!is_in).then(|| Draft::membership(&sender, &user, Membership::Invite, [].into()));
+    if powers.power_of(view.version(), &user) >= level {
+        return Ok((None, invite));
+    }
+    let content = powers.in_slot(slots[1]).and_then(|it| it.content_as::<Value>());
+    let mut content = content
+        .filter(|it| it.get("users").is_none_or(Value::is_object))
+        .ok_or_else(|| MatrixError::forbidden("That room has no power levels to change"))?;
+    content["users"][user.as_str()] = json!(level);
+    let content = serde_json::from_value(content).map_err(MatrixError::bad_json)?;
+    let (kind, state_key) = (TimelineEventType::RoomPowerLevels, Some(String::new()));
+    Ok((Some(Draft { sender, kind, state_key, content }), invite))
+}
