@@ -7,6 +7,7 @@ pub(crate) mod dates;
 mod excerpts;
 pub(crate) mod history;
 mod invites;
+mod interim;
 pub(crate) mod members;
 mod memberships;
 mod notices;
