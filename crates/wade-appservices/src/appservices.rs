@@ -31,6 +31,7 @@ impl Appservices {
         us: &ServerName,
         store: Store,
         web: &WebClient,
+        limits: RateLimits,
     ) -> Result<Self, RegistrationError> {
         let mut all = Vec::<Appservice>::new();
         for registration in registrations {
@@ -46,11 +47,7 @@ impl Appservices {
             all: all.into(),
             store,
             queries: Leases::new(strangers::APPSERVICE_QUERIES),
-            outsiders_queries: RateLimiter::new(
-                strangers::APPSERVICE_QUERY_RATE,
-                RateLimits::Enforced,
-            )
-            .into(),
+            outsiders_queries: RateLimiter::new(strangers::APPSERVICE_QUERY_RATE, limits).into(),
         })
     }
 

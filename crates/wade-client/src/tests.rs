@@ -33,7 +33,9 @@ impl Api {
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
         let media = wade_media::Settings { folder: folder.path().into(), ..Default::default() };
         let web = WebClient::new(&Default::default()).unwrap();
-        let appservices = Appservices::new(Vec::new(), &server_name, store.clone(), &web).unwrap();
+        let appservices =
+            Appservices::new(Vec::new(), &server_name, store.clone(), &web, Default::default())
+                .unwrap();
         let features =
             Features::start(&server_name, &store, &rooms, &transport, media, appservices)
                 .await

@@ -41,8 +41,13 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         identity_providers: WebClient::new(&outgoing.clone().allowing_any_address())?,
     };
     let bridges = WebClient::new(&outgoing.clone().allowing_any_address())?;
-    let appservices =
-        Appservices::new(settings.appservices, &identity.server_name, store.clone(), &bridges)?;
+    let appservices = Appservices::new(
+        settings.appservices,
+        &identity.server_name,
+        store.clone(),
+        &bridges,
+        settings.rate_limits,
+    )?;
     let enrolling = appservices.clone();
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
     let servers = outgoing.servers.clone();

@@ -70,3 +70,17 @@ async fn a_room_full_of_invites_for_its_users_costs_little_to_tell_it_about() {
     let invites = events.iter().filter(|it| it["content"]["membership"] == "invite").count();
     assert!(invites <= 300 + 100, "each comes by itself, and 100 again with the state");
 }
+
+#[tokio::test]
+async fn strangers_have_it_asked_only_at_a_rate_and_our_users_all_the_same() {
+    let mut scene = Scene::new("").await;
+    scene.server.set("limits.rate_limits", true).crash_and_restart().await;
+    let unknown = format!("/directory/room/{}", escape(&scene.id("#irc_unknown")));
+    let mut asked = 0;
+    while scene.server.client().get(&unknown).await.status == 404 {
+        asked += 1;
+        assert!(asked < 200);
+    }
+    scene.server.client().get(&unknown).await.refused(429, "M_LIMIT_EXCEEDED");
+    scene.ada.get(&unknown).await.refused(404, "M_NOT_FOUND");
+}

@@ -33,6 +33,12 @@ async fn wade(server: &Server, line: &str) -> String {
     try_wade(server, line).await.unwrap()
 }
 
+async fn admin(server: &Server, name: &str) -> User {
+    let user = server.user(name).await;
+    wade(server, &format!("users promote {name}")).await;
+    user
+}
+
 fn last_word(text: &str) -> &str {
     text.split_whitespace().last().unwrap()
 }

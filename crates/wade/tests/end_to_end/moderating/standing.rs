@@ -2,13 +2,13 @@
 
 use serde_json::json;
 
-use super::{log_in, wade};
+use super::{admin, log_in, wade};
 use crate::harness::{PASSWORD, Server, World};
 
 #[tokio::test]
 async fn a_locked_user_can_only_log_out_and_has_their_session_back_once_it_is_lifted() {
     let mut server = World::new().wade().await;
-    let (root, ada) = (server.admin("root").await, server.user("ada").await);
+    let (root, ada) = (admin(&server, "root").await, server.user("ada").await);
     let phone = ada.on_another_device().await;
     let lock = |user: &str| format!("/_matrix/client/v1/admin/lock/{user}");
 

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{try_wade, wade};
+use super::{admin, try_wade, wade};
 use crate::harness::{World, eventually, texts};
 
 #[tokio::test]
@@ -10,7 +10,7 @@ async fn a_console_finds_users_and_what_is_kept_about_them() {
     let world = World::new();
     let (server, peer) = tokio::join!(world.wade(), world.wade());
     let (root, ada, gone) =
-        (server.admin("root").await, server.user("ada").await, server.user("gone").await);
+        (admin(&server, "root").await, server.user("ada").await, server.user("gone").await);
     wade(&server, "users deactivate gone --erase").await;
     let room = ada.create_public_room().await;
     peer.user("bob").await.join(&room, server.name()).await;
