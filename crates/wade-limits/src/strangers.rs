@@ -100,7 +100,7 @@ pub const INVITES: Rate = Rate {
     period: Duration::from_mins(10),
 };
 
-/// Invites for one of our users from one server, and from all servers.
+/// Invites for one of our users from one server, and from all strangers.
 pub const INVITES_FROM_A_SERVER: Rate =
     Rate::each("invites_from_a_server", 10, Duration::from_mins(30));
 pub const INVITES_TO_A_USER: Rate = Rate::each("invites_to_a_user", 30, Duration::from_mins(30));

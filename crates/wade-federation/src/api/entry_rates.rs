@@ -48,8 +48,14 @@ impl EntryRates {
         self.0.invites.admit(&address)
     }
 
-    pub(super) fn invite_of(&self, user: &OwnedUserId, from: &ServerName) -> Result<(), Exceeded> {
+    /// Only strangers share a total, so that they cannot keep out the servers that our users talk to.
+    pub(super) fn invite_of(
+        &self,
+        user: &OwnedUserId,
+        from: &ServerName,
+        is_stranger: bool,
+    ) -> Result<(), Exceeded> {
         self.0.invites_from_a_server.admit(&(user.clone(), from.to_owned()))?;
-        self.0.invites_to_a_user.admit(user)
+        if is_stranger { self.0.invites_to_a_user.admit(user) } else { Ok(()) }
     }
 }

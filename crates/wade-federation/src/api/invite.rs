@@ -64,10 +64,11 @@ pub(crate) async fn invite(
     let is_outsiders = rooms.get(&room).map(|room| room.status());
     let is_outsiders =
         is_outsiders.is_some_and(|it| it.local_members > 0 && !it.destinations.contains(&origin));
+    let is_stranger = rooms.is_stranger(&origin);
     let check = move |store: &Store| -> wade_http::Result<_> {
         check_quota(store, &user, &room, &origin, size)?;
         check_takes_invites(store, &user)?;
-        rates.invite_of(&user, &origin)?;
+        rates.invite_of(&user, &origin, is_stranger)?;
         Ok(store.membership(&user, &room)?.map(|record| record.membership))
     };
     let present = store.read(check).await?;

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::{
     harness::{Puppet, Server, World},
-    joining::has_membership,
+    joining::{converge, has_membership},
 };
 
 const LISTS: [(&str, &str); 2] =
@@ -55,4 +55,26 @@ async fn what_others_pass_on_from_a_denied_server_counts_in_the_state_and_is_not
     has_membership(&ada, &room, &eve, "leave").await;
     assert_eq!(ada.history(&room).await, ["She has gone"]);
     assert_eq!(crate::push::unread(&ada, &room).await, [1, 0]);
+}
+
+#[tokio::test]
+async fn a_room_in_which_a_denied_server_has_a_moderator_is_joined_and_turns_full() {
+    let world = World::new();
+    let (hostile, mut home) = (Server::new(&world).on_another_host(), Server::new(&world));
+    home.set("federation.denied_servers", ["localhost"]);
+    let (hub, home, hostile) = tokio::join!(world.wade(), home.started(), hostile.started());
+    let (bob, ada, eve) = tokio::join!(hub.user("bob"), home.user("ada"), hostile.user("eve"));
+    let levels = json!({ "users": { &eve.id: 50 } });
+    let room = bob
+        .create_room(json!({ "preset": "public_chat", "power_level_content_override": levels }))
+        .await;
+    eve.join(&room, hub.name()).await;
+    bob.sees(&room, &eve.set_topic(&room, "Before").await).await;
+
+    ada.join(&room, hub.name()).await;
+    converge(&ada, &bob, &room).await;
+
+    bob.sees(&room, &eve.set_topic(&room, "After").await).await;
+    ada.sees(&room, &bob.say(&room, "So it is").await).await;
+    converge(&ada, &bob, &room).await;
 }
