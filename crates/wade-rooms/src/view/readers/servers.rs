@@ -95,6 +95,7 @@ impl View {
             && !self.status.awaits_witnesses
             && (event.state_key().is_some()
                 || self.visibility_at(event, state)? >= HistoryVisibility::Shared
+                    && !self.is_erased(event)
                     && self.has_counted(event, basis)?))
     }
 
@@ -128,6 +129,13 @@ impl View {
         }
         let all_or = |is_allowed, otherwise| if is_allowed { Share::All } else { otherwise };
         let is_message = event.state_key().is_none() && !is_dummy(event);
+        if is_message
+            && self.is_erased(event)
+            && let Before::Known(then @ RoomState::Full(_)) = basis.before
+            && then.known_on(self, server)?.joined == 0
+        {
+            return Ok(Share::Redacted);
+        }
         Ok(match basis.before {
             Before::Known(state @ RoomState::Full(_)) if !is_message => all_or(
                 self.allows(server, state, self.visibility_at(event, state)?)?,
