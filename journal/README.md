@@ -67,6 +67,7 @@ is the machine's load average.
 - [Who reads follows from a state](who-reads.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
+- [A room's share of the disk](a-rooms-share-of-the-disk.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Checking has an end](checking-has-an-end.md)

@@ -22,6 +22,7 @@
 mod budget;
 mod density;
 pub mod directory;
+pub mod disk;
 pub mod encryption;
 pub mod media;
 pub mod members;

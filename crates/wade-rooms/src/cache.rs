@@ -47,6 +47,7 @@ pub(crate) struct Caches {
     pub(crate) pending: Claims<RoomNumber>,
     pub(crate) latest_rows: LatestRows,
     pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
+    pub(crate) over_share: crate::disk_shares::OverShare,
 }
 
 #[derive(PartialEq, Eq)]
@@ -67,6 +68,7 @@ impl Default for Caches {
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),
             erased_users: RwLock::default(),
+            over_share: RwLock::default(),
         }
     }
 }

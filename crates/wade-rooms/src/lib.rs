@@ -27,6 +27,7 @@ mod cache;
 mod copy;
 mod dating;
 mod destinations;
+mod disk_shares;
 mod engine;
 mod error;
 mod expiry;

@@ -8,6 +8,7 @@ mod availability;
 mod backup;
 mod catching_up;
 mod data_dir;
+mod disk;
 mod doctor;
 mod duration;
 mod embedded;

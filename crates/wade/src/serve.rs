@@ -12,7 +12,7 @@ use crate::{
     assembly::{Assembled, assemble},
     availability,
     data_dir::DataDir,
-    health,
+    disk, health,
     home::Home,
     https::Https,
     listener::Listener,
@@ -57,7 +57,11 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
+    let has_local_database = settings.postgres.is_none();
     let Assembled { client_api, federation_api, monitor } = assemble(settings, &home).await?;
+    if has_local_database {
+        wade_tasks::spawn_worker("measuring the disk", disk::measure(monitor.clone()));
+    }
     let both = one_port(client_api.clone(), federation_api.clone());
     let client_api = if peers_too { both.clone() } else { client_api };
     let federation_api = if clients_too { both } else { federation_api };

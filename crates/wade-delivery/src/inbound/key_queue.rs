@@ -67,6 +67,7 @@ impl KeyQueue {
         ) {
             return Err(Error::Busy);
         }
+        room.spend_disk(origin, events.iter().map(|event| event.json().get().len()).sum())?;
         let (mut batch, mut tickets) = (Batch::default(), Vec::new());
         for event in events {
             let ticket = Ticket::new(event.hash(), origin, event.room_id());

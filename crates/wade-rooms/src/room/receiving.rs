@@ -22,6 +22,7 @@ impl Room {
         origin: OwnedServerName,
         arrival: Arrival,
     ) -> Result<()> {
+        self.spend_disk(&origin, events.iter().map(|event| event.size()).sum())?;
         let events = self.read_ahead(events).await?;
         let (events, refused) = self.screen(events).await?;
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, arrival);
@@ -30,6 +31,7 @@ impl Room {
 
     /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
     pub async fn receive_tips(&self, tips: Vec<Verified>, origin: OwnedServerName) -> Result<()> {
+        self.spend_disk(&origin, tips.iter().map(|tip| tip.size()).sum())?;
         let (tips, refused) = self.screen(tips).await?;
         let receive = move |engine: &mut Engine| engine.receive_tips(tips, &origin);
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
@@ -58,6 +60,7 @@ impl Room {
             ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
             _ => Urgency::AtOnce,
         };
+        self.spend_disk(&origin, events.iter().map(|event| event.size()).sum())?;
         let events = self.read_ahead(events).await?;
         let (events, refused) = self.screen(events).await?;
         let take = move |engine: &mut Engine| {

@@ -18,7 +18,8 @@ impl Room {
 
     /// Takes each of `page` as if its origin had pushed it now, and removes it from the spool in the
     /// same commit. Gives those that it took. The others are over a quota, and stay spooled.
-    pub async fn receive_spooled(&self, page: Vec<Spooled>) -> Result<Vec<Spooled>> {
+    pub async fn receive_spooled(&self, mut page: Vec<Spooled>) -> Result<Vec<Spooled>> {
+        page.retain(|it| self.spend_disk(&it.origin, it.event.size()).is_ok());
         if page.is_empty() {
             return Ok(page);
         }

@@ -90,3 +90,24 @@ async fn the_events_of_strangers_that_never_get_a_key_stay_within_their_quota() 
     let kept = queue.store.read(Store::parked).await.unwrap().len();
     assert!(kept <= quota, "known issue: events without a key stay on disk beyond any quota");
 }
+
+#[tokio::test]
+async fn events_without_a_key_count_towards_their_rooms_share_of_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let (queue, room) = queue_and_room(folder.path()).await;
+    let (origin, mut batch) = (owned_server_name!("127.0.0.1:2"), Batch::default());
+    let takes = async |number, free| {
+        let rooms = queue.rooms.clone();
+        queue.store.read(move |store| rooms.share_disk(store, free)).await.unwrap();
+        queue.queue_for_keys(&room, &[keyless(&room, number)], &origin).await.is_ok()
+    };
+    assert!(takes(0, 2000).await);
+
+    for event in (100..300).map(|number| keyless(&room, number)) {
+        batch.queue_for_key(&month_old_ticket(&event), event.json());
+    }
+    queue.store.commit(batch).await.unwrap();
+
+    assert!(!takes(1, 2000).await);
+    assert!(takes(1, 2_000_000).await);
+}

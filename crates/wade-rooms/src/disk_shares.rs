@@ -1,0 +1,63 @@
+//! Holds each room to its [share of the disk](wade_limits::disk).
+
+use std::collections::BTreeMap;
+
+use parking_lot::RwLock;
+use ruma::OwnedServerName;
+use wade_limits::{
+    RateLimiter, RateLimits,
+    disk::{Growth, SLOWED_ROOM_BYTES},
+};
+use wade_store::{Store, rooms::RoomNumber};
+
+use crate::{Error, Result, Room, Rooms};
+
+/// The rooms that are over their share.
+pub(crate) type OverShare = RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>;
+
+impl Rooms {
+    /// Measures each room, with its events that wait for a key, against `free_bytes`. It blocks.
+    pub fn share_disk(&self, store: &Store, free_bytes: u64) -> Result<()> {
+        let keyless = store.parked_bytes()?;
+        for room in self.all() {
+            let cache = room.cache();
+            let bytes = store.room_size(cache.number)?.bytes + keyless.get(room.id()).unwrap_or(&0);
+            let (growth, mut over) =
+                (Growth::of(bytes, free_bytes), cache.caches.over_share.write());
+            if growth == Growth::Free {
+                over.remove(&cache.number);
+                continue;
+            }
+            let new = || (Growth::Free, RateLimiter::new(SLOWED_ROOM_BYTES, RateLimits::Enforced));
+            let (before, _) = over.entry(cache.number).or_insert_with(new);
+            if std::mem::replace(before, growth) != growth {
+                let advice = "free some space, give it a retention policy, or delete it";
+                let room = room.id().as_str();
+                tracing::warn!(
+                    room,
+                    bytes,
+                    free_bytes,
+                    ?growth,
+                    "a room is filling the disk: {advice}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Room {
+    /// Fails with [`Error::Busy`] if the room may not grow by `bytes` from `origin` now.
+    pub fn spend_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
+        let cache = self.cache();
+        match cache.caches.over_share.read().get(&cache.number) {
+            None => Ok(()),
+            Some((Growth::Stopped, _)) => Err(Error::Busy),
+            Some((_, rate)) => {
+                rate.check_up_to_a_share(origin, bytes).or(Err(Error::Busy))?;
+                rate.charge(origin, bytes);
+                Ok(())
+            }
+        }
+    }
+}
