@@ -104,6 +104,7 @@ is the machine's load average.
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
 - [A login in progress lives in a cookie](single-sign-on.md)
+- [OAuth stores nothing of its own](oauth.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating

@@ -23,7 +23,7 @@ pub enum Role {
 }
 
 /// The password that a user has shown that they know, by its hash.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PasswordProof(String);
 
 /// Cheap to clone.

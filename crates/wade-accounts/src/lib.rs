@@ -3,6 +3,7 @@
 //! This crate says who a password or a token belongs to. It never knows a request or a room.
 
 mod accounts;
+mod expiring;
 mod openid;
 mod passwords;
 mod registration_tokens;
@@ -11,6 +12,7 @@ mod tokens;
 
 pub use self::{
     accounts::{Accounts, NOTICES_LOCALPART, PasswordProof, Role},
+    expiring::Expiring,
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
     sessions::{Authenticated, NewSession, Sessions, Started, check_device_id},

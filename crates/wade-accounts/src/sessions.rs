@@ -190,6 +190,15 @@ impl Sessions {
         Ok(tokens)
     }
 
+    /// Logs out the device that has this access token or refresh token, if there is one.
+    pub async fn revoke(&self, token: &str) -> Result<()> {
+        let token = hash(token);
+        match self.store.read(move |store| store.device_with_either_token(token)).await? {
+            Some((user, device)) => self.end(&user, |it| it == device).await,
+            None => Ok(()),
+        }
+    }
+
     /// Those that were used most recently come first.
     pub async fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
         let user = user.to_owned();

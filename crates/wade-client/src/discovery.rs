@@ -66,6 +66,10 @@ pub(crate) async fn versions(
 ) -> Result<get_supported_versions::Response> {
     let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
     response.unstable_features.extend(FEATURES.iter().map(|&name| (name.into(), true)));
+    // Login by QR code.
+    if settings.has_oauth {
+        response.unstable_features.insert("org.matrix.msc4108".into(), true);
+    }
     // MatrixRTC. Clients ask for its transports, and offer calls, only if they find this.
     if settings.livekit_service_url.is_some() {
         response.unstable_features.insert("org.matrix.msc4143".into(), true);

@@ -14,6 +14,7 @@ mod encryption;
 mod filters;
 mod lookups;
 mod media;
+mod oauth;
 mod presence;
 mod profile;
 mod push;

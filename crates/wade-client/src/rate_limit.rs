@@ -6,6 +6,7 @@ use wade_limits::{Address, Exceeded, RateLimiter, RateLimits, strangers, users};
 pub(crate) struct Limiters {
     pub registrations: RateLimiter<Address>,
     pub logins: RateLimiter<Address>,
+    pub device_logins: RateLimiter<Address>,
     pub sign_ons: RateLimiter<Address>,
     pub password_checks: RateLimiter<OwnedUserId>,
     pub changes: RateLimiter<OwnedUserId>,
@@ -25,6 +26,7 @@ impl Limiters {
         Self {
             registrations: RateLimiter::new(strangers::REGISTRATIONS, limits),
             logins: RateLimiter::new(strangers::LOGINS, limits),
+            device_logins: RateLimiter::new(strangers::DEVICE_LOGINS, RateLimits::Enforced),
             sign_ons: RateLimiter::new(strangers::SIGN_ONS, limits),
             password_checks: RateLimiter::new(users::PASSWORD_CHECKS, limits),
             changes: RateLimiter::new(users::CHANGES, limits),

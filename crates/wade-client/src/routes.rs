@@ -3,13 +3,16 @@
 //! Only here do handlers meet [`Services`]. A handler names the parts that it uses and nothing else,
 //! so no module depends on the others through it.
 
+use std::sync::Arc;
+
+use axum::extract::FromRef;
 use http::Method;
 use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
     account, account_data, amendments, appservices, devices, directory, discovery, encryption,
-    filters, media, presence, profile, push, receipts, reports, rooms, services::Services, sync,
-    third_party, typing, voip,
+    filters, media, oauth, presence, profile, push, receipts, reports, rooms, services::Services,
+    settings::Settings, sync, third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -36,7 +39,9 @@ pub(crate) fn all(services: Services) -> Api {
         typing,
         voip,
     ];
-    modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
+    let has_oauth = Arc::<Settings>::from_ref(&services).has_oauth;
+    let routes = modules.into_iter().fold(Routes::new(services), |routes, module| module(routes));
+    if has_oauth { oauth(routes) } else { routes }
 }
 
 fn account(routes: Api) -> Api {
@@ -162,6 +167,27 @@ fn media(routes: Api) -> Api {
         .serve_with_raw(media::deprecated::download)
         .serve_with_raw(media::deprecated::download_as)
         .serve(media::deprecated::thumbnail)
+}
+
+fn oauth(routes: Api) -> Api {
+    use oauth::{account_page, code_grant, device_grant, metadata, rendezvous, tokens};
+    routes
+        .serve_raw(Method::GET, metadata::PATHS[0], metadata::get)
+        .serve_raw(Method::GET, metadata::PATHS[1], metadata::get)
+        .serve_raw(Method::POST, oauth::REGISTER_PATH, oauth::register)
+        .serve_raw(Method::GET, oauth::AUTHORIZE_PATH, code_grant::authorize)
+        .serve_raw(Method::POST, oauth::AUTHORIZE_PATH, code_grant::authorize)
+        .serve_raw(Method::POST, oauth::DEVICE_PATH, device_grant::begin)
+        .serve_raw(Method::GET, oauth::LINK_PATH, device_grant::link)
+        .serve_raw(Method::POST, oauth::LINK_PATH, device_grant::link)
+        .serve_raw(Method::POST, oauth::TOKEN_PATH, tokens::issue)
+        .serve_raw(Method::POST, oauth::REVOKE_PATH, tokens::revoke)
+        .serve_raw(Method::GET, oauth::ACCOUNT_PATH, account_page::page)
+        .serve_raw(Method::POST, oauth::ACCOUNT_PATH, account_page::page)
+        .serve_raw(Method::POST, rendezvous::PATH, rendezvous::create)
+        .serve_raw(Method::GET, rendezvous::MAILBOX_PATH, rendezvous::read_or_replace)
+        .serve_raw(Method::PUT, rendezvous::MAILBOX_PATH, rendezvous::read_or_replace)
+        .serve_raw(Method::DELETE, rendezvous::MAILBOX_PATH, rendezvous::delete)
 }
 
 fn presence(routes: Api) -> Api {

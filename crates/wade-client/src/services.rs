@@ -18,10 +18,11 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Applications, AppserviceUsers, Closing, Nonces, Reauthentication},
+    account::{Applications, AppserviceUsers, Closing, Entrance, Nonces, Reauthentication, Visits},
     appservices,
     filters::Filters,
     lookups::Lookups,
+    oauth::{CodeGrants, DeviceGrants, IdentityResets, Mailboxes},
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
@@ -42,16 +43,21 @@ wade_http::services! {
         appservice_users: AppserviceUsers,
         backups: Backups,
         closing: Closing,
+        code_grants: CodeGrants,
+        device_grants: DeviceGrants,
         device_lists: DeviceLists,
         directory: Directory,
+        entrance: Entrance,
         openid_tokens: OpenIdTokens,
         to_device: ToDevice,
         identity_keys: IdentityKeys,
+        identity_resets: IdentityResets,
         one_time_keys: OneTimeKeys,
         filters: Filters,
         limiters: Arc<Limiters>,
         indexer: Indexer,
         invites: Invites,
+        mailboxes: Mailboxes,
         media: Media,
         memberships: Memberships,
         nonces: Arc<Nonces>,
@@ -80,6 +86,7 @@ wade_http::services! {
         successors: Successors,
         typing: Typing,
         user_directory: UserDirectory,
+        visits: Visits,
     }
 }
 
@@ -152,7 +159,25 @@ impl Services {
             lookups.clone(),
             state_wait,
         );
+        let entrance = Entrance {
+            accounts: accounts.clone(),
+            limiters: limiters.clone(),
+            passwords: settings.passwords,
+            sessions: sessions.clone(),
+        };
+        let registration_tokens = RegistrationTokens::new(store.clone(), accounts.clone());
         Self {
+            visits: Visits::new(
+                entrance.clone(),
+                settings.clone(),
+                single_sign_on.clone(),
+                registration_tokens.clone(),
+            ),
+            entrance,
+            code_grants: CodeGrants::default(),
+            device_grants: DeviceGrants::default(),
+            identity_resets: IdentityResets::new(settings.clone()),
+            mailboxes: Mailboxes::default(),
             sources: Sources {
                 encryption: EncryptionSync::new(&encryption),
                 notifications: notifications.clone(),
@@ -187,7 +212,7 @@ impl Services {
                 single_sign_on.clone(),
             ),
             single_sign_on,
-            registration_tokens: RegistrationTokens::new(store.clone(), accounts.clone()),
+            registration_tokens,
             appservice_users: AppserviceUsers {
                 appservices: appservices.clone(),
                 accounts: accounts.clone(),

@@ -24,6 +24,10 @@ pub struct Settings {
     /// The service that lets users into LiveKit, which carries Element Call's calls.
     pub livekit_service_url: Option<String>,
     pub passwords: PasswordLogin,
+    /// Whether the OAuth 2.0 API is served, which gives Element X single sign-on and login by QR code.
+    /// It is off unless users need those, since it moves every login from the client's own pages to
+    /// ours (journal/oauth.md).
+    pub has_oauth: bool,
     pub single_sign_on: Option<wade_sso::Settings>,
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
@@ -35,6 +39,13 @@ pub struct Settings {
     pub partial_state_wait: Duration,
     pub presence: PresenceMode,
     pub rate_limits: RateLimits,
+}
+
+impl Settings {
+    /// Where a browser finds `path`.
+    pub(crate) fn url_of(&self, path: &str) -> String {
+        format!("{}{path}", self.public_url.as_deref().unwrap_or_default().trim_end_matches('/'))
+    }
 }
 
 /// The ways out to the web. Each may reach the private addresses that the operator has listed for it.

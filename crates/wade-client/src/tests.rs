@@ -60,6 +60,7 @@ impl Api {
             turn: None,
             livekit_service_url: None,
             passwords: PasswordLogin::On,
+            has_oauth: true,
             single_sign_on: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),

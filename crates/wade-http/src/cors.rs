@@ -22,8 +22,11 @@ async fn cors(request: Request, next: Next) -> Response {
     let headers = [
         (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
         (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, DELETE, OPTIONS"),
-        (header::ACCESS_CONTROL_ALLOW_HEADERS, "X-Requested-With, Content-Type, Authorization"),
-        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, org.riverbendcommons.interim_state"),
+        (
+            header::ACCESS_CONTROL_ALLOW_HEADERS,
+            "X-Requested-With, Content-Type, Authorization, If-Match, If-None-Match",
+        ),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, ETag, org.riverbendcommons.interim_state"),
     ];
     response.headers_mut().extend(headers.map(|(k, v)| (k, HeaderValue::from_static(v))));
     response

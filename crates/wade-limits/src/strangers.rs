@@ -76,6 +76,13 @@ pub const SIGN_ONS: Rate = Rate {
     period: Duration::from_mins(1),
 };
 
+/// Logins that are begun on another device than the browser's. Each is kept in memory for ten minutes,
+/// in up to 5 KiB.
+pub const DEVICE_LOGINS: Rate = Rate {
+    quota: Quota { name: "device_logins", each: 60, light: 6, total: 1000 },
+    period: Duration::from_mins(10),
+};
+
 /// Logins to one account, so that guesses at its password cannot be spread over many addresses.
 /// Each account has this twice: for addresses within [`FIRST_LOGINS`], and for all others. So a few
 /// addresses that keep guessing use up only the second, and its owner can still log in.

@@ -9,7 +9,6 @@
 mod accounts;
 mod claims;
 mod client_url;
-mod expiring;
 mod provider;
 mod reauthentication;
 mod settings;

@@ -7,7 +7,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use ruma::{OwnedUserId, UserId, api::error::ErrorCode};
 use serde::{Deserialize, Serialize};
 use url::Url;
-use wade_accounts::Accounts;
+use wade_accounts::{Accounts, Expiring};
 use wade_http::{MatrixError, Result};
 use wade_net::WebClient;
 use wade_store::Store;
@@ -15,7 +15,6 @@ use wade_store::Store;
 use crate::{
     Action, AuthSession, CALLBACK_PATH, ClientUrl, ProviderSettings, Settings,
     accounts::LinkedAccounts,
-    expiring::Expiring,
     provider::{Login, Prompt, Provider, Secrets},
     signer::Signer,
 };
@@ -30,13 +29,18 @@ const PROOF_LIFETIME: Duration = Duration::from_mins(2);
 pub enum Purpose {
     LogIn(ClientUrl),
     Confirm(AuthSession),
+    /// To use one of this server's own pages.
+    Visit {
+        page: String,
+        needs_fresh_login: bool,
+    },
 }
 
 impl Purpose {
     fn prompt(&self) -> Prompt {
         match self {
-            Self::LogIn(_) => Prompt::IfNeeded,
-            Self::Confirm(_) => Prompt::Always,
+            Self::LogIn(_) | Self::Visit { needs_fresh_login: false, .. } => Prompt::IfNeeded,
+            Self::Confirm(_) | Self::Visit { .. } => Prompt::Always,
         }
     }
 }
@@ -75,6 +79,10 @@ pub enum Finished {
         client: ClientUrl,
     },
     Confirmed,
+    Visiting {
+        page: String,
+        user: OwnedUserId,
+    },
 }
 
 /// Cheap to clone.
@@ -160,18 +168,22 @@ impl SingleSignOn {
         if !person.claims.satisfy(&provider.settings) {
             return Err(MatrixError::forbidden("You are not among those who may use this server"));
         }
+        if !is_fresh && attempt.purpose.prompt() == Prompt::Always {
+            let ProviderSettings { id, name, .. } = &provider.settings;
+            tracing::warn!(provider = id, "a confirmation had no recent `auth_time`");
+            let why = format!("{name} does not say that you have logged in just now");
+            return Err(MatrixError::forbidden(why));
+        }
         match attempt.purpose {
+            Purpose::Visit { page, .. } => Ok(Finished::Visiting {
+                page,
+                user: self.0.accounts.log_in(&provider.settings, &person).await?,
+            }),
             Purpose::LogIn(client) => Ok(self
                 .issue_token(self.0.accounts.log_in(&provider.settings, &person).await?, client)),
             Purpose::Confirm(session) => {
                 if self.0.accounts.find(&provider.settings, &person).await? != Some(session.user) {
                     return Err(MatrixError::forbidden("You have logged in as somebody else"));
-                }
-                if !is_fresh {
-                    let ProviderSettings { id, name, .. } = &provider.settings;
-                    tracing::warn!(provider = id, "a confirmation had no recent `auth_time`");
-                    let why = format!("{name} does not say that you have logged in just now");
-                    return Err(MatrixError::forbidden(why));
                 }
                 self.0.confirmed_sessions.insert(session.id, ());
                 Ok(Finished::Confirmed)

@@ -124,6 +124,15 @@ impl Store {
         self.row(sql, params![token])
     }
 
+    pub fn device_with_either_token(
+        &self,
+        token: TokenHash,
+    ) -> Result<Option<(OwnedUserId, OwnedDeviceId)>> {
+        let sql = "SELECT user_id, device_id FROM devices
+                   WHERE token_hash = ?1 OR refresh_hash = ?1 OR previous_refresh_hash = ?1";
+        self.row(sql, params![token])
+    }
+
     pub fn token_family(&self, user: &UserId, device: &DeviceId) -> Result<Option<TokenFamily>> {
         let sql = "SELECT family FROM devices WHERE user_id = ?1 AND device_id = ?2";
         self.value(sql, params![user, device])

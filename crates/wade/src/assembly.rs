@@ -104,6 +104,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         livekit_service_url: settings.livekit_service_url,
         public_url: settings.client_public_url,
         passwords: settings.login.passwords,
+        has_oauth: settings.login.has_oauth,
         single_sign_on: settings.login.single_sign_on,
         registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,

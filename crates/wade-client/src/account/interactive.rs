@@ -49,8 +49,8 @@ pub(super) fn challenge(stage: AuthType, attempt: Option<&AuthData>) -> UiaaInfo
     challenge
 }
 
-pub(super) fn random_word() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), 16)
+pub(crate) fn random_word() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 24)
 }
 
 /// Has a user who is logged in prove again who they are, before something that cannot be undone.

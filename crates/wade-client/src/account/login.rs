@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{
-    OwnedDeviceId, OwnedUserId,
+    OwnedDeviceId,
     api::{
         client::{
             account::whoami::v3 as whoami,
@@ -24,14 +24,13 @@ use ruma::{
     serde::Raw,
 };
 use serde::Deserialize;
-use wade_accounts::{Accounts, NewSession, PasswordProof, Sessions, Started};
+use wade_accounts::{NewSession, Sessions, Started};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::SingleSignOn;
 
-use super::{AppserviceUsers, appservice};
+use super::{AppserviceUsers, Entrance, Identified, appservice};
 use crate::{
-    rate_limit::Limiters,
     session::Session,
     settings::{PasswordLogin, Settings},
 };
@@ -85,85 +84,42 @@ impl Login {
 }
 
 pub(crate) async fn login(
-    (settings, accounts, sessions, limiters, sso, appservice_users): (
-        Arc<Settings>,
-        Accounts,
-        Sessions,
-        Arc<Limiters>,
-        Option<SingleSignOn>,
-        AppserviceUsers,
-    ),
+    (entrance, sso, appservice_users): (Entrance, Option<SingleSignOn>, AppserviceUsers),
     address: Address,
     request: Incoming,
 ) -> Result<login::Response> {
     let login: Login = request.json()?;
-    let (user_id, password_proof) = match (&*login.r#type, sso) {
+    let who = match (&*login.r#type, sso) {
         ("m.login.password", _) => {
-            settings.passwords.require()?;
-            let (user_id, proof) = check_password(&accounts, &limiters, &login, address).await?;
-            (user_id, Some(proof))
+            let name = login.username()?;
+            let password = login
+                .password
+                .ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
+            entrance.check_password(&name, password, address).await?
         }
         ("m.login.token", Some(sso)) => {
             let token =
                 login.token.ok_or_else(|| MatrixError::missing_param("`token` is missing"))?;
             let why = "The login token is wrong, used or expired";
-            (sso.redeem(&token).ok_or_else(|| MatrixError::forbidden(why))?, None)
+            let user_id = sso.redeem(&token).ok_or_else(|| MatrixError::forbidden(why))?;
+            Identified { user_id, proof: None }
         }
         (appservice::LOGIN_TYPE, _) => {
-            (appservice_users.identify(&request, &login.username()?).await?, None)
+            let user_id = appservice_users.identify(&request, &login.username()?).await?;
+            Identified { user_id, proof: None }
         }
         _ => return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type")),
     };
-    accounts.require_unlocked(&user_id).await?;
     let new = NewSession {
         device_id: login.device_id,
         display_name: login.initial_device_display_name,
         wants_refresh_token: login.refresh_token,
         address: Some(address),
     };
-    let Started { device_id, tokens } = sessions.start(&user_id, new).await?;
-    // A deactivation or a change of password ends the sessions that it finds, and may have come
-    // just before this one.
-    let standing = match password_proof {
-        Some(proof) => {
-            accounts.is_current(&user_id, proof).await?.then_some(()).ok_or_else(wrong_password)
-        }
-        None => accounts.require_active(&user_id).await,
-    };
-    if let Err(refusal) = standing {
-        sessions.end(&user_id, |device| device == device_id).await?;
-        return Err(refusal);
-    }
-    let mut response = login::Response::new(user_id, tokens.access_token, device_id);
+    let Started { device_id, tokens } = entrance.start_session(&who, new).await?;
+    let mut response = login::Response::new(who.user_id, tokens.access_token, device_id);
     (response.refresh_token, response.expires_in) = tokens.refresh_token.unzip();
     Ok(response)
-}
-
-async fn check_password(
-    accounts: &Accounts,
-    limiters: &Limiters,
-    login: &Login,
-    address: Address,
-) -> Result<(OwnedUserId, PasswordProof)> {
-    let name = login.username()?;
-    let password = login
-        .password
-        .clone()
-        .ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
-    limiters.logins.admit(&address)?;
-    let user_id = accounts.identify_with_password(&name).await?.ok_or_else(wrong_password)?;
-    limiters.admit_login_to(&user_id, address)?;
-    let Some(proof) = accounts.prove(&user_id, password).await? else {
-        // A name that is nobody's may be a password in the wrong field.
-        let user = accounts.has_password(&user_id).await?.then_some(user_id.as_str());
-        tracing::info!(user, from = %address, "a login failed");
-        return Err(wrong_password());
-    };
-    Ok((user_id, proof))
-}
-
-fn wrong_password() -> MatrixError {
-    MatrixError::forbidden("Wrong username or password")
 }
 
 pub(crate) async fn refresh(

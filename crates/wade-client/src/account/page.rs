@@ -24,7 +24,7 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    pub(super) fn redirect(url: impl Into<String>) -> Self {
+    pub(crate) fn redirect(url: impl Into<String>) -> Self {
         let location = Some(url.into());
         Self { status: StatusCode::FOUND, location, cookie: None, html: String::new() }
     }
@@ -81,7 +81,7 @@ impl Page {
         )
     }
 
-    pub(super) fn done() -> Self {
+    pub(crate) fn done() -> Self {
         Self::new(
             "Confirmed",
             html! {
@@ -92,7 +92,7 @@ impl Page {
     }
 
     /// A person reads the answer, so a refusal is a page too.
-    pub(super) async fn or_refusal(page: impl Future<Output = Result<Self>>) -> Result<Self> {
+    pub(crate) async fn or_refusal(page: impl Future<Output = Result<Self>>) -> Result<Self> {
         Ok(page.await.unwrap_or_else(|refusal| Self {
             status: refusal.status(),
             ..Self::new(
@@ -109,7 +109,7 @@ impl Page {
         Self { cookie: Some(cookie), ..self }
     }
 
-    fn new(title: &str, content: Markup) -> Self {
+    pub(crate) fn new(title: &str, content: Markup) -> Self {
         let html = html! {
             (DOCTYPE)
             html lang="en" {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ruma::OwnedUserId;
 use ruma::api::client::{
     account::{
         check_registration_token_validity::v1 as check_token,
@@ -11,6 +10,7 @@ use ruma::api::client::{
     },
     uiaa::{AuthData, AuthType},
 };
+use ruma::{OwnedUserId, UserId};
 use subtle::ConstantTimeEq;
 use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions, check_device_id};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
@@ -81,6 +81,22 @@ pub(super) enum Admitted<'a> {
     },
 }
 
+impl Admitted<'_> {
+    pub(super) async fn create(
+        self,
+        accounts: &Accounts,
+        tokens: &RegistrationTokens,
+        user: &UserId,
+        password: Option<String>,
+    ) -> Result<()> {
+        match self {
+            Self::User => accounts.create(user, password, Role::User).await,
+            Self::Counted { token } => tokens.redeem(token, user, password).await,
+            Self::Admin { token } => accounts.create_admin(user, password, token).await,
+        }
+    }
+}
+
 type Registrar = (
     Arc<Settings>,
     Accounts,
@@ -115,11 +131,7 @@ pub(crate) async fn register(
         None => None,
     };
     match admitted {
-        Some(Admitted::User) => accounts.create(&user_id, password, Role::User).await?,
-        Some(Admitted::Counted { token }) => tokens.redeem(token, &user_id, password).await?,
-        Some(Admitted::Admin { token }) => {
-            accounts.create_admin(&user_id, password, token).await?;
-        }
+        Some(admitted) => admitted.create(&accounts, &tokens, &user_id, password).await?,
         None => {
             let mut challenge = challenge(stage, request.auth.as_ref());
             challenge.session = Some(applications.keep(session, request));

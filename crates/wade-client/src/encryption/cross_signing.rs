@@ -10,11 +10,12 @@ use wade_sso::Action;
 
 use crate::{
     account::{Interactive, Reauthentication},
+    oauth::IdentityResets,
     session::Session,
 };
 
 pub(crate) async fn upload_keys(
-    (keys, stage): (IdentityKeys, Reauthentication),
+    (keys, stage, resets): (IdentityKeys, Reauthentication, IdentityResets),
     session: Session,
     request: upload_keys::Request,
 ) -> Result<Interactive<upload_keys::Response>> {
@@ -25,6 +26,7 @@ pub(crate) async fn upload_keys(
     };
     let challenge =
         stage.challenge(&session, Action::ReplaceCrossSigningKeys, request.auth).await?;
+    let challenge = challenge.and_then(|it| resets.amend(&session.user_id, it));
     let authority =
         if challenge.is_none() { Authority::Reauthenticated } else { Authority::AccessToken };
     Ok(match (keys.upload_signing_keys(&session.user_id, &new, authority).await?, challenge) {

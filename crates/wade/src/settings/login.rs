@@ -12,6 +12,7 @@ use super::source::Source;
 #[derive(Debug)]
 pub(crate) struct Login {
     pub passwords: PasswordLogin,
+    pub has_oauth: bool,
     /// `None` if there is no provider.
     pub single_sign_on: Option<wade_sso::Settings>,
 }
@@ -21,13 +22,18 @@ impl Login {
         let has_passwords = source.take("login.passwords")?.unwrap_or(true);
         let clients = source.take("login.trusted_clients")?.unwrap_or_default();
         let providers: Vec<ProviderSettings> = source.take("login.providers")?.unwrap_or_default();
+        let has_oauth = source.take("login.oauth")?.unwrap_or(false);
+        ensure!(
+            !has_oauth || public_url.is_some(),
+            "`login.oauth` needs `client.public_url`, where browsers find its pages"
+        );
         let passwords = if has_passwords { PasswordLogin::On } else { PasswordLogin::Off };
         if providers.is_empty() {
             ensure!(
                 has_passwords,
                 "with `login.passwords` off, nobody can log in: set `login.providers`"
             );
-            return Ok(Self { passwords, single_sign_on: None });
+            return Ok(Self { passwords, has_oauth, single_sign_on: None });
         }
 
         let mut ids = HashSet::new();
@@ -47,6 +53,7 @@ impl Login {
         let public_url = public_url.trim_end_matches('/').to_owned();
         Ok(Self {
             passwords,
+            has_oauth,
             single_sign_on: Some(wade_sso::Settings { public_url, providers, clients }),
         })
     }

@@ -76,6 +76,7 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nfederation.denied_servers = ['b.test:8448']", "without a port"),
         ("server_name = 'a'\nfederation.allowed_servers = ['https://b.test']", "`https://b.test`"),
         ("server_name = 'a.test'\nfederation.denied_servers = ['*.test']", "own name"),
+        ("server_name = 'a'\nlogin.oauth = true", "`client.public_url`"),
         ("server_name = 'a'\nlogin.passwords = false", "`login.providers`"),
         ("server_name = 'a'\nlogin.trusted_clients = ['app.test']", "`login.trusted_clients`"),
         ("login.providers = [{ issuer = 'http://id.test' }]", "must begin with https://"),

@@ -20,6 +20,7 @@ mod interop;
 mod joining;
 mod media;
 mod moderating;
+mod oauth;
 mod operating;
 mod postgres;
 mod proxies;

@@ -15,6 +15,7 @@
 #![allow(dead_code, reason = "a toolbox: each test takes what it needs")]
 
 mod attack;
+mod browser;
 mod client;
 mod gate;
 mod policy_server;
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 pub(crate) use self::{
     attack::{Victim, metric},
+    browser::{Browser, Page, parameter},
     client::{Answer, Client, content, escape, texts},
     gate::Gate,
     policy_server::PolicyServer,

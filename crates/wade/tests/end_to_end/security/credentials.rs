@@ -41,6 +41,21 @@ const PUBLIC: &[&str] = &[
     "GET /login/sso/redirect/{}",
     "GET /auth/{}/fallback/web",
     "POST /auth/{}/fallback/web",
+    "GET /auth_metadata",
+    "POST /rendezvous",
+    "GET /rendezvous/{}",
+    "PUT /rendezvous/{}",
+    "DELETE /rendezvous/{}",
+    "GET /_wade/account",
+    "POST /_wade/account",
+    "GET /_wade/link",
+    "POST /_wade/link",
+    "GET /_wade/oauth/authorize",
+    "POST /_wade/oauth/authorize",
+    "POST /_wade/oauth/device",
+    "POST /_wade/oauth/register",
+    "POST /_wade/oauth/revoke",
+    "POST /_wade/oauth/token",
     "GET /_wade/sso/login",
     "GET /_wade/sso/confirm",
     "GET /_wade/sso/callback/{}",
@@ -69,6 +84,7 @@ pub(super) struct Route {
 impl Route {
     /// Starts `server`, and gives every route of both its APIs.
     pub(super) async fn all_of(server: &mut Server) -> Vec<Self> {
+        server.set("login.oauth", true).set("client.public_url", "https://matrix.test");
         server.set("log", "info,wade_http=trace").start().await;
         let log = server.log();
         let lines = log.lines().filter_map(|line| line.split_once(": serving ")?.1.split_once(' '));

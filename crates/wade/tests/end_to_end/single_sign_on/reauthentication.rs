@@ -3,7 +3,10 @@
 use serde_json::{Value, json};
 
 use super::{Browser, Page, Setup, parameter};
-use crate::harness::{Answer, User};
+use crate::{
+    harness::{Answer, User},
+    oauth::{App, post},
+};
 
 /// Opens the fallback page of `session`, checks what it warns of, and logs in as `subject`.
 async fn confirm(setup: &Setup, session: &Value, warning: &str, subject: &str) -> Page {
@@ -96,4 +99,24 @@ async fn an_operator_may_let_an_undated_login_confirm_but_never_an_old_one() {
     let options = json!({ "confirm_without_auth_time": true });
     deactivate(options.clone(), Value::Null).await.1.ok();
     challenged(deactivate(options, json!(1)).await.1);
+}
+
+#[tokio::test]
+async fn an_old_session_at_the_provider_logs_in_by_oauth_but_does_not_open_the_account_page() {
+    let mut setup = Setup::start(json!({})).await;
+    setup.server.set("login.oauth", true).crash_and_restart().await;
+    let app = App::of(&setup.server).await;
+    let sign_on = async |page: &str| {
+        let mut browser = Browser::default();
+        let request = browser.post(page, &[("provider", "oidc")]).await.location();
+        browser.get(&setup.provider.answer(&request, json!({ "auth_time": 1 }))).await
+    };
+
+    let ticket = sign_on(&app.login_url()).await.field("ticket");
+    let back = post(&app.login_url(), &[("ticket", &ticket), ("consent", "true")]).await;
+
+    assert!(
+        app.session(&back).await.get("/account/whoami").await.text("user_id").starts_with("@ada:")
+    );
+    sign_on(app.url("account_management_uri")).await.refused(403, "just now");
 }

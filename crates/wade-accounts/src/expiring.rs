@@ -7,19 +7,19 @@ use std::{
 
 use parking_lot::Mutex;
 
-/// Nothing is forgotten early. Each entry takes a login at a provider, and those have a rate limit.
-pub(crate) struct Expiring<V> {
+/// Nothing is forgotten early. So whatever adds an entry must be held to a rate.
+pub struct Expiring<V> {
     lifetime: Duration,
     entries: Mutex<HashMap<String, (V, Instant)>>,
 }
 
 impl<V> Expiring<V> {
-    pub(crate) fn new(lifetime: Duration) -> Self {
+    pub fn new(lifetime: Duration) -> Self {
         Self { lifetime, entries: Mutex::default() }
     }
 
     /// Returns whether `key` is new.
-    pub(crate) fn insert(&self, key: String, value: V) -> bool {
+    pub fn insert(&self, key: String, value: V) -> bool {
         let mut entries = self.entries.lock();
         // Expired entries are removed just before the map would grow.
         if entries.len() == entries.capacity() {
@@ -28,7 +28,14 @@ impl<V> Expiring<V> {
         entries.insert(key, (value, Instant::now())).is_none()
     }
 
-    pub(crate) fn take(&self, key: &str) -> Option<V> {
+    /// `None` if there is no such entry.
+    pub fn update<T>(&self, key: &str, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+        let mut entries = self.entries.lock();
+        let (value, since) = entries.get_mut(key)?;
+        (since.elapsed() < self.lifetime).then(|| change(value))
+    }
+
+    pub fn take(&self, key: &str) -> Option<V> {
         let (value, since) = self.entries.lock().remove(key)?;
         (since.elapsed() < self.lifetime).then_some(value)
     }

@@ -1,7 +1,10 @@
 //! The cookie that ties a provider's answer to the browser that asked for it.
 
 use http::{HeaderMap, header};
-use wade_sso::SingleSignOn;
+use wade_http::Result;
+use wade_sso::{Begun, Purpose, SingleSignOn};
+
+use super::page::Page;
 
 /// Browsers take a cookie that begins with `__Host-` only from this very host, so a site on a
 /// neighbouring name cannot plant its own login. It needs TLS.
@@ -26,4 +29,9 @@ pub(super) fn get<'h>(sso: &SingleSignOn, headers: &'h HeaderMap) -> Option<&'h 
     cookies.find_map(|cookie| {
         str::from_utf8(cookie).ok()?.trim().strip_prefix(name)?.strip_prefix('=')
     })
+}
+
+pub(super) async fn send_to(sso: &SingleSignOn, provider: &str, purpose: Purpose) -> Result<Page> {
+    let Begun { url, cookie } = sso.begin(provider, purpose).await?;
+    Ok(Page::redirect(url).with_cookie(set(sso, &cookie)))
 }

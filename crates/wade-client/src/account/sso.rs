@@ -1,7 +1,5 @@
 //! The endpoints and pages that a browser passes during single sign-on.
 
-mod cookie;
-
 use std::sync::Arc;
 
 use http::StatusCode;
@@ -17,7 +15,11 @@ use wade_limits::Address;
 use wade_net::Url;
 use wade_sso::{Begun, ClientUrl, Finished, Purpose, SingleSignOn};
 
-use super::page::Page;
+use super::{
+    Visits,
+    page::Page,
+    provider_cookie::{self as cookie, send_to},
+};
 use crate::rate_limit::Limiters;
 
 pub(crate) const LOG_IN_PATH: &str = "/_wade/sso/login";
@@ -72,8 +74,7 @@ pub(crate) async fn log_in(
                 return Ok(Page::choose_provider(&choices.collect::<Result<Vec<_>>>()?));
             }
         };
-        let Begun { url, cookie } = sso.begin(&provider, Purpose::LogIn(client)).await?;
-        Ok(Page::redirect(url).with_cookie(cookie::set(&sso, &cookie)))
+        send_to(&sso, &provider, Purpose::LogIn(client)).await
     })
     .await
 }
@@ -104,7 +105,7 @@ pub(crate) async fn confirm(
 }
 
 pub(crate) async fn callback(
-    (sso, limiters): (Option<SingleSignOn>, Arc<Limiters>),
+    (sso, limiters, visits): (Option<SingleSignOn>, Arc<Limiters>, Visits),
     address: Address,
     request: Incoming,
 ) -> Result<Page> {
@@ -118,6 +119,7 @@ pub(crate) async fn callback(
                 Page::confirm_client(&user, &client, &link)
             }
             Finished::Confirmed => Page::done(),
+            Finished::Visiting { page, user } => visits.welcome_back(page, user),
         })
     })
     .await

@@ -1,0 +1,182 @@
+//! Logging in to one of this server's own pages.
+//!
+//! A browser has no session here. A login gives a *ticket* for one page, which its forms carry in a
+//! hidden field. So no other site can have a form submitted in the user's name.
+
+use std::{sync::Arc, time::Duration};
+
+use maud::{Markup, html};
+use ruma::OwnedUserId;
+use serde::Deserialize;
+use wade_accounts::{Expiring, RegistrationTokens};
+use wade_http::{Incoming, MatrixError, Result};
+use wade_limits::Address;
+use wade_sso::{Purpose, SingleSignOn};
+
+use super::{
+    Entrance, Identified, Page, provider_cookie::send_to, random_word, register::Admitted,
+};
+use crate::settings::{PasswordLogin, Registration, Settings};
+
+const TICKET_LIFETIME: Duration = Duration::from_mins(10);
+
+/// Whether a session that the user already has at their provider is enough.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LoginAge {
+    Any,
+    Fresh,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Form {
+    ticket: Option<String>,
+    provider: Option<String>,
+    username: String,
+    password: String,
+    /// It is there, even if empty, in the form that creates an account.
+    registration_token: Option<String>,
+}
+
+pub(crate) struct Visit {
+    pub who: Identified,
+    ticket: String,
+}
+
+impl Visit {
+    /// A form that is sent to the page's own URL.
+    pub(crate) fn form(&self, fields: Markup) -> Markup {
+        html! { form method="post" { input type="hidden" name="ticket" value=(self.ticket); (fields) } }
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Visits {
+    entrance: Entrance,
+    settings: Arc<Settings>,
+    sso: Option<SingleSignOn>,
+    tokens: RegistrationTokens,
+    /// Each with the path of its page.
+    tickets: Arc<Expiring<(Identified, String)>>,
+}
+
+impl Visits {
+    pub(crate) fn new(
+        entrance: Entrance,
+        settings: Arc<Settings>,
+        sso: Option<SingleSignOn>,
+        tokens: RegistrationTokens,
+    ) -> Self {
+        Self { entrance, settings, sso, tokens, tickets: Expiring::new(TICKET_LIFETIME).into() }
+    }
+
+    /// The visit that `request` is part of, or else the page that leads to one.
+    pub(crate) async fn admit(
+        &self,
+        request: &Incoming,
+        age: LoginAge,
+    ) -> Result<Result<Visit, Page>> {
+        let (uri, address) = (request.http().uri(), request.address());
+        if request.http().method().is_safe() {
+            let wants_account =
+                uri.query().is_some_and(|it| it.split('&').any(|it| it == "prompt=create"));
+            return Ok(Err(self.login_page(wants_account, None)));
+        }
+        let Form { ticket, provider, username, password, registration_token } = request.form()?;
+        if let Some(ticket) = ticket {
+            let found =
+                self.tickets.update(&ticket, |it| it.clone()).filter(|it| it.1 == uri.path());
+            let (who, _) = found.ok_or_else(|| MatrixError::forbidden("This page has expired"))?;
+            self.entrance.recheck(&who).await?;
+            return Ok(Ok(Visit { who, ticket }));
+        }
+        if let Some((sso, provider)) = self.sso.as_ref().zip(provider) {
+            let page = format!("{}?{}", uri.path(), uri.query().unwrap_or_default());
+            let purpose = Purpose::Visit { page, needs_fresh_login: age == LoginAge::Fresh };
+            return Ok(Err(send_to(sso, &provider, purpose).await?));
+        }
+        let who = match &registration_token {
+            Some(token) => self.register(username.trim(), password, token.trim(), address).await,
+            None => self.entrance.check_password(username.trim(), password, address).await,
+        };
+        match who {
+            Ok(who) => self.entrance.recheck(&who).await.map(|()| Ok(self.begin(who, uri.path()))),
+            Err(refusal) => Ok(Err(self.login_page(registration_token.is_some(), Some(refusal)))),
+        }
+    }
+
+    /// For a choice that is made only once.
+    pub(crate) fn end(&self, visit: Visit) -> Identified {
+        self.tickets.take(&visit.ticket);
+        visit.who
+    }
+
+    /// Leads a user from their provider back to `page`, without putting a ticket into any URL.
+    pub(super) fn welcome_back(&self, page: String, user_id: OwnedUserId) -> Page {
+        let path = page.split('?').next().unwrap_or_default();
+        let Visit { who, ticket } = self.begin(Identified { user_id, proof: None }, path);
+        let content = html! {
+            form method="post" action=(self.settings.url_of(&page)) {
+                button name="ticket" value=(ticket) { "Continue as " (who.user_id) }
+            }
+        };
+        Page::new("You are logged in", content)
+    }
+
+    fn begin(&self, who: Identified, path: &str) -> Visit {
+        let ticket = random_word();
+        self.tickets.insert(ticket.clone(), (who.clone(), path.to_owned()));
+        Visit { who, ticket }
+    }
+
+    async fn register(
+        &self,
+        name: &str,
+        password: String,
+        token: &str,
+        address: Address,
+    ) -> Result<Identified> {
+        let Entrance { accounts, limiters, .. } = &self.entrance;
+        limiters.registrations.admit(&address)?;
+        let admitted = match &self.settings.registration {
+            Registration::Open => Some(Admitted::User),
+            other => other.admit_token(token, accounts, &self.tokens).await?,
+        };
+        let admitted = admitted.ok_or_else(|| MatrixError::forbidden("That token is not valid"))?;
+        let user_id = accounts.available(name).await?;
+        admitted.create(accounts, &self.tokens, &user_id, Some(password.clone())).await?;
+        Ok(Identified { proof: accounts.prove(&user_id, password).await?, user_id })
+    }
+
+    fn login_page(&self, wants_account: bool, refusal: Option<MatrixError>) -> Page {
+        let Settings { server_name, passwords, registration, .. } = &*self.settings;
+        let credentials = |autocomplete: &str| {
+            html! {
+                input name="username" placeholder="Username" aria-label="Username" autocomplete="username" autocapitalize="none" required;
+                input name="password" type="password" placeholder="Password" aria-label="Password" autocomplete=(autocomplete) required;
+            }
+        };
+        let content = html! {
+            @if let Some(refusal) = refusal { p role="alert" { strong { (refusal.message()) "." } } }
+            @if *passwords == PasswordLogin::On {
+                form method="post" { (credentials("current-password")) button { "Log in" } }
+            }
+            @for provider in self.sso.iter().flat_map(SingleSignOn::providers) {
+                form method="post" { button name="provider" value=(provider.id) { "Continue with " (provider.name) } }
+            }
+            @if !matches!(registration, Registration::Closed) {
+                details open[wants_account] {
+                    summary { "Create an account" }
+                    form method="post" {
+                        (credentials("new-password"))
+                        input name="registration_token" placeholder="Registration token" aria-label="Registration token"
+                            autocomplete="off" hidden[matches!(registration, Registration::Open)];
+                        button { "Create the account" }
+                    }
+                }
+            }
+        };
+        Page::new(&format!("Log in to {server_name}"), content)
+    }
+}
