@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
+use wade_limits::users::{LONGEST_DELAY_MS, SCHEDULED_EVENTS};
 
 use crate::{
     session::Session,
@@ -39,6 +40,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc3827.stable",
     // Authenticated media.
     "org.matrix.msc3916.stable",
+    // Delayed events.
+    "org.matrix.msc4140",
     // `state_after` in a sync.
     "org.matrix.msc4222",
     // Simplified sliding sync (MSC4186).
@@ -87,6 +90,7 @@ pub(crate) async fn capabilities(
     let mut capabilities = json!({
         "m.3pid_changes": { "enabled": false },
         "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
+        "m.delayed_events": { "max_delay_ms": LONGEST_DELAY_MS, "max_scheduled": SCHEDULED_EVENTS },
         "m.get_login_token": { "enabled": false },
         "m.room_versions": {
             "default": settings.default_room_version.id(),

@@ -22,6 +22,7 @@ pub(crate) fn all(services: Services) -> Api {
         account,
         account_data,
         appservices,
+        delayed_events,
         devices,
         directory,
         discovery,
@@ -87,6 +88,19 @@ fn account_data(routes: Api) -> Api {
 
 fn appservices(routes: Api) -> Api {
     routes.serve(appservices::ping).serve(appservices::set_visibility)
+}
+
+#[rustfmt::skip]
+fn delayed_events(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::PUT, "/_matrix/client/v3/rooms/{room_id}/delayed_event/{event_type}/{txn_id}", rooms::delayed::schedule)
+        .serve_raw(Method::PUT, "/_matrix/client/unstable/org.matrix.msc4140/rooms/{room_id}/delayed_event/{event_type}/{txn_id}", rooms::delayed::schedule)
+        .serve_raw(Method::GET, "/_matrix/client/v1/delayed_events/{delay_id}", rooms::delayed::get)
+        .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::get)
+        .serve_raw(Method::POST, "/_matrix/client/v1/delayed_events/{delay_id}/{action}", rooms::delayed::act)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/{action}", rooms::delayed::act)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::act)
+        .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events", rooms::delayed::list)
 }
 
 fn devices(routes: Api) -> Api {
@@ -264,9 +278,9 @@ fn rooms(routes: Api) -> Api {
         .serve_with_raw(rooms::relations::by_both_types)
         .serve(rooms::relations::threads)
         .serve(rooms::search::search)
-        .serve_with_raw(rooms::send::send_message)
+        .serve_with_raw(rooms::delayed::send_or_schedule_message)
         .serve(rooms::send::redact)
-        .serve_with_raw(rooms::send::send_state)
+        .serve_with_raw(rooms::delayed::send_or_schedule_state)
         .serve(rooms::state::get_one)
         .serve(rooms::state::get_all)
         .serve(rooms::state::members)
@@ -301,5 +315,8 @@ fn typing(routes: Api) -> Api {
 }
 
 fn voip(routes: Api) -> Api {
-    routes.serve(voip::turn_server).serve_raw(Method::GET, voip::TRANSPORTS_PATH, voip::transports)
+    routes
+        .serve(voip::turn_server)
+        .serve_raw(Method::GET, voip::TRANSPORTS_PATH, voip::transports)
+        .serve_raw(Method::GET, voip::UNSTABLE_TRANSPORTS_PATH, voip::transports)
 }

@@ -26,8 +26,8 @@ use crate::{
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Invites, Memberships, Notices, StateWait, Successors, UpgradesElsewhere,
-        search::Searches,
+        Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
+        UpgradesElsewhere, search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
@@ -75,6 +75,7 @@ wade_http::services! {
         registration_tokens: RegistrationTokens,
         remote: Remote,
         rooms: Rooms,
+        scheduler: Scheduler,
         searches: Searches,
         sent_members: SentMembersCache,
         sessions: Sessions,
@@ -167,6 +168,13 @@ impl Services {
         };
         let registration_tokens = RegistrationTokens::new(store.clone(), accounts.clone());
         Self {
+            scheduler: Scheduler::start(
+                store.clone(),
+                rooms.clone(),
+                accounts.clone(),
+                limiters.clone(),
+                state_wait,
+            ),
             visits: Visits::new(
                 entrance.clone(),
                 settings.clone(),

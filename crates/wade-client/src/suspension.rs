@@ -13,6 +13,7 @@ pub(crate) fn permits(path: &str) -> bool {
         ["search" | "publicRooms" | "user_directory", ..]
             | ["logout" | "devices" | "delete_devices" | "pushers" | "pushrules", ..]
             | ["keys" | "room_keys" | "sendToDevice", ..]
+            | ["delayed_events", _, "cancel"]
             | ["account", "deactivate" | "password"]
             | ["user", _, "filter" | "account_data" | "rooms", ..]
             | ["rooms", _, "leave" | "forget" | "redact" | "receipt" | "read_markers", ..]

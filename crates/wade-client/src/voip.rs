@@ -11,7 +11,8 @@ use wade_http::{Incoming, Json, MatrixError, Result};
 
 use crate::{session::Session, settings::Settings};
 
-pub(crate) const TRANSPORTS_PATH: &str =
+pub(crate) const TRANSPORTS_PATH: &str = "/_matrix/client/v1/rtc/transports";
+pub(crate) const UNSTABLE_TRANSPORTS_PATH: &str =
     "/_matrix/client/unstable/org.matrix.msc4143/rtc/transports";
 
 /// A call that outlasts its credentials is cut off.

@@ -34,6 +34,12 @@ pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::fr
 /// everybody encrypt for thousands of dead devices.
 pub const DEVICES: usize = 500;
 
+/// Events that wait to be sent, and the longest that one may. A call takes one for each device.
+pub const SCHEDULED_EVENTS: usize = 100;
+pub const LONGEST_DELAY_MS: u64 = 24 * 3_600_000;
+/// Delayed events whose outcome can still be looked up.
+pub const FINALISED_EVENTS: u32 = 200;
+
 /// Rooms put into the public directory. Every search of it reads the state of every room in it.
 pub const PUBLISHED_ROOMS: u64 = 200;
 

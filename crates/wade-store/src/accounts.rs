@@ -216,6 +216,7 @@ impl Batch {
              WHERE user_id = ?1",
             "DELETE FROM account_data WHERE user_id = ?1",
             "DELETE FROM backed_up_keys WHERE user_id = ?1",
+            "DELETE FROM delayed_events WHERE user_id = ?1",
             "DELETE FROM filters WHERE user_id = ?1",
             "DELETE FROM key_backups WHERE user_id = ?1",
             "DELETE FROM user_signatures WHERE signer = ?1",

@@ -20,6 +20,7 @@ mod checked_rooms;
 mod commit;
 mod damage;
 mod database;
+pub mod delayed_events;
 mod delivery;
 pub mod devices;
 pub mod edus;

@@ -94,6 +94,7 @@ impl Home {
         if is_restored || has_gone_back || storage.has_lost_commits()? {
             let mut batch = Batch::default();
             batch.distrust_restored_keys();
+            batch.drop_scheduled_events();
             store.note_restore(&mut batch);
             store.commit(batch).await.with_context(|| storage.cannot_use())?;
             for room in rooms.all() {

@@ -28,6 +28,7 @@ pub(crate) struct ClientEvent {
     /// The state event that it replaced, with redactions applied.
     pub(super) replaced: Option<Arc<Event>>,
     pub(super) transaction_id: Option<OwnedTransactionId>,
+    pub(super) delay_id: Option<OwnedTransactionId>,
     /// The viewer's, just after the event.
     pub(super) membership: Option<Membership>,
     pub(super) relations: Option<Box<Relations>>,
@@ -70,6 +71,7 @@ impl ClientEvent {
             context,
             replaced: None,
             transaction_id: None,
+            delay_id: None,
             membership: None,
             relations: None,
             format: Format::default(),
@@ -150,6 +152,7 @@ impl Serialize for ClientEvent {
         wire.unsigned.prev_sender = self.replaced.as_deref().map(|event| event.sender());
         wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
         wire.unsigned.transaction_id = self.transaction_id.as_ref();
+        wire.unsigned.delay_id = self.delay_id.as_ref();
         wire.unsigned.membership = self.membership.map(Membership::as_str);
         wire.unsigned.relations = self.relations.as_deref();
         if self.format.is_default() {
@@ -198,6 +201,8 @@ struct Unsigned<'e> {
     membership: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     transaction_id: Option<&'e OwnedTransactionId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delay_id: Option<&'e OwnedTransactionId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     prev_content: Option<&'e RawValue>,
     #[serde(skip_serializing_if = "Option::is_none")]

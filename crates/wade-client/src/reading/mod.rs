@@ -23,5 +23,5 @@ pub(crate) use self::{
     since::Since,
     token::{Bookmark, Token},
     unsent::Unsent,
-    viewer::Viewer,
+    viewer::{DELAYED_SCOPE, Viewer},
 };

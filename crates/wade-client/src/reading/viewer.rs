@@ -15,6 +15,9 @@ use wade_store::{StreamPosition, rooms::Purge};
 use super::{ClientEvent, Context, event::cited};
 use crate::session::Session;
 
+/// The scope of the transaction under which a delayed event is sent. Its ID is the `delay_id`.
+pub(crate) const DELAYED_SCOPE: &str = "delayed";
+
 pub(crate) struct Viewer {
     pub view: View,
     pub session: Session,
@@ -129,10 +132,9 @@ impl Viewer {
     ) -> Result<Vec<ClientEvent>> {
         let own = events.iter().filter(|event| event.sender() == self.session.user_id);
         let transactions = self.view.transactions_of(own.map(|event| event.index))?;
-        let transactions: HashMap<_, _> =
-            transactions.filter(|(_, made)| made.device == self.session.device_id).collect();
+        let transactions: HashMap<_, _> = transactions.collect();
         let present = |event: Arc<Event>| {
-            let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
+            let made = transactions.get(&event.index);
             let membership = self.membership_after(&event)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
             for profile in [&mut presented.shown.event].into_iter().chain(&mut presented.replaced) {
@@ -141,7 +143,10 @@ impl Viewer {
                 }
             }
             presented.membership = membership;
-            presented.transaction_id = transaction_id;
+            presented.transaction_id =
+                made.filter(|it| it.device == self.session.device_id).map(|it| it.id.clone());
+            presented.delay_id =
+                made.filter(|it| it.scope == DELAYED_SCOPE).map(|it| it.id.clone());
             Ok(presented)
         };
         events.into_iter().map(present).collect()

@@ -4,6 +4,7 @@ pub(crate) mod aliases;
 pub(crate) mod context;
 pub(crate) mod create;
 pub(crate) mod dates;
+pub(crate) mod delayed;
 mod excerpts;
 pub(crate) mod history;
 mod interim;
@@ -13,6 +14,7 @@ mod memberships;
 mod notices;
 pub(crate) mod preview;
 pub(crate) mod relations;
+mod scheduler;
 pub(crate) mod search;
 pub(crate) mod send;
 pub(crate) mod state;
@@ -30,8 +32,8 @@ use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
 pub(crate) use self::{
-    aliases::Aliases, invites::Invites, state_wait::StateWait, successors::Successors,
-    upgrades_elsewhere::UpgradesElsewhere,
+    aliases::Aliases, invites::Invites, scheduler::Scheduler, state_wait::StateWait,
+    successors::Successors, upgrades_elsewhere::UpgradesElsewhere,
 };
 pub use self::{memberships::Memberships, notices::Notices};
 use crate::{reading::Viewer, session::Session};

@@ -6,7 +6,6 @@ use ruma::{
         message::send_message_event::v3 as send_message, redact::redact_event::v3 as redact,
         state::send_state_event::v3 as send_state,
     },
-    api::error::ErrorCode,
     events::{StateEventType, TimelineEventType},
 };
 use wade_federation::Remote;
@@ -24,13 +23,15 @@ use crate::{session::Session, suspension};
 /// would then wait for it.
 const MAX_MS_AHEAD: u64 = 3_600_000;
 
-pub(crate) async fn send_message(
-    (rooms, state_wait, remote, indexer): (Rooms, StateWait, Remote, Indexer),
+pub(super) type MessageParts = (Rooms, StateWait, Remote, Indexer);
+pub(super) type StateParts = (Rooms, StateWait, Remote, Aliases, (Memberships, Notices, Invites));
+
+pub(super) async fn send_message(
+    (rooms, state_wait, remote, indexer): MessageParts,
     session: Session,
     request: send_message::Request,
     raw: Incoming,
 ) -> Result<send_message::Response> {
-    refuse_delay(&raw)?;
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
     let kind = Draft::kind_named(&raw.path_args()[1]);
@@ -65,19 +66,12 @@ pub(crate) async fn redact(
     Ok(redact::Response::new(send(state_wait, &room, draft, transaction).await?))
 }
 
-pub(crate) async fn send_state(
-    (rooms, state_wait, remote, aliases, (memberships, notices, invites)): (
-        Rooms,
-        StateWait,
-        Remote,
-        Aliases,
-        (Memberships, Notices, Invites),
-    ),
+pub(super) async fn send_state(
+    (rooms, state_wait, remote, aliases, (memberships, notices, invites)): StateParts,
     session: Session,
     request: send_state::Request,
     raw: Incoming,
 ) -> Result<send_state::Response> {
-    refuse_delay(&raw)?;
     let date = date(&session, request.timestamp)?;
     let draft = Draft {
         sender: session.user_id.clone(),
@@ -114,17 +108,6 @@ pub(crate) async fn send_state(
         }
         _ => state_wait.set_state(&room, draft).await?,
     }))
-}
-
-/// We have no delayed events (MSC4140), and one that was sent at once would end its sender's call.
-/// The error is that of a Synapse which has them switched off, so clients know to do without.
-fn refuse_delay(request: &Incoming) -> Result<()> {
-    let mut parameters = request.http().uri().query().unwrap_or_default().split('&');
-    if parameters.any(|it| it.trim_start_matches("org.matrix.msc4140.").starts_with("delay=")) {
-        let error = MatrixError::bad_request(ErrorCode::Unknown, "This server cannot delay events");
-        return Err(error.with_field("org.matrix.msc4140.errcode", "M_MAX_DELAY_UNSUPPORTED"));
-    }
-    Ok(())
 }
 
 /// The time that an application service gives an event. As in Synapse, a user's is ignored.
@@ -177,7 +160,7 @@ fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> Clie
     ClientTransaction { user, device, scope, id }
 }
 
-async fn send(
+pub(super) async fn send(
     state_wait: StateWait,
     room: &Room,
     mut draft: Draft,

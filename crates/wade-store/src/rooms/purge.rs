@@ -23,6 +23,7 @@ const BY_ID: &[&str] = &[
     "DELETE FROM begun_joins WHERE room_id = ?1",
     "DELETE FROM begun_knocks WHERE room_id = ?1",
     "DELETE FROM checked_rooms WHERE room_id = ?1",
+    "DELETE FROM delayed_events WHERE room_id = ?1",
     "DELETE FROM delivery_cursors WHERE room_id = ?1",
     "DELETE FROM device_list_changes WHERE scope = ?1",
     "DELETE FROM early_invites WHERE room_id = ?1",

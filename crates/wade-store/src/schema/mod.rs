@@ -63,6 +63,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("to_device_stranger_times.sql"),
     include_str!("spool.sql"),
     include_str!("account_standing.sql"),
+    include_str!("delayed_events.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

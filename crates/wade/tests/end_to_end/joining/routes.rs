@@ -58,6 +58,7 @@ const UNRELATED: &[&str] = &[
     "/auth/",
     "/capabilities",
     "/createRoom",
+    "/delayed_events/",
     "/delete_devices",
     "/devices",
     "/directory/list/appservice/",
@@ -75,6 +76,7 @@ const UNRELATED: &[&str] = &[
     "/org.matrix.msc2858/login/",
     "/org.matrix.msc2918/refresh",
     "/org.matrix.msc3916/media/",
+    "/org.matrix.msc4140/delayed_events",
     "/org.matrix.msc4143/rtc/",
     "/presence/",
     "/profile/",
@@ -84,6 +86,7 @@ const UNRELATED: &[&str] = &[
     "/refresh",
     "/register",
     "/room_keys/",
+    "/rtc/",
     "/sendToDevice/",
     "/thirdparty/",
     "/user/devices/",
@@ -230,6 +233,11 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Acts, bob.post(&within("read_markers"), json!({ "m.read": message })).await)
         }
         "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
+        "PUT delayed_event/{event_type}/{txn_id}"
+        | "PUT /org.matrix.msc4140delayed_event/{event_type}/{txn_id}" => {
+            let wish = json!({ "delay_ms": 3_600_000, "content": {} });
+            (Acts, bob.put(&within("delayed_event/m.room.message/1"), wish).await)
+        }
         "PUT /directory/list/room/{room_id}" => {
             (Acts, bob.put(&listing, json!({ "visibility": "public" })).await)
         }

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod creating;
+mod delayed;
 mod history;
 mod membership;
 mod order;

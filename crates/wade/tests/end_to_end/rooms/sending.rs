@@ -193,16 +193,3 @@ async fn an_acl_that_shuts_out_our_own_server_is_refused() {
     }
     ada.put(&path, json!({ "allow": ["*"], "deny": ["spam.test"] })).await.ok();
 }
-
-#[tokio::test]
-async fn a_delayed_event_is_refused_and_not_sent_at_once() {
-    let hub = World::new().wade().await;
-    let ada = hub.user("ada").await;
-    let room = ada.create_public_room().await;
-    for path in ["send/m.room.message/1", "state/org.example.call"] {
-        let path = format!("/rooms/{room}/{path}?org.matrix.msc4140.delay=3600000");
-        let refusal = ada.put(&path, json!({ "body": "Later" })).await.refused(400, "M_UNKNOWN");
-        assert_eq!(refusal["org.matrix.msc4140.errcode"], "M_MAX_DELAY_UNSUPPORTED");
-    }
-    assert_eq!(ada.history(&room).await, [""; 0]);
-}

@@ -1,0 +1,218 @@
+//! Sending events when their delay has passed (Client-Server API, "Delayed Events").
+//!
+//! An event is sent under a transaction that is named for it, so it goes out once however often the
+//! server stops between sending it and noting that.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use http::StatusCode;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::error::ErrorCode};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{sync::Notify, time::sleep};
+use wade_accounts::Accounts;
+use wade_graph::{Draft, Graph};
+use wade_http::{MatrixError, Result};
+use wade_limits::users::{FINALISED_EVENTS, SCHEDULED_EVENTS};
+use wade_rooms::{ClientTransaction, Rooms};
+use wade_store::{Batch, Store, delayed_events::DelayedEvent};
+use wade_tasks::{Turns, spawn_service};
+
+use super::{StateWait, content_from, find, send::send};
+use crate::{rate_limit::Limiters, reading::DELAYED_SCOPE, suspension};
+
+const SENT_AT_ONCE: u64 = 1024;
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// The clock may be set meanwhile.
+const LONGEST_SLEEP_MS: u64 = 20_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Action {
+    Send,
+    Cancel,
+    Restart,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Scheduler {
+    accounts: Accounts,
+    limiters: Arc<Limiters>,
+    rooms: Rooms,
+    state_wait: StateWait,
+    store: Store,
+    /// By the ID of an event while it changes, and by that of a user while they add one.
+    turns: Arc<Turns<String>>,
+    added: Arc<Notify>,
+}
+
+pub(super) fn now() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}
+
+pub(super) fn draft_of(event: &DelayedEvent) -> Result<Draft> {
+    let (sender, state_key) = (event.sender.clone(), event.state_key.clone());
+    Ok(Draft {
+        sender,
+        kind: Draft::kind_named(&event.kind),
+        state_key,
+        content: content_from(&event.content)?,
+    })
+}
+
+impl Scheduler {
+    pub(crate) fn start(
+        store: Store,
+        rooms: Rooms,
+        accounts: Accounts,
+        limiters: Arc<Limiters>,
+        state_wait: StateWait,
+    ) -> Self {
+        let (turns, added) = (Turns::new(1).into(), Arc::default());
+        let scheduler = Self { accounts, limiters, rooms, state_wait, store, turns, added };
+        spawn_service("delayed events", scheduler.clone().run());
+        scheduler
+    }
+
+    pub(super) async fn add(&self, event: DelayedEvent) -> Result<()> {
+        let (_turn, sender) =
+            (self.turns.take(event.sender.to_string()).await, event.sender.clone());
+        let scheduled = self.store.read(move |store| store.scheduled_by(&sender)).await?;
+        if scheduled.len() >= SCHEDULED_EVENTS {
+            let until_the_next = Duration::from_millis(scheduled[0].1.saturating_sub(now()));
+            return Err(MatrixError::limit_exceeded(until_the_next));
+        }
+        let mut batch = Batch::default();
+        batch.schedule_event(event);
+        // Even a commit that fails may have reached the disk.
+        let outcome = self.store.commit(batch).await;
+        self.added.notify_one();
+        Ok(outcome.map(drop)?)
+    }
+
+    pub(super) async fn get(&self, id: &str) -> Result<Option<DelayedEvent>> {
+        let id = id.to_owned();
+        Ok(self.store.read(move |store| store.delayed_event(&id)).await?)
+    }
+
+    pub(super) async fn get_own(&self, user: &UserId, id: &str) -> Result<DelayedEvent> {
+        let event = self.get(id).await?.filter(|event| event.sender == user);
+        event.ok_or_else(|| MatrixError::not_found("You have no such delayed event"))
+    }
+
+    pub(super) async fn act(&self, user: &UserId, id: &str, action: Action) -> Result<()> {
+        let _turn = self.turns.take(id.to_owned()).await;
+        let event = self.get_own(user, id).await?;
+        let too_late = |why| Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
+        let outcome: Option<Value> = event.outcome.as_ref().map(|it| json!(it));
+        let is_sent = match &outcome {
+            Some(outcome) => outcome["event_id"].is_string(),
+            None => self.sent_as(&event).await?.is_some(),
+        };
+        match (action, outcome.is_some()) {
+            (Action::Send, false) => {
+                self.finalise(&event, json!({ "event_id": self.send(&event).await? })).await
+            }
+            (Action::Send, true) if is_sent => Ok(()),
+            _ if is_sent => too_late("The event has been sent"),
+            (Action::Cancel, true) => Ok(()),
+            (_, true) => too_late("The event has been cancelled"),
+            (Action::Cancel, false) => self.finalise(&event, json!({})).await,
+            (Action::Restart, false) => {
+                let mut batch = Batch::default();
+                batch.restart_delayed_event(&event, now());
+                Ok(self.store.commit(batch).await.map(drop)?)
+            }
+        }
+    }
+
+    async fn run(self) {
+        let (mut sending, mut begun) = (FuturesUnordered::new(), HashSet::new());
+        loop {
+            let Ok(soonest) = self.store.read(|it| it.scheduled_soonest(SENT_AT_ONCE)).await else {
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            let now = now();
+            let wait =
+                soonest.iter().find(|it| it.1 > now).map(|it| LONGEST_SLEEP_MS.min(it.1 - now));
+            for (id, due) in soonest {
+                if due <= now && begun.insert(id.clone()) {
+                    sending.push(async {
+                        if let Err(error) = self.send_if_due(&id).await {
+                            tracing::debug!("a delayed event must wait: {error}");
+                            sleep(RETRY_AFTER).await;
+                        }
+                        id
+                    });
+                }
+            }
+            tokio::select! {
+                Some(id) = sending.next() => _ = begun.remove(&id),
+                () = sleep(Duration::from_millis(wait.unwrap_or(0))), if wait.is_some() => {}
+                () = self.added.notified() => {}
+            }
+        }
+    }
+
+    /// Fails if the fault is ours, and may pass.
+    async fn send_if_due(&self, id: &str) -> Result<()> {
+        let _turn = self.turns.take(id.to_owned()).await;
+        let is_due = |it: &DelayedEvent| it.outcome.is_none() && it.since + it.delay <= now();
+        let Some(event) = self.get(id).await?.filter(is_due) else { return Ok(()) };
+        let outcome = match self.send(&event).await {
+            Ok(event_id) => json!({ "event_id": event_id }),
+            Err(error) if error.status().is_server_error() || error.status() == 429 => {
+                return Err(error);
+            }
+            Err(error) => {
+                json!({ "error": { "errcode": error.errcode().as_str(), "error": error.message() } })
+            }
+        };
+        self.finalise(&event, outcome).await
+    }
+
+    async fn send(&self, event: &DelayedEvent) -> Result<OwnedEventId> {
+        if let Some(id) = self.sent_as(event).await? {
+            return Ok(id);
+        }
+        self.accounts.require_unlocked(&event.sender).await?;
+        if self.accounts.is_suspended(&event.sender).await? {
+            return Err(suspension::refusal());
+        }
+        self.limiters.changes.admit(&event.sender)?;
+        let room = find(&self.rooms, &event.room_id).await?;
+        send(self.state_wait, &room, draft_of(event)?, transaction_of(event)).await
+    }
+
+    async fn sent_as(&self, event: &DelayedEvent) -> Result<Option<OwnedEventId>> {
+        let (Some(room), transaction) = (self.rooms.get(&event.room_id), transaction_of(event))
+        else {
+            return Ok(None);
+        };
+        room.read(move |view| {
+            let index = view.store().event_of_transaction(view.number(), &transaction)?;
+            index.map(|index| Ok(view.event(index)?.id().to_owned())).transpose()
+        })
+        .await
+    }
+
+    async fn finalise(&self, event: &DelayedEvent, mut outcome: Value) -> Result<()> {
+        let (mut batch, now) = (Batch::default(), now());
+        outcome["finalised_ts"] = now.into();
+        batch.finalise_delayed_event(event, outcome.to_string(), now, FINALISED_EVENTS);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+}
+
+/// No device has an empty ID.
+fn transaction_of(DelayedEvent { id, sender, .. }: &DelayedEvent) -> ClientTransaction {
+    ClientTransaction {
+        user: sender.clone(),
+        device: "".into(),
+        scope: DELAYED_SCOPE.into(),
+        id: id.as_str().into(),
+    }
+}

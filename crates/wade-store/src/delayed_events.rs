@@ -1,0 +1,88 @@
+//! Events that our users have asked us to send later. Times are in milliseconds.
+
+use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use serde_json::value::RawValue;
+
+use crate::{Batch, Result, Store, value::params};
+
+#[derive(Clone, Debug)]
+pub struct DelayedEvent {
+    pub id: String,
+    pub sender: OwnedUserId,
+    pub room_id: OwnedRoomId,
+    pub kind: String,
+    pub state_key: Option<String>,
+    pub content: Box<RawValue>,
+    pub delay: u64,
+    /// When it was scheduled or last restarted.
+    pub since: u64,
+    /// `None` while it is scheduled.
+    pub outcome: Option<Box<RawValue>>,
+}
+
+impl Store {
+    pub fn delayed_event(&self, id: &str) -> Result<Option<DelayedEvent>> {
+        let sql =
+            "SELECT delay_id, user_id, room_id, type, state_key, content, delay, since, outcome
+                   FROM delayed_events WHERE delay_id = ?1";
+        let event = |(id, sender, room_id, kind, state_key, content, delay, since, outcome)| {
+            DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, outcome }
+        };
+        Ok(self.row(sql, params![id])?.map(event))
+    }
+
+    /// The IDs of a user's scheduled events, each with when it is due, the soonest first.
+    pub fn scheduled_by(&self, user: &UserId) -> Result<Vec<(String, u64)>> {
+        let sql = "SELECT delay_id, due FROM delayed_events
+                   WHERE user_id = ?1 AND outcome IS NULL ORDER BY due";
+        self.rows(sql, params![user])
+    }
+
+    /// The same for everybody's.
+    pub fn scheduled_soonest(&self, limit: u64) -> Result<Vec<(String, u64)>> {
+        let sql =
+            "SELECT delay_id, due FROM delayed_events WHERE outcome IS NULL ORDER BY due LIMIT ?1";
+        self.rows(sql, params![limit])
+    }
+}
+
+impl Batch {
+    /// Does nothing if there is one with its ID.
+    pub fn schedule_event(&mut self, event: DelayedEvent) {
+        let DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, .. } =
+            event;
+        self.push(
+            "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL)
+             ON CONFLICT DO NOTHING",
+            params![id, &*sender, &*room_id, kind, state_key, content, delay, since, since + delay],
+        );
+    }
+
+    pub fn restart_delayed_event(&mut self, event: &DelayedEvent, now: u64) {
+        let sql = "UPDATE delayed_events SET since = ?2, due = ?3 WHERE delay_id = ?1";
+        self.push(sql, params![&*event.id, now, now + event.delay]);
+    }
+
+    /// Of its sender's other finalised events, only the latest are `kept`.
+    pub fn finalise_delayed_event(
+        &mut self,
+        event: &DelayedEvent,
+        outcome: String,
+        now: u64,
+        kept: u32,
+    ) {
+        let sql = "UPDATE delayed_events SET outcome = ?2, due = ?3 WHERE delay_id = ?1";
+        self.push(sql, params![&*event.id, outcome, now]);
+        self.push(
+            "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NOT NULL
+             AND due < (SELECT due FROM delayed_events WHERE user_id = ?1 AND outcome IS NOT NULL
+                        ORDER BY due DESC LIMIT 1 OFFSET ?2)",
+            params![&*event.sender, kept],
+        );
+    }
+
+    /// After a restore, any of them may have been sent or cancelled in the time that is lost.
+    pub fn drop_scheduled_events(&mut self) {
+        self.push("DELETE FROM delayed_events WHERE outcome IS NULL", params![]);
+    }
+}

@@ -1,0 +1,116 @@
+//! Events that are sent later.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Answer, Server, User, World, eventually};
+
+const HOUR: u64 = 3_600_000;
+const DELAYED: &str = "/_matrix/client/v1/delayed_events";
+
+async fn scene() -> (Server, User, User, String) {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, server.name()).await;
+    (server, ada, bob, room)
+}
+
+/// The text is the transaction ID too.
+async fn schedule(user: &User, room: &str, text: &str, delay_ms: u64) -> Answer {
+    let wish = json!({ "delay_ms": delay_ms, "content": { "body": text } });
+    user.put(&format!("/rooms/{room}/delayed_event/m.room.message/{text}"), wish).await
+}
+
+async fn act(user: &User, id: &str, action: &str) -> Answer {
+    user.post(&format!("{DELAYED}/{id}/{action}"), json!({})).await
+}
+
+async fn once_finalised(user: &User, id: &str) -> Value {
+    eventually("the event is sent or given up", async || {
+        Some(user.get(&format!("{DELAYED}/{id}")).await.ok())
+            .filter(|it| it["finalised"].is_object())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn each_delayed_event_is_sent_once_and_not_early_however_often_the_server_is_killed() {
+    let (mut server, ada, bob, room) = scene().await;
+    let (texts, mut ids) = (Vec::from_iter((10..50).map(|nth| nth.to_string())), Vec::new());
+    for (nth, text) in (1..).zip(&texts) {
+        ids.push(schedule(&ada, &room, text, 50 * nth).await.text("delay_id"));
+    }
+    for id in ids.iter().step_by(8) {
+        once_finalised(&ada, id).await;
+        server.crash_and_restart().await;
+    }
+
+    for id in &ids {
+        let record = once_finalised(&ada, id).await;
+        let event_id = record["finalised"]["event_id"].as_str().unwrap();
+        let event = ada.event(&room, event_id).await.ok();
+        let due =
+            record["delayed_since_ts"].as_u64().unwrap() + record["delay_ms"].as_u64().unwrap();
+        assert!(event["origin_server_ts"].as_u64().unwrap() >= due);
+        assert_eq!(event["unsigned"]["delay_id"], *id);
+        assert_eq!(bob.event(&room, event_id).await.ok()["unsigned"].get("delay_id"), None);
+    }
+    assert_eq!(schedule(&ada, &room, &texts[0], 1).await.text("delay_id"), ids[0]);
+    let mut history = bob.history(&room).await;
+    history.sort();
+    assert_eq!(history, texts);
+}
+
+#[tokio::test]
+async fn only_its_sender_restarts_sends_or_cancels_a_delayed_event_and_only_while_it_waits() {
+    let (_server, ada, bob, room) = scene().await;
+    let sent = schedule(&ada, &room, "Sent", HOUR).await.text("delay_id");
+    let cancelled = schedule(&ada, &room, "Cancelled", HOUR).await.text("delay_id");
+    let since =
+        async || ada.get(&format!("{DELAYED}/{sent}")).await.ok()["delayed_since_ts"].as_u64();
+    act(&bob, &sent, "cancel").await.refused(404, "M_NOT_FOUND");
+    let at_first = since().await;
+    act(&ada, &sent, "restart").await.ok();
+    assert!(since().await > at_first);
+
+    for (id, chosen, other) in [(&sent, "send", "cancel"), (&cancelled, "cancel", "send")] {
+        for too_late in [other, "restart"] {
+            act(&ada, id, chosen).await.ok();
+            act(&ada, id, too_late).await.refused(409, "M_UNKNOWN");
+        }
+    }
+    assert_eq!(bob.history(&room).await, ["Sent"]);
+}
+
+#[tokio::test]
+async fn a_delayed_event_is_authorized_both_when_it_is_scheduled_and_when_it_is_sent() {
+    let (_server, ada, bob, room) = scene().await;
+    let topic = format!("/rooms/{room}/state/m.room.topic?org.matrix.msc4140.delay=1");
+    bob.put(&topic, json!({ "topic": "Mine" })).await.refused(403, "M_FORBIDDEN");
+    let id = ada.put(&topic, json!({ "topic": "Later" })).await.text("delay_id");
+    once_finalised(&ada, &id).await;
+    assert_eq!(bob.content(&room, "m.room.topic").await.text("topic"), "Later");
+
+    let wish = json!({ "delay_ms": 1, "content": { "redacts": ada.say(&room, "Stays").await } });
+    let redaction = bob.put(&format!("/rooms/{room}/delayed_event/m.room.redaction/1"), wish).await;
+    let outcome = once_finalised(&bob, &redaction.text("delay_id")).await;
+    assert_eq!(outcome["finalised"]["error"]["errcode"], "M_FORBIDDEN");
+    let id = schedule(&bob, &room, "Revenge", HOUR).await.text("delay_id");
+    ada.act(&room, "ban", &bob).await.ok();
+    act(&bob, &id, "send").await.refused(403, "M_FORBIDDEN");
+    assert_eq!(ada.history(&room).await, ["Stays"]);
+}
+
+#[tokio::test]
+async fn delays_and_their_number_are_bounded_and_a_sticky_event_is_refused() {
+    let (_server, ada, _, room) = scene().await;
+    schedule(&ada, &room, "Now", 0).await.refused(400, "M_INVALID_PARAM");
+    schedule(&ada, &room, "Never", 25 * HOUR).await.refused(400, "M_DELAY_TOO_LARGE");
+    let sticky = format!("/rooms/{room}/send/m.room.message/1?sticky_duration_ms=1000");
+    ada.put(&sticky, json!({ "body": "Sticky" })).await.refused(400, "M_INVALID_PARAM");
+    for nth in 0..100 {
+        schedule(&ada, &room, &nth.to_string(), HOUR).await.ok();
+    }
+    schedule(&ada, &room, "More", HOUR).await.refused(429, "M_LIMIT_EXCEEDED");
+    assert_eq!(ada.history(&room).await, [""; 0]);
+}
