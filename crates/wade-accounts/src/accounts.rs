@@ -146,7 +146,16 @@ impl Accounts {
 
     /// [`Self::identify`] for a login with a password. An imported account may have capitals in its
     /// ID, and is meant if `name` is spelled exactly so, or if no other account has such a name.
+    /// An email address stands for its owner.
     pub async fn identify_with_password(&self, name: &str) -> Result<Option<OwnedUserId>> {
+        if name.contains('@') && !name.starts_with('@') {
+            let address = name.trim().to_lowercase();
+            if let Some(owner) =
+                self.store.read(move |store| store.owner_of_email(&address)).await?
+            {
+                return Ok(Some(owner));
+            }
+        }
         let Some(lowercase) = self.identify(name) else { return Ok(None) };
         let id = lowercase.clone();
         let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;

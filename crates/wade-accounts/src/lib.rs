@@ -16,5 +16,5 @@ pub use self::{
     openid::OpenIdTokens,
     registration_tokens::{RegistrationTokens, TokenLimits},
     sessions::{Authenticated, NewSession, Sessions, Started, check_device_id},
-    tokens::{Tokens, hash as hash_token},
+    tokens::{Tokens, hash as hash_token, random_word},
 };

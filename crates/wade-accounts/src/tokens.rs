@@ -37,6 +37,11 @@ impl Tokens {
     }
 }
 
+/// A name that nobody can guess.
+pub fn random_word() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 32)
+}
+
 /// A copy of the database lets nobody in. Tokens are random, so a fast hash is enough.
 pub fn hash(token: &str) -> TokenHash {
     TokenHash(Sha256::digest(token).into())

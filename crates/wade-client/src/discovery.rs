@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// v1.16 would promise custom profile fields. Of the optional modules, Wade has no
-/// guests or third-party identifiers, and says so where clients ask.
+/// guests or phone numbers, and says so where clients ask.
 const VERSIONS: [&str; 16] = [
     "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
     "v1.11", "v1.12", "v1.13", "v1.14", "v1.15",
@@ -88,7 +88,7 @@ pub(crate) async fn capabilities(
 ) -> Result<Json<Value>> {
     let available = RoomVersion::ALL.map(|version| (version.id().to_string(), "stable"));
     let mut capabilities = json!({
-        "m.3pid_changes": { "enabled": false },
+        "m.3pid_changes": { "enabled": settings.mailer.is_some() },
         "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
         "m.delayed_events": { "max_delay_ms": LONGEST_DELAY_MS, "max_scheduled": SCHEDULED_EVENTS },
         "m.get_login_token": { "enabled": false },

@@ -26,6 +26,7 @@ pub(crate) fn all(services: Services) -> Api {
         devices,
         directory,
         discovery,
+        email,
         encryption,
         filters,
         media,
@@ -134,6 +135,21 @@ fn directory(routes: Api) -> Api {
 
 fn discovery(routes: Api) -> Api {
     routes.serve(discovery::well_known).serve(discovery::versions).serve(discovery::capabilities)
+}
+
+fn email(routes: Api) -> Api {
+    use account::{FORGOTTEN_PASSWORD_PATH, email, email_pages};
+    routes
+        .serve(email::list)
+        .amending(amendments::auth, |routes| routes.serve(email::add))
+        .serve(email::delete)
+        .serve_raw(Method::POST, email::REQUEST_TO_ADD_PATH, email::request_token)
+        .serve_raw(Method::POST, email::REQUEST_TO_REGISTER_PATH, email::request_token)
+        .serve_raw(Method::POST, email::REQUEST_TO_RESET_PATH, email::request_token)
+        .serve_raw(Method::GET, email_pages::CONFIRM_PATH, email_pages::confirm)
+        .serve_raw(Method::POST, email_pages::CONFIRM_PATH, email_pages::confirm)
+        .serve_raw(Method::GET, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)
+        .serve_raw(Method::POST, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)
 }
 
 fn encryption(routes: Api) -> Api {
@@ -297,11 +313,7 @@ fn sync(routes: Api) -> Api {
 }
 
 fn third_party(routes: Api) -> Api {
-    let refuse =
-        |routes: Api, path| routes.serve_raw(Method::POST, path, third_party::request_token);
-    let routes = third_party::REQUEST_TOKEN_PATHS.into_iter().fold(routes, refuse);
     routes
-        .serve(third_party::get_ids)
         .serve(third_party::get_protocols)
         .serve(third_party::get_protocol)
         .serve_with_raw(third_party::users)

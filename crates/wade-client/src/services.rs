@@ -6,6 +6,7 @@ use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, RegistrationTokens, Sessions};
 use wade_appservices::Appservices;
 use wade_directory::{Directory, UserDirectory};
+use wade_email::{Emails, Validations};
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
@@ -18,7 +19,10 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Applications, AppserviceUsers, Closing, Entrance, Nonces, Reauthentication, Visits},
+    account::{
+        Applications, AppserviceUsers, Closing, EmailLinks, Entrance, Nonces, Reauthentication,
+        Visits, email_pages,
+    },
     appservices,
     filters::Filters,
     lookups::Lookups,
@@ -47,6 +51,7 @@ wade_http::services! {
         device_grants: DeviceGrants,
         device_lists: DeviceLists,
         directory: Directory,
+        email_links: EmailLinks,
         entrance: Entrance,
         openid_tokens: OpenIdTokens,
         to_device: ToDevice,
@@ -166,6 +171,9 @@ impl Services {
             passwords: settings.passwords,
             sessions: sessions.clone(),
         };
+        let validations = settings.mailer.clone().map(|mailer| {
+            Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
+        });
         let registration_tokens = RegistrationTokens::new(store.clone(), accounts.clone());
         Self {
             scheduler: Scheduler::start(
@@ -175,6 +183,11 @@ impl Services {
                 limiters.clone(),
                 state_wait,
             ),
+            email_links: EmailLinks {
+                emails: Emails(store.clone()),
+                entrance: entrance.clone(),
+                validations,
+            },
             visits: Visits::new(
                 entrance.clone(),
                 settings.clone(),

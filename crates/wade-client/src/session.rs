@@ -176,6 +176,23 @@ where
     }
 }
 
+/// A caller who need not have an access token, but may not have a wrong one.
+pub(crate) struct MaybeSession(pub Option<Session>);
+
+impl Satisfies<AccessTokenOptional> for MaybeSession {}
+
+impl<S: Sync> Caller<S> for MaybeSession
+where
+    Session: Caller<S>,
+{
+    async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
+        Ok(Self(match request.access_token() {
+            Ok(_) => Some(Session::authenticate(request, services).await?),
+            Err(_) => None,
+        }))
+    }
+}
+
 fn is_logout(request: &Incoming) -> bool {
     request.http().uri().path().split('/').nth(4) == Some("logout")
 }

@@ -30,6 +30,8 @@ pub struct Settings {
     pub has_oauth: bool,
     pub single_sign_on: Option<wade_sso::Settings>,
     pub registration: Registration,
+    /// `None` if no email is sent.
+    pub mailer: Option<wade_email::Mailer>,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
     /// See [`wade_accounts::Accounts::new`].

@@ -61,6 +61,7 @@ impl Api {
             livekit_service_url: None,
             passwords: PasswordLogin::On,
             has_oauth: true,
+            mailer: None,
             single_sign_on: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),

@@ -1,35 +1,19 @@
-//! Other networks, which application services answer for, and email addresses and phone numbers.
-//! This server has none of those, and says so to the clients that ask before they show their settings.
+//! Other networks, which application services answer for.
 
 use std::collections::BTreeMap;
 
-use ruma::api::client::{
-    account::get_3pids::v3 as get_ids,
-    thirdparty::{
-        get_location_for_protocol::v3 as locations,
-        get_location_for_room_alias::v3 as locations_by_alias, get_protocol::v3 as get_protocol,
-        get_protocols::v3 as get_protocols, get_user_for_protocol::v3 as users,
-        get_user_for_user_id::v3 as users_by_id,
-    },
+use ruma::api::client::thirdparty::{
+    get_location_for_protocol::v3 as locations,
+    get_location_for_room_alias::v3 as locations_by_alias, get_protocol::v3 as get_protocol,
+    get_protocols::v3 as get_protocols, get_user_for_protocol::v3 as users,
+    get_user_for_user_id::v3 as users_by_id,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 use wade_appservices::{Appservices, Lookup};
-use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
+use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_limits::Payer;
 
 use crate::session::Session;
-
-/// Where a client asks for a code to be sent to an address.
-pub(crate) const REQUEST_TOKEN_PATHS: [&str; 3] = [
-    "/_matrix/client/v3/account/3pid/{medium}/requestToken",
-    "/_matrix/client/v3/account/password/{medium}/requestToken",
-    "/_matrix/client/v3/register/{medium}/requestToken",
-];
-
-/// ruma would leave the empty list out, which Element shows as an error.
-pub(crate) async fn get_ids((): (), _: Session, _: get_ids::Request) -> Result<Json<Value>> {
-    Ok(Json(json!({ "threepids": [] })))
-}
 
 pub(crate) async fn get_protocols(
     appservices: Appservices,
@@ -91,9 +75,4 @@ pub(crate) async fn locations_by_alias(
 fn search_fields(request: &Incoming) -> Result<Vec<(String, String)>> {
     let fields: Vec<(String, String)> = request.query()?;
     Ok(fields.into_iter().filter(|(name, _)| name != "access_token").collect())
-}
-
-pub(crate) async fn request_token((): (), _: Anyone, _: Incoming) -> Result<Json<()>> {
-    let why = "This server does not use email addresses or phone numbers";
-    Err(MatrixError::bad_request("M_THREEPID_MEDIUM_NOT_SUPPORTED", why))
 }

@@ -67,6 +67,14 @@ pub const APPSERVICE_QUERY_RATE: Rate = Rate {
 /// Registrations, and anything else at which a stranger could guess a secret.
 pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_secs(150));
 
+/// Emails that somebody has us send. Anybody may ask for one to any address.
+pub const EMAILS: Rate = Rate {
+    quota: Quota { name: "emails", each: 20, light: 3, total: 400 },
+    period: Duration::from_hours(1),
+};
+pub const EMAILS_TO_AN_ADDRESS: Rate =
+    Rate::each("emails_to_an_address", 5, Duration::from_hours(1));
+
 /// Logins from one address.
 pub const LOGINS: Rate = Rate::each("logins", 10, Duration::from_secs(50));
 

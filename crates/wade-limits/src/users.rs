@@ -40,6 +40,9 @@ pub const LONGEST_DELAY_MS: u64 = 24 * 3_600_000;
 /// Delayed events whose outcome can still be looked up.
 pub const FINALISED_EVENTS: u32 = 200;
 
+/// Email addresses.
+pub const EMAIL_ADDRESSES: usize = 10;
+
 /// Rooms put into the public directory. Every search of it reads the state of every room in it.
 pub const PUBLISHED_ROOMS: u64 = 200;
 

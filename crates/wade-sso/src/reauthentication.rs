@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 /// What user-interactive authentication guards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Action {
+    AddEmail,
     ChangePassword,
     DeactivateAccount,
     DeleteDevices,

@@ -3,11 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use http::StatusCode;
-use rand::distr::{Alphanumeric, SampleString};
 use ruma::{OwnedUserId, UserId, api::error::ErrorCode};
 use serde::{Deserialize, Serialize};
 use url::Url;
-use wade_accounts::{Accounts, Expiring};
+use wade_accounts::{Accounts, Expiring, random_word};
 use wade_http::{MatrixError, Result};
 use wade_net::WebClient;
 use wade_store::Store;
@@ -238,8 +237,4 @@ fn failure_of(provider: &Provider) -> impl FnOnce(anyhow::Error) -> MatrixError 
         let why = format!("{name} could not be reached, or did not confirm who you are");
         MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why)
     }
-}
-
-fn random_word() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), 32)
 }

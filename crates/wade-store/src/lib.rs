@@ -24,6 +24,7 @@ pub mod delayed_events;
 mod delivery;
 pub mod devices;
 pub mod edus;
+mod emails;
 pub mod encryption;
 mod error;
 mod external_ids;

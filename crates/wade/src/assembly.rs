@@ -107,6 +107,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         has_oauth: settings.login.has_oauth,
         single_sign_on: settings.login.single_sign_on,
         registration: registration(&settings.registration, storage)?,
+        mailer: settings.mailer,
         shared_secret: settings.registration.shared_secret,
         password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,

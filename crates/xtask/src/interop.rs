@@ -1,5 +1,5 @@
-//! Installs Synapse, `synadm`, a bridge, three client libraries and a client under `target/`, an ACME authority
-//! and an OpenID provider. Then it runs the tests that use them.
+//! Installs Synapse, `synadm`, a bridge, three client libraries and a client under `target/`, an ACME authority,
+//! an SMTP server and an OpenID provider. Then it runs the tests that use them.
 
 use std::{
     env, fs,
@@ -17,6 +17,7 @@ const MANIFESTS: &str = "crates/wade/tests/interop";
 const BRIDGE: &str = "bridge-requirements.txt";
 const SYNADM: &str = "synadm-requirements.txt";
 const STORIES: &str = "stories-requirements.txt";
+const SMTP: &str = "smtp-requirements.txt";
 const PSYCOPG: &str = "psycopg-requirements.txt";
 
 pub(crate) fn tests() -> Result<Command> {
@@ -37,6 +38,7 @@ pub(crate) fn install() -> Result<()> {
     install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
     install_once("bridge", &[BRIDGE], |it| python_packages(it, BRIDGE))?;
     install_once("stories", &[STORIES], |it| python_packages(it, STORIES))?;
+    install_once("smtp", &[SMTP], |it| python_packages(it, SMTP))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
     let provider = ["provider/package.json", "provider/package-lock.json"];
     install_once("openid", &provider, |it| node_packages(&it.join("provider")))?;

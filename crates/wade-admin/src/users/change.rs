@@ -5,13 +5,14 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_accounts::{Accounts, Role, Sessions};
 use wade_client::{Closing, Memberships, Profiles};
+use wade_email::{Email, Emails};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::ProfileChange};
 
 use super::{find, list::describe_alone, named, standing::Restriction};
 use crate::admin::Admin;
 
-/// What is left out stays as it is. The last two are Synapse's, and can only be empty here.
+/// What is left out stays as it is. The last is Synapse's, and can only be empty here.
 #[derive(Deserialize)]
 struct Changes {
     password: Option<String>,
@@ -21,18 +22,23 @@ struct Changes {
     admin: Option<bool>,
     deactivated: Option<bool>,
     locked: Option<bool>,
-    threepids: Option<Vec<Value>>,
+    threepids: Option<Vec<ThirdPartyId>>,
     user_type: Option<String>,
 }
 
+#[derive(Deserialize)]
+struct ThirdPartyId {
+    medium: String,
+    address: String,
+}
+
 impl Changes {
-    fn check(&self) -> Result<()> {
-        let unsupported = match self {
-            Self { threepids: Some(ids), .. } if !ids.is_empty() => "third-party IDs",
-            Self { user_type: Some(_), .. } => "types of user",
-            _ => return Ok(()),
+    fn emails(&self) -> Result<Option<Vec<Email>>> {
+        let parse = |id: &ThirdPartyId| match &*id.medium {
+            "email" => Email::parse(&id.address),
+            _ => Err(MatrixError::invalid_param("This server has no phone numbers")),
         };
-        Err(MatrixError::invalid_param(format!("This server has no {unsupported}")))
+        self.threepids.as_ref().map(|ids| ids.iter().map(parse).collect()).transpose()
     }
 }
 
@@ -50,7 +56,10 @@ pub(crate) async fn put(
     request: Incoming,
 ) -> Result<Json<Value>> {
     let (user, changes): (OwnedUserId, Changes) = (request.path_arg(0)?, request.json()?);
-    changes.check()?;
+    if changes.user_type.is_some() {
+        return Err(MatrixError::invalid_param("This server has no types of user"));
+    }
+    let emails = changes.emails()?;
     let account = find(&store, &request).await?;
     let was_locked = account.as_ref().is_some_and(|it| it.is_locked);
     match account {
@@ -61,6 +70,10 @@ pub(crate) async fn put(
         Some(account) if !account.is_deactivated => {}
         Some(_) if changes.deactivated == Some(false) => closing.undo(&user).await?,
         Some(_) => return Err(deactivated()),
+    }
+    if let Some(emails) = emails {
+        let is_kept = |address: &str| emails.iter().any(|it| it.as_str() == address);
+        Emails(store.clone()).change(&user, is_kept, &emails).await?;
     }
     if let Some(password) = changes.password {
         set_password(&accounts, &sessions, &user, password, changes.logout_devices).await?;
@@ -83,7 +96,7 @@ pub(crate) async fn put(
         Restriction::Lock.set(&sessions, &admin, &user, is_locked).await?;
     }
     admin.did(format_args!("has created or changed the account {user}"));
-    Ok(Json(describe_alone(&named(&store, &request).await?)))
+    describe_alone(store, &request).await
 }
 
 pub(crate) async fn reset_password(

@@ -4,6 +4,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wade_accounts::Accounts;
 use wade_client::Memberships;
+use wade_email::Emails;
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_store::{Store, accounts::AccountSummary};
 
@@ -73,7 +74,7 @@ async fn list(store: Store, filter: Filter, request: Incoming) -> Result<Json<Va
 }
 
 pub(crate) async fn one(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
-    Ok(Json(describe_alone(&named(&store, &request).await?)))
+    describe_alone(store, &request).await
 }
 
 pub(crate) async fn availability(
@@ -99,10 +100,12 @@ pub(crate) async fn joined_rooms(
 }
 
 /// Synapse gives the time of creation in seconds here, and in milliseconds in a list.
-pub(super) fn describe_alone(account: &AccountSummary) -> Value {
-    let mut user = describe(account);
+pub(super) async fn describe_alone(store: Store, request: &Incoming) -> Result<Json<Value>> {
+    let account = named(&store, request).await?;
+    let mut user = describe(&account);
+    user["threepids"] = json!(Emails(store).of(&account.user_id).await?);
     user["creation_ts"] = (account.created / 1000).into();
-    user
+    Ok(Json(user))
 }
 
 fn describe(account: &AccountSummary) -> Value {

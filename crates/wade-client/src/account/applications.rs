@@ -10,10 +10,9 @@ use ruma::api::client::{
     uiaa::{AuthData, RegistrationToken},
 };
 use tokio::time::Instant;
+use wade_accounts::random_word;
 use wade_http::{MatrixError, Result};
 use wade_limits::strangers;
-
-use super::interactive::random_word;
 
 /// Long enough to go and ask for a registration token.
 const LIFETIME: Duration = Duration::from_mins(30);

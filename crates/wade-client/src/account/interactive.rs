@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use rand::distr::{Alphanumeric, SampleString};
 use ruma::{
     UserId,
     api::{
@@ -15,7 +14,7 @@ use ruma::{
     },
 };
 use serde_json::{Map, value::to_raw_value};
-use wade_accounts::Accounts;
+use wade_accounts::{Accounts, random_word};
 use wade_http::{MatrixError, Reply, Result};
 use wade_sso::{Action, SingleSignOn};
 
@@ -47,10 +46,6 @@ pub(super) fn challenge(stage: AuthType, attempt: Option<&AuthData>) -> UiaaInfo
         challenge.auth_error = Some(Box::new(error));
     }
     challenge
-}
-
-pub(crate) fn random_word() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), 24)
 }
 
 /// Has a user who is logged in prove again who they are, before something that cannot be undone.
@@ -94,7 +89,9 @@ impl Reauthentication {
         attempt: Option<AuthData>,
     ) -> Result<Option<UiaaInfo>> {
         // The users of an application service have no passwords, and it may give them none.
-        if caller.appservice().is_some() && action != Action::ChangePassword {
+        if caller.appservice().is_some()
+            && !matches!(action, Action::ChangePassword | Action::AddEmail)
+        {
             return Ok(None);
         }
         let user = &*caller.user_id;

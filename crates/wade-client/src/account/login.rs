@@ -76,6 +76,7 @@ impl Login {
         let identifier = self.identifier.as_ref().map(Raw::deserialize).transpose();
         match (identifier.map_err(MatrixError::bad_json)?, self.user.clone()) {
             (Some(UserIdentifier::Matrix(identifier)), _) => Ok(identifier.user),
+            (Some(UserIdentifier::Email(identifier)), _) => Ok(identifier.address),
             (None, Some(user)) => Ok(user),
             (Some(_), _) => Err(MatrixError::forbidden("Log in with a username")),
             (None, None) => Err(MatrixError::missing_param("`identifier` is missing")),

@@ -1,7 +1,5 @@
 //! What a user who is logged in can do with their account.
 
-use std::sync::Arc;
-
 use ruma::{
     api::client::account::{
         ThirdPartyIdRemovalStatus, change_password::v3 as change_password,
@@ -9,19 +7,30 @@ use ruma::{
     },
     authentication::TokenType,
 };
-use wade_accounts::{Accounts, OpenIdTokens, Sessions};
+use wade_accounts::OpenIdTokens;
 use wade_http::Result;
 use wade_sso::Action;
 
-use super::{Closing, Interactive, Reauthentication};
-use crate::{session::Session, settings::Settings};
+use super::{Closing, EmailLinks, Entrance, Interactive, Reauthentication};
+use crate::session::{MaybeSession, Session};
 
 pub(crate) async fn change_password(
-    (stage, accounts, sessions, settings): (Reauthentication, Accounts, Sessions, Arc<Settings>),
-    session: Session,
+    (stage, links): (Reauthentication, EmailLinks),
+    MaybeSession(session): MaybeSession,
     change_password::Request { auth, new_password, logout_devices, .. }: change_password::Request,
 ) -> Result<Interactive<change_password::Response>> {
-    settings.passwords.require()?;
+    let Entrance { accounts, sessions, passwords, .. } = &links.entrance;
+    passwords.require()?;
+    let Some(session) = session else {
+        return links
+            .reset_if_confirmed(
+                auth,
+                new_password,
+                logout_devices,
+                change_password::Response::new(),
+            )
+            .await;
+    };
     let Session { user_id, device_id, .. } = &session;
     let change = async {
         let change = accounts.password_change(user_id, new_password).await?;

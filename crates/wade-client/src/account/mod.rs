@@ -3,6 +3,8 @@
 mod applications;
 mod appservice;
 mod closing;
+pub(crate) mod email;
+pub(crate) mod email_pages;
 mod entrance;
 pub(crate) mod fallback;
 mod interactive;
@@ -19,9 +21,12 @@ pub use self::closing::Closing;
 pub(crate) use self::{
     applications::Applications,
     appservice::AppserviceUsers,
+    email::EmailLinks,
     entrance::{Entrance, Identified},
-    interactive::{Interactive, Reauthentication, random_word},
+    interactive::{Interactive, Reauthentication},
     page::Page,
     shared_secret::Nonces,
     visits::{LoginAge, Visit, Visits},
 };
+
+pub(crate) const FORGOTTEN_PASSWORD_PATH: &str = "/_wade/email/forgotten";

@@ -51,6 +51,7 @@ impl Page {
 
     pub(super) fn confirm_action(session: &AuthSession, provider: &str, link: &Url) -> Self {
         let action = match session.action {
+            Action::AddEmail => "add an email address, by which the password can be reset",
             Action::ChangePassword => "set a new password",
             Action::DeactivateAccount => "deactivate the account for good",
             Action::DeleteDevices => "log out some of the account's devices",

@@ -12,13 +12,15 @@ use ruma::api::client::{
 };
 use ruma::{OwnedUserId, UserId};
 use subtle::ConstantTimeEq;
-use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions, check_device_id};
+use wade_accounts::{
+    Accounts, NewSession, RegistrationTokens, Role, Sessions, check_device_id, random_word,
+};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 
 use super::{
     Applications, AppserviceUsers,
-    interactive::{Interactive, challenge, random_word},
+    interactive::{Interactive, challenge},
 };
 use crate::{Settings, rate_limit::Limiters, settings::Registration};
 

@@ -8,13 +8,14 @@ use std::{sync::Arc, time::Duration};
 use maud::{Markup, html};
 use ruma::OwnedUserId;
 use serde::Deserialize;
-use wade_accounts::{Expiring, RegistrationTokens};
+use wade_accounts::{Expiring, RegistrationTokens, random_word};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::{Purpose, SingleSignOn};
 
 use super::{
-    Entrance, Identified, Page, provider_cookie::send_to, random_word, register::Admitted,
+    Entrance, FORGOTTEN_PASSWORD_PATH, Identified, Page, provider_cookie::send_to,
+    register::Admitted,
 };
 use crate::settings::{PasswordLogin, Registration, Settings};
 
@@ -161,6 +162,7 @@ impl Visits {
             @if let Some(refusal) = refusal { p role="alert" { strong { (refusal.message()) "." } } }
             @if *passwords == PasswordLogin::On {
                 form method="post" { (credentials("current-password")) button { "Log in" } }
+                @if self.settings.mailer.is_some() { a.quiet href=(self.settings.url_of(FORGOTTEN_PASSWORD_PATH)) { "Forgotten your password?" } }
             }
             @for provider in self.sso.iter().flat_map(SingleSignOn::providers) {
                 form method="post" { button name="provider" value=(provider.id) { "Continue with " (provider.name) } }

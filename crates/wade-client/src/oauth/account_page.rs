@@ -13,12 +13,13 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{json, value::to_raw_value};
 use wade_accounts::Expiring;
+use wade_email::{Email, Purpose};
 use wade_http::{Anyone, Incoming, Result};
 use wade_store::devices::Device;
 
 use super::ACCOUNT_PATH;
 use crate::{
-    account::{Closing, Entrance, LoginAge, Page, Visit, Visits},
+    account::{Closing, EmailLinks, Entrance, LoginAge, Page, Visit, Visits},
     settings::{PasswordLogin, Settings},
 };
 
@@ -68,13 +69,15 @@ struct Query {
 struct Form {
     log_out: Option<OwnedDeviceId>,
     new_password: Option<String>,
+    add_email: Option<String>,
+    remove_email: Option<String>,
     reset_identity: bool,
     deactivate: bool,
     erase: bool,
 }
 
 pub(crate) async fn page(
-    (visits, entrance, closing, resets): (Visits, Entrance, Closing, IdentityResets),
+    (visits, links, closing, resets): (Visits, EmailLinks, Closing, IdentityResets),
     _: Anyone,
     request: Incoming,
 ) -> Result<Page> {
@@ -85,7 +88,7 @@ pub(crate) async fn page(
         };
         let (query, form): (Query, Form) = (request.query()?, request.form()?);
         let (Entrance { accounts, sessions, passwords, .. }, user) =
-            (&entrance, &visit.who.user_id);
+            (&links.entrance, &visit.who.user_id);
         if form.deactivate {
             closing.by_its_user(user, form.erase).await?;
             return Ok(Page::new("Your account is deactivated", html! {}));
@@ -99,19 +102,49 @@ pub(crate) async fn page(
                 "Your password is changed",
                 html! { p { "Your devices are still logged in." } },
             ));
+        } else if let Some(address) = &form.add_email {
+            let (email, purpose) = (Email::parse(address)?, Purpose::Add(Some(user.clone())));
+            links.validations()?.begin(email, purpose, None, request.address()).await?;
+            return Ok(Page::new(
+                "Check your email",
+                html! { p { "Follow the link that has been sent to " (address) "." } },
+            ));
+        } else if let Some(address) = &form.remove_email {
+            links.emails.change(user, |it| it != address, &[]).await?;
         } else if let Some(chosen) = &form.log_out {
             sessions.end(user, |device| device == chosen).await?;
         }
         let mut devices = sessions.devices(user).await?;
         devices.retain(|it| query.device_id.as_ref().is_none_or(|id| it.device_id == *id));
-        Ok(Page::new(user.as_str(), content(&visit, &devices, query.action.as_deref(), *passwords)))
+        let emails = emails(&visit, &links).await?;
+        Ok(Page::new(
+            user.as_str(),
+            content(&visit, &devices, emails, query.action.as_deref(), *passwords),
+        ))
     })
     .await
+}
+
+async fn emails(visit: &Visit, links: &EmailLinks) -> Result<Markup> {
+    let own = links.emails.of(&visit.who.user_id).await?;
+    Ok(html! {
+        details hidden[links.validations.is_none() && own.is_empty()] {
+            summary { "Email addresses" }
+            @for email in own {
+                (visit.form(html! { button.quiet name="remove_email" value=(email.address) { "Remove " (email.address) } }))
+            }
+            (visit.form(html! {
+                input name="add_email" type="email" aria-label="Email address" required;
+                button { "Add it" }
+            }))
+        }
+    })
 }
 
 fn content(
     visit: &Visit,
     devices: &[Device],
+    emails: Markup,
     action: Option<&str>,
     passwords: PasswordLogin,
 ) -> Markup {
@@ -128,6 +161,7 @@ fn content(
                 (visit.form(html! { button name="log_out" value=(device.device_id) { "Log it out" } }))
             }
         }
+        (emails)
         @if passwords == PasswordLogin::On {
             details {
                 summary { "Change your password" }

@@ -6,7 +6,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use maud::html;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
-use wade_accounts::Expiring;
+use wade_accounts::{Expiring, random_word};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_net::Url;
 
@@ -15,7 +15,7 @@ use super::{
     refusal::refusal,
     scope::Scope,
 };
-use crate::account::{Identified, LoginAge, Page, Visits, random_word};
+use crate::account::{Identified, LoginAge, Page, Visits};
 
 const CODE_LIFETIME: Duration = Duration::from_mins(2);
 

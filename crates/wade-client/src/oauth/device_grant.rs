@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
-use wade_accounts::Expiring;
+use wade_accounts::{Expiring, random_word};
 use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
 use wade_limits::Address;
 
@@ -18,7 +18,7 @@ use super::{
     scope::Scope,
 };
 use crate::{
-    account::{Identified, LoginAge, Page, Visits, random_word},
+    account::{Identified, LoginAge, Page, Visits},
     rate_limit::Limiters,
     settings::Settings,
 };

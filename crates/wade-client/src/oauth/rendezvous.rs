@@ -14,7 +14,7 @@ use axum::{
 use http::{Method, StatusCode, header};
 use httpdate::fmt_http_date;
 use serde_json::json;
-use wade_accounts::Expiring;
+use wade_accounts::{Expiring, random_word};
 use wade_http::{Anyone, Incoming, MatrixError, Reply, Result};
 use wade_limits::Address;
 

@@ -52,6 +52,21 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         Ok(())
     })?;
 
+    // Synapse once told addresses apart by their case. Of two such, the older is taken.
+    let sql = "SELECT user_id, address, added_at FROM user_threepids t
+               WHERE medium = 'email' AND NOT EXISTS (SELECT 1 FROM user_threepids o
+                   WHERE o.medium = 'email' AND LOWER(o.address) = LOWER(t.address)
+                   AND (o.added_at, o.address) < (t.added_at, t.address))
+               ORDER BY address";
+    steps.copy(
+        "email addresses",
+        sql,
+        |(user, address, added): (OwnedUserId, String, i64), batch| {
+            batch.add_email(&user, &address.to_lowercase(), added.unsigned_abs());
+            Ok(())
+        },
+    )?;
+
     // Our providers have the IDs that Synapse gave them.
     let sql = "SELECT user_id, auth_provider, external_id FROM user_external_ids ORDER BY 2, 3";
     steps.copy("links for single sign-on", sql, |row: (OwnedUserId, String, String), batch| {

@@ -7,7 +7,10 @@ const NO_SUCH_FEATURE: &str = "Wade does not have them";
 /// What the rows are, and the query that names each.
 const LISTS: &[(&str, &str)] = &[
     ("dehydrated devices", "SELECT user_id FROM dehydrated_devices"),
-    ("email addresses and phone numbers", "SELECT user_id || ' ' || address FROM user_threepids"),
+    (
+        "phone numbers",
+        "SELECT user_id || ' ' || address FROM user_threepids WHERE medium <> 'email'",
+    ),
     ("custom profile fields", "SELECT user_id FROM profiles WHERE CAST(fields AS TEXT) <> '{}'"),
     ("expiry dates of accounts", "SELECT user_id FROM account_validity"),
     (

@@ -1,5 +1,6 @@
 //! Every setting, its default, and what makes it wrong. `wade.example.toml` explains them.
 
+mod email;
 mod login;
 mod retention;
 mod servers;
@@ -55,6 +56,7 @@ pub(crate) struct Settings {
     pub federation: Federation,
     pub login: Login,
     pub registration: Registration,
+    pub mailer: Option<wade_email::Mailer>,
     pub appservices: Vec<wade_appservices::Registration>,
     pub media: wade_media::Settings,
     pub retention: wade_retention::Policy,
@@ -154,6 +156,7 @@ impl Settings {
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
         let livekit_service_url = read_url(&mut source, "element_call.livekit_service_url")?;
+        let email = email::take(&mut source)?;
         let previews = Previews::read(&mut source)?;
         let login = Login::read(&mut source, client_public_url.as_deref())?;
         let mut registration = Registration::read(&mut source)?;
@@ -201,6 +204,7 @@ impl Settings {
             log_format,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
             client_serves_federation,
+            mailer: email::mailer(email, client_public_url.as_deref())?,
             client_public_url,
             access_token_lifetime: Duration::from_secs(lifetime_s.map_or(3600, |s| s.get().into())),
             turn: turn_secret.map(|shared_secret| Turn { uris: turn_uris, shared_secret }),

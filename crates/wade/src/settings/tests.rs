@@ -77,6 +77,16 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nfederation.allowed_servers = ['https://b.test']", "`https://b.test`"),
         ("server_name = 'a.test'\nfederation.denied_servers = ['*.test']", "own name"),
         ("server_name = 'a'\nlogin.oauth = true", "`client.public_url`"),
+        ("server_name = 'a'\nemail.from = 'a@a.test'", "`email.smtp_url`"),
+        (
+            "server_name = 'a'\nemail = { from = 'Wade', smtp_url = 'smtps://m.test' }",
+            "`email.from`",
+        ),
+        ("server_name = 'a'\nemail = { from = 'a@a.test', smtp_url = 'm.test' }", "smtps://"),
+        (
+            "server_name = 'a'\nemail = { from = 'a@a.test', smtp_url = 'smtp://m.test' }",
+            "in the clear",
+        ),
         ("server_name = 'a'\nlogin.passwords = false", "`login.providers`"),
         ("server_name = 'a'\nlogin.trusted_clients = ['app.test']", "`login.trusted_clients`"),
         ("login.providers = [{ issuer = 'http://id.test' }]", "must begin with https://"),

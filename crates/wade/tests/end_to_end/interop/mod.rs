@@ -5,6 +5,7 @@
 
 mod acme;
 mod delegates;
+mod email;
 mod encryption;
 mod ephemeral;
 mod further_joins;

@@ -95,6 +95,7 @@ const UNRELATED: &[&str] = &[
     "/users/{user_id}/report",
     "/version",
     "/voip/",
+    "/_wade/email/",
     "/_wade/sso/",
     "/_matrix/key/",
     "/_matrix/media/",
