@@ -23,7 +23,7 @@ pub enum Role {
 }
 
 /// The password that a user has shown that they know, by its hash.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PasswordProof(String);
 
 /// Cheap to clone.
@@ -186,6 +186,11 @@ impl Accounts {
 
     pub async fn has_password(&self, user_id: &UserId) -> Result<bool> {
         Ok(self.find(user_id).await?.is_some_and(|account| account.password_hash.is_some()))
+    }
+
+    /// For a user who proves themselves in another way.
+    pub async fn current_password(&self, user_id: &UserId) -> Result<Option<PasswordProof>> {
+        Ok(self.find(user_id).await?.and_then(|account| account.password_hash).map(PasswordProof))
     }
 
     /// Whether the password has not been changed since `proof` was made.

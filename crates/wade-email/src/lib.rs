@@ -10,5 +10,5 @@ mod validations;
 pub use self::{
     addresses::{Email, Emails},
     mailer::Mailer,
-    validations::{Purpose, Validation, Validations},
+    validations::{Holder, Purpose, Validation, Validations},
 };

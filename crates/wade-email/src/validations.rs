@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use ruma::{OwnedServerName, OwnedUserId};
 use subtle::ConstantTimeEq;
-use wade_accounts::{Expiring, hash_token, random_word};
+use wade_accounts::{Expiring, PasswordProof, hash_token, random_word};
 use wade_http::Result;
 use wade_limits::{Address, RateLimiter, RateLimits, strangers};
 use wade_store::devices::TokenHash;
@@ -13,12 +13,19 @@ use crate::{Email, Mailer};
 
 const LIFETIME: Duration = Duration::from_hours(1);
 
+/// An account as it was when a link was sent. A change of its password ends the link, which a thief may have asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub user: OwnedUserId,
+    pub password: Option<PasswordProof>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// To whoever asked for it. If that was on our own page, we know who they are.
-    Add(Option<OwnedUserId>),
-    /// Of the account that has the address, if any does.
-    ResetPassword(Option<OwnedUserId>),
+    Add(Option<Holder>),
+    /// Of the account that has the address, if any does and has a password.
+    ResetPassword(Option<Holder>),
 }
 
 #[derive(Clone)]
@@ -49,7 +56,8 @@ struct Shared {
     /// The session and the last `send_attempt` of each request that a client may repeat.
     attempts: Expiring<(String, u64)>,
     by_asker: RateLimiter<Address>,
-    by_recipient: RateLimiter<Email>,
+    /// Links that reset a password by themselves count apart. They serve the owner, whoever has asked for them.
+    by_recipient: RateLimiter<(Email, bool)>,
 }
 
 impl Validations {
@@ -96,7 +104,8 @@ impl Validations {
             ),
         };
         by_asker.admit(&asker)?;
-        by_recipient.admit(&validation.email)?;
+        let resets = matches!(validation.purpose, Purpose::ResetPassword(_)) && !validation.is_for_a_client();
+        by_recipient.admit(&(validation.email.clone(), resets))?;
         by_sid.insert(sid.clone(), validation.clone());
         self.mail(&sid, validation).await?;
         if let Some(attempt) = attempt {
@@ -124,7 +133,7 @@ impl Validations {
             }
             // Neither the answer nor its time may show whether an account has the address.
             Purpose::ResetPassword(None) => {}
-            Purpose::ResetPassword(Some(user)) => {
+            Purpose::ResetPassword(Some(Holder { user, .. })) => {
                 let (mailer, subject) =
                     (mailer.clone(), format!("Reset your password on {server_name}"));
                 let text = text(&format!("reset the password of {user}"));

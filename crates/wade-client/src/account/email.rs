@@ -13,7 +13,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use wade_email::{Email, Emails, Purpose, Validation, Validations};
+use wade_email::{Email, Emails, Holder, Purpose, Validation, Validations};
 use wade_http::{Incoming, Json, MatrixError, Result};
 use wade_limits::Address;
 use wade_sso::Action;
@@ -44,12 +44,19 @@ impl EmailLinks {
 
     pub(super) async fn purpose_of_reset(&self, email: &Email) -> Result<Purpose> {
         self.entrance.passwords.require()?;
-        Ok(Purpose::ResetPassword(self.emails.owner(email).await?))
+        let Some(owner) = self.emails.owner(email).await? else { return Ok(Purpose::ResetPassword(None)) };
+        // A first password would lead past the account's provider.
+        Ok(Purpose::ResetPassword(Some(self.holder(&owner).await?).filter(|it| it.password.is_some())))
+    }
+
+    pub(crate) async fn holder(&self, user: &UserId) -> Result<Holder> {
+        Ok(Holder { user: user.to_owned(), password: self.entrance.accounts.current_password(user).await? })
     }
 
     pub(super) async fn add(&self, sid: &str, validation: Validation, user: &UserId) -> Result<()> {
         self.entrance.accounts.require_active(user).await?;
-        if !matches!(validation.purpose, Purpose::Add(_)) || !self.validations()?.spend(sid) {
+        let fitting = [Purpose::Add(None), Purpose::Add(Some(self.holder(user).await?))];
+        if !fitting.contains(&validation.purpose) || !self.validations()?.spend(sid) {
             return Err(spent());
         }
         self.emails.change(user, |_| true, &[validation.email]).await
@@ -66,13 +73,13 @@ impl EmailLinks {
         // The address may have left the account since the link was sent.
         let user = match self.purpose_of_reset(&validation.email).await? {
             purpose if purpose != validation.purpose => return Err(spent()),
-            Purpose::ResetPassword(Some(user)) if self.validations()?.spend(sid) => user,
+            Purpose::ResetPassword(Some(holder)) => holder.user,
             _ => return Err(spent()),
         };
         accounts.require_active(&user).await?;
-        sessions
-            .end_with(accounts.password_change(&user, password).await?, &user, |_| logs_out)
-            .await?;
+        let change = accounts.password_change(&user, password).await?;
+        self.validations()?.spend(sid).then_some(()).ok_or_else(spent)?;
+        sessions.end_with(change, &user, |_| logs_out).await?;
         tracing::info!(%user, "a password was reset by email");
         Ok(())
     }

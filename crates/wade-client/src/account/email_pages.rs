@@ -33,7 +33,7 @@ pub(crate) async fn confirm(links: EmailLinks, _: Anyone, request: Incoming) -> 
         }
         match validation.purpose.clone() {
             _ if validation.is_for_a_client() => validations.confirm(&sid),
-            Purpose::Add(user) => links.add(&sid, validation, &user.ok_or_else(spent)?).await?,
+            Purpose::Add(user) => links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?,
             Purpose::ResetPassword(_) => {
                 links
                     .reset_password(&sid, validation, request.form::<Form>()?.new_password, true)
@@ -50,7 +50,7 @@ fn question(validation: &Validation) -> Page {
     let content = html! {
         form method="post" {
             @match &validation.purpose {
-                Purpose::Add(user) => p { "Add " (address) " to " (user.as_ref().map_or("your account", |it| it.as_str())) "?" },
+                Purpose::Add(user) => p { "Add " (address) " to " (user.as_ref().map_or("the account that has asked for this link", |it| it.user.as_str())) "?" },
                 Purpose::ResetPassword(_) if validation.is_for_a_client() => {
                     p { "Let the app that has asked for this link set a new password for " (address) "?" }
                 },

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use maud::{Markup, html};
-use ruma::OwnedUserId;
+use ruma::{DeviceId, OwnedUserId};
 use serde::Deserialize;
 use wade_accounts::{Expiring, RegistrationTokens, random_word};
 use wade_http::{Incoming, MatrixError, Result};
@@ -105,6 +105,10 @@ impl Visits {
             Ok(who) => self.entrance.recheck(&who).await.map(|()| Ok(self.begin(who, uri.path()))),
             Err(refusal) => Ok(Err(self.login_page(registration_token.is_some(), Some(refusal)))),
         }
+    }
+
+    pub(crate) async fn has_device(&self, visit: &Visit, id: &DeviceId) -> Result<bool> {
+        Ok(self.entrance.sessions.devices(&visit.who.user_id).await?.iter().any(|it| it.device_id == id))
     }
 
     /// For a choice that is made only once.

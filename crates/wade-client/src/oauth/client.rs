@@ -108,7 +108,7 @@ impl Client {
     }
 
     /// The name is only the client's own word. `warning` says what else the user must know.
-    pub(super) fn ask_for_consent(&self, visit: &Visit, warning: Markup) -> Page {
+    pub(super) fn ask_for_consent(&self, visit: &Visit, takes_over: bool, warning: Markup) -> Page {
         let name = self.client_name.as_deref().unwrap_or(self.host());
         let content = html! {
             p {
@@ -116,6 +116,7 @@ impl Client {
                 "” asks to do anything as " strong { (visit.who.user_id) } "."
             }
             p { (warning) }
+            @if takes_over { p { strong { "It takes the place of one of your devices, which is logged out." } } }
             (visit.form(html! {
                 button name="consent" value="true" { "Allow" }
                 button.quiet name="consent" value="false" { "Cancel" }

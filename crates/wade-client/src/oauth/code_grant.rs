@@ -84,7 +84,8 @@ pub(crate) async fn authorize(
             let warning = html! {
                 "The access goes to " strong { (request.recipient()) } ". Allow it only if you have just chosen to log in there."
             };
-            return Ok(client.ask_for_consent(&visit, warning));
+            let takes_over = visits.has_device(&visit, &scope.device_id).await?;
+            return Ok(client.ask_for_consent(&visit, takes_over, warning));
         };
         let (who, code) = (visits.end(visit), random_word());
         if !consents {

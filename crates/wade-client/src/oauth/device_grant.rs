@@ -140,12 +140,13 @@ pub(crate) async fn link(
         };
         limiters.password_checks.admit(&visit.who.user_id)?;
         let Some(consents) = consent_in(&request)? else {
-            let Grant { client, from, .. } = grants.while_pending(&code, |grant| grant.clone())?;
+            let Grant { client, from, scope, .. } = grants.while_pending(&code, |grant| grant.clone())?;
             let warning = html! {
                 "It is on " strong { "another device" } ", at " (from) ", and has the code " (code) ". "
                 "Allow it only if that device is in front of you. If somebody has sent you this link or code, cancel."
             };
-            return Ok(client.ask_for_consent(&visit, warning));
+            let takes_over = visits.has_device(&visit, &scope.device_id).await?;
+            return Ok(client.ask_for_consent(&visit, takes_over, warning));
         };
         let who = visits.end(visit);
         let (decision, title) = match consents {

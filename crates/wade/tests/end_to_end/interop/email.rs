@@ -164,3 +164,14 @@ async fn a_malformed_address_a_flood_and_a_dead_smtp_server_each_get_a_clear_err
     scene.smtp.kill().await.unwrap();
     scene.ask("3pid", "bob@mail.test", 1).await.refused(502, "M_UNKNOWN");
 }
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_change_of_password_ends_the_link_that_would_add_a_thiefs_address() {
+    let mut scene = Scene::new().await;
+    let account = format!("http://{}/_wade/account", scene.ada.address());
+    post(&account, &[("ticket", &ticket(&account).await), ("add_email", ADDRESS)]).await;
+    post(&account, &[("ticket", &ticket(&account).await), ("new_password", "new")]).await;
+
+    post(&scene.link().await, &[]).await.refused(403, "expired");
+}
