@@ -104,7 +104,8 @@ impl Validations {
             ),
         };
         by_asker.admit(&asker)?;
-        let resets = matches!(validation.purpose, Purpose::ResetPassword(_)) && !validation.is_for_a_client();
+        let resets = matches!(validation.purpose, Purpose::ResetPassword(_))
+            && !validation.is_for_a_client();
         by_recipient.admit(&(validation.email.clone(), resets))?;
         by_sid.insert(sid.clone(), validation.clone());
         self.mail(&sid, validation).await?;

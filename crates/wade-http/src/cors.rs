@@ -26,7 +26,10 @@ async fn cors(request: Request, next: Next) -> Response {
             header::ACCESS_CONTROL_ALLOW_HEADERS,
             "X-Requested-With, Content-Type, Authorization, If-Match, If-None-Match",
         ),
-        (header::ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, ETag, org.riverbendcommons.interim_state"),
+        (
+            header::ACCESS_CONTROL_EXPOSE_HEADERS,
+            "Retry-After, ETag, org.riverbendcommons.interim_state",
+        ),
     ];
     response.headers_mut().extend(headers.map(|(k, v)| (k, HeaderValue::from_static(v))));
     response

@@ -44,13 +44,20 @@ impl EmailLinks {
 
     pub(super) async fn purpose_of_reset(&self, email: &Email) -> Result<Purpose> {
         self.entrance.passwords.require()?;
-        let Some(owner) = self.emails.owner(email).await? else { return Ok(Purpose::ResetPassword(None)) };
+        let Some(owner) = self.emails.owner(email).await? else {
+            return Ok(Purpose::ResetPassword(None));
+        };
         // A first password would lead past the account's provider.
-        Ok(Purpose::ResetPassword(Some(self.holder(&owner).await?).filter(|it| it.password.is_some())))
+        Ok(Purpose::ResetPassword(
+            Some(self.holder(&owner).await?).filter(|it| it.password.is_some()),
+        ))
     }
 
     pub(crate) async fn holder(&self, user: &UserId) -> Result<Holder> {
-        Ok(Holder { user: user.to_owned(), password: self.entrance.accounts.current_password(user).await? })
+        Ok(Holder {
+            user: user.to_owned(),
+            password: self.entrance.accounts.current_password(user).await?,
+        })
     }
 
     pub(super) async fn add(&self, sid: &str, validation: Validation, user: &UserId) -> Result<()> {

@@ -33,7 +33,9 @@ pub(crate) async fn confirm(links: EmailLinks, _: Anyone, request: Incoming) -> 
         }
         match validation.purpose.clone() {
             _ if validation.is_for_a_client() => validations.confirm(&sid),
-            Purpose::Add(user) => links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?,
+            Purpose::Add(user) => {
+                links.add(&sid, validation, &user.ok_or_else(spent)?.user).await?
+            }
             Purpose::ResetPassword(_) => {
                 links
                     .reset_password(&sid, validation, request.form::<Form>()?.new_password, true)

@@ -108,7 +108,13 @@ impl Visits {
     }
 
     pub(crate) async fn has_device(&self, visit: &Visit, id: &DeviceId) -> Result<bool> {
-        Ok(self.entrance.sessions.devices(&visit.who.user_id).await?.iter().any(|it| it.device_id == id))
+        Ok(self
+            .entrance
+            .sessions
+            .devices(&visit.who.user_id)
+            .await?
+            .iter()
+            .any(|it| it.device_id == id))
     }
 
     /// For a choice that is made only once.

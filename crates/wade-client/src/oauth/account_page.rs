@@ -103,7 +103,8 @@ pub(crate) async fn page(
                 html! { p { "Your devices are still logged in." } },
             ));
         } else if let Some(address) = &form.add_email {
-            let (email, purpose) = (Email::parse(address)?, Purpose::Add(Some(links.holder(user).await?)));
+            let (email, purpose) =
+                (Email::parse(address)?, Purpose::Add(Some(links.holder(user).await?)));
             links.validations()?.begin(email, purpose, None, request.address()).await?;
             return Ok(Page::new(
                 "Check your email",

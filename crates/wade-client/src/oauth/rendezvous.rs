@@ -18,7 +18,7 @@ use wade_accounts::{Expiring, random_word};
 use wade_http::{Anyone, Incoming, MatrixError, Reply, Result};
 use wade_limits::Address;
 
-use crate::{account::random_word, rate_limit::Limiters, settings::Settings};
+use crate::{rate_limit::Limiters, settings::Settings};
 
 pub(crate) const PATH: &str = "/_matrix/client/unstable/org.matrix.msc4108/rendezvous";
 pub(crate) const MAILBOX_PATH: &str = "/_matrix/client/unstable/org.matrix.msc4108/rendezvous/{id}";

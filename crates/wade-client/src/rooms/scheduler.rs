@@ -150,7 +150,9 @@ impl Scheduler {
                 }
             }
             tokio::select! {
-                Some(id) = sending.next() => _ = begun.remove(&id),
+                Some(id) = sending.next() => {
+                    begun.remove(&id);
+                }
                 () = sleep(Duration::from_millis(wait.unwrap_or(0))), if wait.is_some() => {}
                 () = self.added.notified() => {}
             }
