@@ -105,6 +105,7 @@ is the machine's load average.
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
 - [A login in progress lives in a cookie](single-sign-on.md)
 - [OAuth stores nothing of its own](oauth.md)
+- [A link in an email is bound to the password](email.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating

@@ -176,19 +176,20 @@ where
     }
 }
 
-/// A caller who need not have an access token, but may not have a wrong one.
+/// A caller who needs no access token where passwords are reset by email, but may not have a wrong one.
 pub(crate) struct MaybeSession(pub Option<Session>);
 
 impl Satisfies<AccessTokenOptional> for MaybeSession {}
 
 impl<S: Sync> Caller<S> for MaybeSession
 where
-    Session: Caller<S>,
+    Parts: FromRef<S>,
 {
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
+        let (.., settings) = Parts::from_ref(services);
         Ok(Self(match request.access_token() {
-            Ok(_) => Some(Session::authenticate(request, services).await?),
-            Err(_) => None,
+            Err(_) if settings.mailer.is_some() => None,
+            _ => Some(Session::authenticate(request, services).await?),
         }))
     }
 }

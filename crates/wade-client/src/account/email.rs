@@ -99,14 +99,6 @@ impl EmailLinks {
         logs_out: bool,
         done: T,
     ) -> Result<Interactive<T>> {
-        if self.validations.is_none() {
-            let why = "Log in first, since this server resets no passwords by email";
-            return Err(MatrixError::new(
-                http::StatusCode::UNAUTHORIZED,
-                ErrorCode::MissingToken,
-                why,
-            ));
-        }
         if let Some(AuthData::EmailIdentity(auth)) = &auth
             && let (sid, secret) =
                 (auth.thirdparty_id_creds.sid.as_str(), &auth.thirdparty_id_creds.client_secret)

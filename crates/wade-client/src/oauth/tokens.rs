@@ -73,7 +73,7 @@ pub(crate) async fn issue(
         address: Some(address),
     };
     Ok(Issued {
-        tokens: entrance.start_session(&who, new).await?.tokens,
+        tokens: entrance.start_session(&who, new).await.map_err(as_oauth("invalid_grant"))?.tokens,
         scope: Some(scope.granted()),
     })
 }

@@ -61,6 +61,8 @@ async fn whoever_synapse_kept_out_stays_out() {
     root.put(&format!("/_synapse/admin/v2/users/{}", locked.id), json!({ "locked": true }))
         .await
         .ok();
+    let address = json!({ "threepids": [{ "medium": "email", "address": "ada@mail.test" }] });
+    root.put(&format!("/_synapse/admin/v2/users/{}", ada.id), address).await.ok();
     admin(format!("/deactivate/{}", gone.id), json!({})).await.ok();
     let expiry = json!({ "user_id": expired.id, "expiration_ts": 1000 });
     admin("/account_validity/validity".into(), expiry).await.ok();
@@ -82,6 +84,10 @@ async fn whoever_synapse_kept_out_stays_out() {
     with(&puppet).get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
     with(&ada.token).get("/_synapse/admin/v2/users").await.refused(403, "M_FORBIDDEN");
     with(&root.token).get("/_synapse/admin/v2/users").await.ok();
+    assert_eq!(
+        with(&ada.token).get("/account/3pid").await.ok()["threepids"][0]["address"],
+        "ada@mail.test"
+    );
     let path = format!("/_matrix/client/v1/media/download/{file}");
     with(&ada.token).get(&path).await.refused(404, "M_NOT_FOUND");
     let has_pusher = |user: &User| wade.stored_text().contains(&format!("App of {}", user.id));
