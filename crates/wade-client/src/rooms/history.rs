@@ -32,6 +32,9 @@ const MAX_LIMIT: usize = 1000;
 const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
+/// Many clients take an empty page for the end. So one whose first event awaits its place goes on for
+/// as long as the history grows, and this is enough for all that [can be awaited](View::first_unplaced).
+const MAX_BACKFILLS_FOR_A_FIRST_EVENT: usize = 30;
 /// How long a page waits for the events that the timeline has passed, and how often it looks.
 const WAIT_AT_OPEN_GAP: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -343,10 +346,11 @@ impl Pager {
         while !rest.is_empty() {
             let participation = row_before(rest.end).participation();
             let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
+            let start = rest.end;
             let gap = self.room.read(move |view| {
                 let gap =
                     view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
-                gap.map(|gap| view.floor_of(&gap)).transpose()
+                gap.map(|gap| view.floor_of(&gap, start)).transpose()
             });
             let gap = gap.await?;
             let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
@@ -366,27 +370,34 @@ impl Pager {
                 }
                 continue;
             };
-            if backfills == MAX_BACKFILLS {
-                // What is still coming may descend from the rest of the page.
-                if let Some((first, _)) = unplaced {
-                    rest.end = entries[first].0.next();
-                    entries.truncate(first);
-                }
-                break;
-            }
+            let most = match unplaced {
+                Some((0, _)) => MAX_BACKFILLS_FOR_A_FIRST_EVENT,
+                _ => MAX_BACKFILLS,
+            };
             backfills += 1;
             let asked = Instant::now();
-            match remote.backfill(&self.room, to_fill).await? {
+            let outcome = match backfills <= most {
+                true => Some(remote.backfill(&self.room, to_fill).await?),
+                false => None,
+            };
+            match outcome {
                 // What has come may show that some of the entries belong further back.
-                Backfill::Grown => {
+                Some(Backfill::Grown) => {
                     (rest, entries, *order) = (range.clone(), Vec::new(), self.order().await?);
                 }
                 // The next request tries again, and only then passes over the gap.
-                _ if is_full || !entries.is_empty() => break,
+                Some(Backfill::Lost) if is_full || !entries.is_empty() => break,
                 // The room's creation may lie beyond it.
-                Backfill::Lost => passed_gaps_from = participation,
-                Backfill::NotYet => {
-                    time::sleep_until(asked + PAUSE_AT_GAP).await;
+                Some(Backfill::Lost) => passed_gaps_from = participation,
+                Some(Backfill::NotYet) | None => {
+                    // What is still coming may descend from the rest of the page.
+                    if let Some((first, _)) = unplaced {
+                        rest.end = entries[first].0.next();
+                        entries.truncate(first);
+                    }
+                    if entries.is_empty() && outcome.is_some() {
+                        time::sleep_until(asked + PAUSE_AT_GAP).await;
+                    }
                     break;
                 }
             }

@@ -10,7 +10,11 @@ use super::{
     history::{Giver, History, Stop},
     states::next_to_ask,
 };
-use crate::{Result, engine::Engine, full_state::full};
+use crate::{
+    Result,
+    engine::{Engine, is_dummy},
+    full_state::full,
+};
 
 /// A peer's answer, with all the states that follow from what we know.
 pub(super) struct Page<'a> {
@@ -64,6 +68,13 @@ impl Engine {
         let may_be_estimated = event.depth() >= *varies_below;
         let state = match auth.states[&event.index].clone() {
             Ok(before) => RoomState::Full(full(before)),
+            // Whoever gave us its content may have done so for the sake of another user.
+            Err(_)
+                if history.giver == (Giver::Store { was_attended: true })
+                    && self.is_unshown_message(event)? =>
+            {
+                return Ok(Judgement::Untold);
+            }
             Err((cause, Stop::Visibility)) if may_be_estimated && history.avoids_estimates => {
                 return Ok(Judgement::Needs(cause, Stop::Ancestors));
             }
@@ -80,7 +91,41 @@ impl Engine {
             BackfillVerdict::Unconfirmed(cited) => {
                 Judgement::Needs(self.buffer.event(cited)?.id().to_owned(), Stop::UnconfirmedAuth)
             }
+            // We turn to our store only once no peer has helped.
+            BackfillVerdict::Bad
+                if !matches!(history.giver, Giver::Store { .. })
+                    && self.only_an_estimate_forbids(auth, history, event)? =>
+            {
+                // The states before a sender's later messages may follow from that before the first.
+                let mut first = event;
+                for other in with_ancestors.iter().rev().filter(|it| it.sender() == event.sender())
+                {
+                    if self.only_an_estimate_forbids(auth, history, other)? {
+                        first = other;
+                    }
+                }
+                Judgement::Needs(first.id().to_owned(), Stop::Verdict)
+            }
             verdict => Judgement::Made { state, is_allowed: verdict == BackfillVerdict::Good },
         })
+    }
+
+    /// Whether only an estimate forbids `event`, and nobody has been asked for its state.
+    fn only_an_estimate_forbids(
+        &mut self,
+        auth: &mut BackfillAuth,
+        history: &History,
+        event: &Event,
+    ) -> Result<bool> {
+        self.authorize_backfilled(auth, event)?;
+        Ok(auth.doubted.contains(&event.index)
+            && history.events.iter().any(|id| id == event.id())
+            && !history.states.contains_key(event.id()))
+    }
+
+    fn is_unshown_message(&mut self, event: &Event) -> Result<bool> {
+        Ok(event.state_key().is_none()
+            && !is_dummy(event)
+            && self.is_any_unshown(&[event.id().to_owned()])?)
     }
 }

@@ -1,5 +1,7 @@
 //! A scroll neither ends nor skips while what it lacks may still come.
 
+use std::time::{Duration, Instant};
+
 use serde_json::json;
 
 use super::{Pen, converge, has_membership, pdu, public_room, push, scroll_back};
@@ -424,26 +426,20 @@ async fn a_scroll_does_not_pass_a_message_whose_key_is_slow_to_come() {
     slow_gate.hold("/key/v2/server");
     bob.join(&room, hub.name()).await;
 
-    let key_comes_for_the_second_try = async {
-        let pages = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
-        eventually("a second try", async || (pages() > 1).then_some(())).await;
-        slow_gate.release();
-        std::future::pending().await
-    };
-    let one_at_a_time = async {
-        let (mut read, mut from) = (Vec::new(), Some(String::new()));
-        while let Some(token) = from {
-            let page =
-                bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
-            read.extend(texts(&page["chunk"], "/content/body"));
-            from = page["end"].as_str().map(escape);
+    // The key comes only once the scroll has stopped for it, and outlasted two searches.
+    let long_after = Instant::now() + Duration::from_secs(9);
+    let (mut read, mut from) = (Vec::new(), Some(String::new()));
+    while let Some(token) = from {
+        let page =
+            bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={token}")).await.ok();
+        read.extend(texts(&page["chunk"], "/content/body"));
+        from = page["end"].as_str().map(escape);
+        if page["chunk"] == json!([]) && Instant::now() > long_after {
+            slow_gate.release();
         }
-        read
-    };
-    tokio::select! {
-        read = one_at_a_time => assert_eq!(read, ["Three", "Two", "One"]),
-        () = key_comes_for_the_second_try => {}
     }
+
+    assert_eq!(read, ["Three", "Two", "One"]);
 }
 
 #[tokio::test]
@@ -474,4 +470,62 @@ async fn a_branch_that_is_newer_than_our_join_and_yet_shallower_is_fetched_in_pa
     assert!(singly < 30, "{singly} events were fetched one by one");
     let read = scroll_back(&bob, &room).await;
     assert_eq!(read.iter().filter(|body| *body == "From the far side").count(), 100);
+}
+
+#[tokio::test]
+async fn a_scroll_has_a_message_in_its_place_though_an_earlier_scroll_took_it_for_lost() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    ada.set_state(&room, "org.example.note", json!({ "body": "In the state" })).await;
+    let said = ["One", "Two", "Three"];
+    for text in said {
+        ada.say(&room, text).await;
+    }
+    gate.forbid(&["/backfill/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let first = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+    assert!(first.contains(&"In the state".into()) && !first.contains(&"One".into()));
+    gate.forbid(&[]);
+
+    let second = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+
+    assert_eq!(second, ["Three", "Two", "One", "In the state"]);
+}
+
+#[tokio::test]
+async fn a_scroll_gives_no_empty_page_at_the_message_of_a_server_that_lagged_behind_our_join() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let mut last = fork.clone();
+    for first in (2000..3500).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(|depth| {
+            let event = pen.clone().at_depth(depth).message("Meanwhile", &last);
+            last = event.id().to_string();
+            pdu(&event)
+        }));
+        push(&puppet, &hub, &pdus).await.ok();
+    }
+    ada.sees(&room, &last).await;
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let lagging = pen.at_depth(20).message("Lagging", &fork);
+    for server in [&hub, &newcomer] {
+        push(&puppet, server, &[pdu(&lagging)]).await.ok();
+    }
+    newcomer.logs(&format!("added an event to the graph id={}", lagging.id())).await;
+    bob.say(&room, "Hello").await;
+    let first = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+    let from = escape(first["end"].as_str().unwrap());
+    gate.release();
+
+    let second = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={from}")).await.ok();
+
+    assert_ne!(second["chunk"], json!([]));
 }
