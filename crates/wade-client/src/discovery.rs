@@ -76,6 +76,7 @@ pub(crate) async fn versions(
     // MatrixRTC. Clients ask for its transports, and offer calls, only if they find this.
     if settings.livekit_service_url.is_some() {
         response.unstable_features.insert("org.matrix.msc4143".into(), true);
+        response.unstable_features.insert("org.matrix.msc4143.stable".into(), true);
     }
     Ok(response)
 }

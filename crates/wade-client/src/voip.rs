@@ -42,7 +42,9 @@ pub(crate) async fn transports(
     _: Session,
     _: Incoming,
 ) -> Result<Json<Value>> {
-    Ok(Json(json!({ "rtc_transports": rtc_transports(&settings) })))
+    // The field has another name at the unstable path.
+    let all = rtc_transports(&settings);
+    Ok(Json(json!({ "transports": all, "rtc_transports": all })))
 }
 
 pub(crate) fn rtc_transports(settings: &Settings) -> Vec<Value> {

@@ -235,7 +235,7 @@ async fn element_call_finds_livekit_in_both_places_where_it_looks() {
     assert_eq!(well_known["org.matrix.msc4143.rtc_foci"], expected);
     let transports = ada.get("/_matrix/client/unstable/org.matrix.msc4143/rtc/transports").await;
     assert_eq!(transports.ok()["rtc_transports"], expected);
-    assert_eq!(ada.get("/_matrix/client/v1/rtc/transports").await.ok()["rtc_transports"], expected);
+    assert_eq!(ada.get("/_matrix/client/v1/rtc/transports").await.ok()["transports"], expected);
     let versions = ada.get("/_matrix/client/versions").await.ok();
     assert_eq!(versions["unstable_features"]["org.matrix.msc4143"], true);
 }
