@@ -1,6 +1,11 @@
 //! A room's committed events and state nodes, behind caches that all rooms and threads share.
 
-use std::{collections::BTreeSet, hash::Hash, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::Hash,
+    ops::Range,
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
 use quick_cache::{
@@ -12,7 +17,7 @@ use tokio::sync::Semaphore;
 use wade_graph::{
     Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion, ServerAcl,
 };
-use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
+use wade_limits::{Claims, RateLimiter, disk::Growth, members::PENDING_IN_ALL_ROOMS};
 use wade_store::{
     Store,
     rooms::{OutboxIndex, RoomNumber},
@@ -47,7 +52,8 @@ pub(crate) struct Caches {
     pub(crate) pending: Claims<RoomNumber>,
     pub(crate) latest_rows: LatestRows,
     pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
-    pub(crate) over_share: crate::disk_shares::OverShare,
+    /// The rooms that are over their share of the disk.
+    pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
 }
 
 #[derive(PartialEq, Eq)]

@@ -1,19 +1,13 @@
 //! Holds each room to its [share of the disk](wade_limits::disk).
 
-use std::collections::BTreeMap;
-
-use parking_lot::RwLock;
 use ruma::OwnedServerName;
 use wade_limits::{
     RateLimiter, RateLimits,
     disk::{Growth, SLOWED_ROOM_BYTES},
 };
-use wade_store::{Store, rooms::RoomNumber};
+use wade_store::Store;
 
 use crate::{Error, Result, Room, Rooms};
-
-/// The rooms that are over their share.
-pub(crate) type OverShare = RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>;
 
 impl Rooms {
     /// Measures each room, with its events that wait for a key, against `free_bytes`. It blocks.
