@@ -9,7 +9,7 @@ A member could add 1,000 MiB of invented ancestors to a room each hour (W123), e
 | Refuse the largest room outright | A Synapse has one queue for us, so its other rooms would stop too. |
 | **Slow the room that is large beside the free space, and only then stop it** | It needs no setting, and lifts by itself when space is freed. Of a disk of 50 GB, one room leaves 10 GB when it is slowed, and needs over a month more to be stopped. |
 
-A server on a file system of 120 MiB was sent 160 MiB in one room. It stayed at 20 MiB free, another room went on, and it took the rest once the file system had grown.
+A server on a file system of 120 MiB was sent 160 MiB in one room. It stayed at 20 MiB free, another room went on, and it took the rest once the file system had grown. The build before filled it to the last byte.
 
 None of the others was built. The size is an estimate from samples, taken every 5 s, and only once the whole database is over one room's share.
 Several hostile rooms get a share each: ten leave a 41st of the disk. PostgreSQL does not tell how much of its disk is free, so the rule does not hold there.
