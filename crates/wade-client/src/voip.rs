@@ -11,7 +11,8 @@ use wade_http::{Incoming, Json, MatrixError, Result};
 
 use crate::{session::Session, settings::Settings};
 
-pub(crate) const TRANSPORTS_PATH: &str =
+pub(crate) const TRANSPORTS_PATH: &str = "/_matrix/client/v1/rtc/transports";
+pub(crate) const UNSTABLE_TRANSPORTS_PATH: &str =
     "/_matrix/client/unstable/org.matrix.msc4143/rtc/transports";
 
 /// A call that outlasts its credentials is cut off.
@@ -41,7 +42,9 @@ pub(crate) async fn transports(
     _: Session,
     _: Incoming,
 ) -> Result<Json<Value>> {
-    Ok(Json(json!({ "rtc_transports": rtc_transports(&settings) })))
+    // The field has another name at the unstable path.
+    let all = rtc_transports(&settings);
+    Ok(Json(json!({ "transports": all, "rtc_transports": all })))
 }
 
 pub(crate) fn rtc_transports(settings: &Settings) -> Vec<Value> {

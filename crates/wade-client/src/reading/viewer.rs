@@ -15,6 +15,9 @@ use wade_store::{StreamPosition, rooms::Purge};
 use super::{ClientEvent, Context, event::cited};
 use crate::session::Session;
 
+/// The scope of the transaction under which a delayed event is sent. Its ID is the `delay_id`.
+pub(crate) const DELAYED_SCOPE: &str = "delayed";
+
 pub(crate) struct Viewer {
     pub view: View,
     pub session: Session,
@@ -31,7 +34,7 @@ pub(crate) struct Viewer {
 impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
         let joined_until = view.joined_until(&session.user_id)?;
-        let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
+        let ignored = IgnoredUsers::read(view.store(), &session.user_id, session.servers.clone())?;
         let known_until = view.status().log_end;
         let mut viewer = Self { joined_until, known_until, ..Self::joined(view, session, ignored) };
         viewer.is_shut_out = joined_until == LogIndex::MIN
@@ -79,10 +82,16 @@ impl Viewer {
         self.view.user_may_see_state_at(&self.session.user_id, self.joined_until, mark)
     }
 
-    /// Of an ignored user's events only the state is shown ("Ignoring Users").
+    /// Whether the sender of `event` has had it erased for those who, like the user, were not there.
+    fn is_erased(&self, event: &Event) -> Result<bool> {
+        Ok(self.view.is_erased(event) && self.membership_after(event)? != Some(Membership::Join))
+    }
+
+    /// Of an ignored or erased user's events only the state is shown ("Ignoring Users").
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
         if self.is_shut_out
-            || entry.event.state_key().is_none() && self.ignored.contains(entry.event.sender())
+            || entry.event.state_key().is_none()
+                && (self.ignored.contains(entry.event.sender()) || self.is_erased(&entry.event)?)
         {
             return Ok(false);
         }
@@ -123,14 +132,21 @@ impl Viewer {
     ) -> Result<Vec<ClientEvent>> {
         let own = events.iter().filter(|event| event.sender() == self.session.user_id);
         let transactions = self.view.transactions_of(own.map(|event| event.index))?;
-        let transactions: HashMap<_, _> =
-            transactions.filter(|(_, made)| made.device == self.session.device_id).collect();
+        let transactions: HashMap<_, _> = transactions.collect();
         let present = |event: Arc<Event>| {
-            let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
+            let made = transactions.get(&event.index);
             let membership = self.membership_after(&event)?;
             let mut presented = ClientEvent::with_replaced(&self.view, event, context)?;
+            for profile in [&mut presented.shown.event].into_iter().chain(&mut presented.replaced) {
+                if self.is_erased(profile)? {
+                    *profile = self.view.without_content(profile);
+                }
+            }
             presented.membership = membership;
-            presented.transaction_id = transaction_id;
+            presented.transaction_id =
+                made.filter(|it| it.device == self.session.device_id).map(|it| it.id.clone());
+            presented.delay_id =
+                made.filter(|it| it.scope == DELAYED_SCOPE).map(|it| it.id.clone());
             Ok(presented)
         };
         events.into_iter().map(present).collect()

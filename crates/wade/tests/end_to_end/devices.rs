@@ -79,9 +79,6 @@ async fn a_deactivated_account_leaves_its_rooms_and_its_name_stays_taken() {
     ada.join(&joined, server.name()).await;
     bob.act(&invited, "invite", &ada).await.ok();
     let auth = password(&ada, PASSWORD);
-    ada.post("/account/deactivate", json!({ "auth": auth, "erase": true }))
-        .await
-        .refused(400, "M_INVALID_PARAM");
     ada.post("/account/deactivate", json!({ "auth": auth })).await.ok();
 
     whoami(&ada).await.refused(401, "M_UNKNOWN_TOKEN");
@@ -238,6 +235,7 @@ async fn element_call_finds_livekit_in_both_places_where_it_looks() {
     assert_eq!(well_known["org.matrix.msc4143.rtc_foci"], expected);
     let transports = ada.get("/_matrix/client/unstable/org.matrix.msc4143/rtc/transports").await;
     assert_eq!(transports.ok()["rtc_transports"], expected);
+    assert_eq!(ada.get("/_matrix/client/v1/rtc/transports").await.ok()["transports"], expected);
     let versions = ada.get("/_matrix/client/versions").await.ok();
     assert_eq!(versions["unstable_features"]["org.matrix.msc4143"], true);
 }

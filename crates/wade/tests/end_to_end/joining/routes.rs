@@ -51,11 +51,14 @@ enum Conduct {
 const UNRELATED: &[&str] = &[
     "/.well-known/",
     "/account/",
+    "/admin/lock/",
+    "/admin/suspend/",
     "/admin/whois/",
     "/appservice/",
     "/auth/",
     "/capabilities",
     "/createRoom",
+    "/delayed_events/",
     "/delete_devices",
     "/devices",
     "/directory/list/appservice/",
@@ -73,6 +76,7 @@ const UNRELATED: &[&str] = &[
     "/org.matrix.msc2858/login/",
     "/org.matrix.msc2918/refresh",
     "/org.matrix.msc3916/media/",
+    "/org.matrix.msc4140/delayed_events",
     "/org.matrix.msc4143/rtc/",
     "/presence/",
     "/profile/",
@@ -82,6 +86,7 @@ const UNRELATED: &[&str] = &[
     "/refresh",
     "/register",
     "/room_keys/",
+    "/rtc/",
     "/sendToDevice/",
     "/thirdparty/",
     "/user/devices/",
@@ -90,24 +95,31 @@ const UNRELATED: &[&str] = &[
     "/users/{user_id}/report",
     "/version",
     "/voip/",
+    "/_wade/email/",
     "/_wade/sso/",
     "/_matrix/key/",
     "/_matrix/media/",
     "/_synapse/admin/v1/deactivate/",
     "/_synapse/admin/v1/event_reports",
+    "/_synapse/admin/v1/federation/",
     "/_synapse/admin/v1/media/",
     "/_synapse/admin/v1/register",
     "/_synapse/admin/v1/registration_tokens",
     "/_synapse/admin/v1/reset_password/",
     "/_synapse/admin/v1/send_server_notice",
     "/_synapse/admin/v1/server_version",
+    "/_synapse/admin/v1/statistics/",
     "/_synapse/admin/v1/suspend/",
     "/_synapse/admin/v1/user/redact_status/",
     "/_synapse/admin/v1/user/{user_id}/media/",
+    "/_synapse/admin/v1/username_available",
     "/_synapse/admin/v1/users/",
+    "/_synapse/admin/v1/whois/",
     "/_synapse/admin/v2/rooms/delete_status/",
     "/_synapse/admin/v2/rooms/{room_id}/delete_status",
     "/_synapse/admin/v2/users",
+    "/_synapse/admin/v3/users",
+    "/_wade/admin/v1/invites",
     "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
     "/_wade/admin/v1/disk",
@@ -222,6 +234,11 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Acts, bob.post(&within("read_markers"), json!({ "m.read": message })).await)
         }
         "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
+        "PUT delayed_event/{event_type}/{txn_id}"
+        | "PUT /org.matrix.msc4140delayed_event/{event_type}/{txn_id}" => {
+            let wish = json!({ "delay_ms": 3_600_000, "content": {} });
+            (Acts, bob.put(&within("delayed_event/m.room.message/1"), wish).await)
+        }
         "PUT /directory/list/room/{room_id}" => {
             (Acts, bob.put(&listing, json!({ "visibility": "public" })).await)
         }
@@ -272,6 +289,12 @@ async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /v1/rooms" | "GET /v1/rooms/{room_id}" => (Flagged, operator.get(&about(room)).await),
         "GET /v1/rooms/{room_id}/block" | "GET /v1/room/{room_id}/media" => {
             (Same, operator.get(&about(room)).await)
+        }
+        "POST /v1/rooms/{room_id}/make_room_admin" => {
+            (Refused, operator.post(&about(room), json!({ "user_id": bob.id })).await)
+        }
+        "GET /v1/rooms/{room_id}/context/{event_id}" => {
+            (Acts, operator.get(&about(room).replace("{event_id}", &scene.message)).await)
         }
         "PUT /v1/rooms/{room_id}/block" => {
             (Acts, operator.put(&about(room), json!({ "block": false })).await)
