@@ -59,6 +59,11 @@ Three things need care. The wire and the boundary's record keep the stated depth
 `depth_after` answers "any time later". And depth and time are no longer two claims, so a clock that is behind ours makes news seem old. An event that follows our join is therefore news whatever it claims.
 If its parent is missing too, it is still taken for a boundary event, and its parents come by backfill.
 
+A clock that was ahead does the opposite, and makes history seem new. In seed 2000807 a fork led a newcomer to such messages, and its sync had them after their sender's later ones.
+No walk can tell, since the events between them and our join are not held. So if we joined at the cap, a fetched event enters a timeline only if one of its nearest 64 ancestors has done so since.
+Any other still notifies, and clients find it in a gap. The price is that the same goes for a fetched backlog whose beginning is missing, until it cites an event that was pushed.
+An event that is pushed, or that follows our join, is still compared with its sender's last by time alone. So by the code, a clock that is set back between two messages of which the later overtakes the earlier still breaks their order.
+
 ## What the simulator says
 
 | seeds | before | after |

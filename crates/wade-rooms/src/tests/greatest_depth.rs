@@ -64,6 +64,28 @@ fn a_message_that_its_senders_next_has_overtaken_stays_out_of_the_timeline() {
 }
 
 #[test]
+fn a_message_from_before_our_join_stays_out_of_the_timeline_though_it_is_dated_after() {
+    let mut model = room();
+    let deep = model.add_at_depth(message(MALLORY, "Deep"), GREATEST_DEPTH);
+    model.clock += 10_000;
+    let postdated = ["1", "2"].map(|body| model.add(message(FOUNDER, body)));
+    model.clock -= 10_000;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.add_after(message(MALLORY, "Oh"), &postdated[1..], &[]);
+    let reply = model.add(message(FOUNDER, "Yes"));
+
+    follow(&mut server, &model, model.number(&fork));
+    server.supply_state(&model, &deep);
+
+    let (live, all) = (server.shown(Display::Live), server.shown(Display::Quiet));
+    assert!(postdated.iter().all(|it| all.contains(it) && !live.contains(it)));
+    assert!(live.ends_with(&[fork, reply]));
+    server.assert_agrees(&model);
+}
+
+#[test]
 fn whoever_joined_in_a_gap_stays_in_though_the_room_was_closed_again() {
     let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
     let (mut server, mut model) = joined_at_the_greatest_depth();

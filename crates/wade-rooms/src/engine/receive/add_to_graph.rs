@@ -234,6 +234,7 @@ impl Engine {
             || is_doubtful
             || self.heads.behind().contains(&event.hash())
             || self.is_lost_and_overtaken(event)
+            || arrival == Arrival::Fetched && self.may_be_postdated_history(event)?
             || self.author(event) == Author::Theirs && self.predates_senders_rejoin(event)?
             || self.log.end() > self.log.floor() && self.is_overtaken(event)?;
         Ok(match is_late {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventHash, Graph, Membership, Pdu};
+use wade_graph::{Event, EventHash, GREATEST_DEPTH, Graph, Membership, Pdu};
 use wade_store::{
     Batch,
     rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
@@ -27,6 +27,9 @@ use crate::{
 
 /// How many events are read together when the records are rebuilt.
 const EVENTS_AT_ONCE: usize = 256;
+
+/// How many ancestors of a fetched event are searched for one that was news.
+const ANCESTORS_SEARCHED: usize = 64;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Skips {
@@ -119,6 +122,31 @@ impl Engine {
         let boundary = self.log.join_boundary();
         let is_news = |it: &Event, _: &_| !boundary.is_after(it);
         Ok(any_descends_through(&mut self.buffer, [event.index], &shown, is_news)? == Descent::No)
+    }
+
+    /// Whether we joined at the greatest depth, and `event` follows nothing that has been news since.
+    /// There only a clock says that it is no ancestor of our join, and history may show what followed it.
+    pub(crate) fn may_be_postdated_history(&mut self, event: &Event) -> Result<bool> {
+        if self.log.join_boundary().depth < GREATEST_DEPTH {
+            return Ok(false);
+        }
+        let mut reached = vec![event.index];
+        for next in 0..ANCESTORS_SEARCHED {
+            let Some(&child) = reached.get(next) else { break };
+            for id in self.buffer.event(child)?.prev_events() {
+                if let Some((parent, meta)) = self.buffer.find_meta(id)?
+                    && !meta.below_join
+                    && !reached.contains(&parent)
+                {
+                    let row = self.row_of(parent)?.filter(|row| row.log_index >= self.log.start());
+                    if row.is_some_and(|row| row.display == Display::Live) {
+                        return Ok(false);
+                    }
+                    reached.push(parent);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// The last event of the same sender that was shown, if it is deeper than `event`.
