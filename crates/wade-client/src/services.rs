@@ -6,6 +6,7 @@ use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, RegistrationTokens, Sessions};
 use wade_appservices::Appservices;
 use wade_directory::{Directory, UserDirectory};
+use wade_email::{Emails, Validations};
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
@@ -18,14 +19,19 @@ use wade_sso::SingleSignOn;
 use wade_store::Store;
 
 use crate::{
-    account::{Applications, AppserviceUsers, Nonces, Reauthentication},
+    account::{
+        Applications, AppserviceUsers, Closing, EmailLinks, Entrance, Nonces, Reauthentication,
+        Visits, email_pages,
+    },
     appservices,
     filters::Filters,
     lookups::Lookups,
+    oauth::{CodeGrants, DeviceGrants, IdentityResets, Mailboxes},
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{
-        Aliases, Memberships, Notices, StateWait, Successors, UpgradesElsewhere, search::Searches,
+        Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
+        UpgradesElsewhere, search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
@@ -40,15 +46,23 @@ wade_http::services! {
         appservices: Appservices,
         appservice_users: AppserviceUsers,
         backups: Backups,
+        closing: Closing,
+        code_grants: CodeGrants,
+        device_grants: DeviceGrants,
         device_lists: DeviceLists,
         directory: Directory,
+        email_links: EmailLinks,
+        entrance: Entrance,
         openid_tokens: OpenIdTokens,
         to_device: ToDevice,
         identity_keys: IdentityKeys,
+        identity_resets: IdentityResets,
         one_time_keys: OneTimeKeys,
         filters: Filters,
         limiters: Arc<Limiters>,
         indexer: Indexer,
+        invites: Invites,
+        mailboxes: Mailboxes,
         media: Media,
         memberships: Memberships,
         nonces: Arc<Nonces>,
@@ -66,6 +80,7 @@ wade_http::services! {
         registration_tokens: RegistrationTokens,
         remote: Remote,
         rooms: Rooms,
+        scheduler: Scheduler,
         searches: Searches,
         sent_members: SentMembersCache,
         sessions: Sessions,
@@ -77,6 +92,7 @@ wade_http::services! {
         successors: Successors,
         typing: Typing,
         user_directory: UserDirectory,
+        visits: Visits,
     }
 }
 
@@ -114,7 +130,7 @@ impl Services {
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
         let poller = Poller::start(&store, rooms.clone());
         let Push { notifications, pushers } =
-            Push::start(store.clone(), poller.clone(), web.push_gateways);
+            Push::start(store.clone(), poller.clone(), web.push_gateways, settings.servers.clone());
         appservices.start_feeds(&wade_appservices::Sources {
             rooms: rooms.clone(),
             typing: typing.clone(),
@@ -137,7 +153,52 @@ impl Services {
             aliases: aliases.clone(),
         };
         wade_tasks::spawn_service("following upgrades", upgrades.follow());
+        let sessions = Sessions::new(
+            store.clone(),
+            encryption.device_lists.clone(),
+            settings.access_token_lifetime,
+        );
+        let memberships = Memberships::new(
+            store.clone(),
+            rooms.clone(),
+            remote.clone(),
+            lookups.clone(),
+            state_wait,
+        );
+        let entrance = Entrance {
+            accounts: accounts.clone(),
+            limiters: limiters.clone(),
+            passwords: settings.passwords,
+            sessions: sessions.clone(),
+        };
+        let validations = settings.mailer.clone().map(|mailer| {
+            Validations::new(mailer, us.clone(), settings.url_of(email_pages::CONFIRM_PATH))
+        });
+        let registration_tokens = RegistrationTokens::new(store.clone(), accounts.clone());
         Self {
+            scheduler: Scheduler::start(
+                store.clone(),
+                rooms.clone(),
+                accounts.clone(),
+                limiters.clone(),
+                state_wait,
+            ),
+            email_links: EmailLinks {
+                emails: Emails(store.clone()),
+                entrance: entrance.clone(),
+                validations,
+            },
+            visits: Visits::new(
+                entrance.clone(),
+                settings.clone(),
+                single_sign_on.clone(),
+                registration_tokens.clone(),
+            ),
+            entrance,
+            code_grants: CodeGrants::default(),
+            device_grants: DeviceGrants::default(),
+            identity_resets: IdentityResets::new(settings.clone()),
+            mailboxes: Mailboxes::default(),
             sources: Sources {
                 encryption: EncryptionSync::new(&encryption),
                 notifications: notifications.clone(),
@@ -145,11 +206,13 @@ impl Services {
                 receipts: receipts.clone(),
                 typing: typing.clone(),
             },
-            sessions: Sessions::new(
-                store.clone(),
-                encryption.device_lists.clone(),
-                settings.access_token_lifetime,
-            ),
+            closing: Closing {
+                accounts: accounts.clone(),
+                memberships: memberships.clone(),
+                rooms: rooms.clone(),
+                sessions: sessions.clone(),
+            },
+            sessions,
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
             openid_tokens,
@@ -170,7 +233,7 @@ impl Services {
                 single_sign_on.clone(),
             ),
             single_sign_on,
-            registration_tokens: RegistrationTokens::new(store.clone(), accounts.clone()),
+            registration_tokens,
             appservice_users: AppserviceUsers {
                 appservices: appservices.clone(),
                 accounts: accounts.clone(),
@@ -183,18 +246,13 @@ impl Services {
             directory,
             identity_keys: encryption.identity_keys,
             one_time_keys: encryption.one_time_keys,
+            invites: Invites::new(store.clone(), settings.rate_limits),
             filters: Filters::new(store.clone()),
             limiters,
             indexer,
             previews: web.previews.map(|web| Previews::new(media.clone(), web)),
             media,
-            memberships: Memberships::new(
-                store.clone(),
-                rooms.clone(),
-                remote.clone(),
-                lookups.clone(),
-                state_wait,
-            ),
+            memberships,
             applications: Arc::default(),
             nonces: Arc::default(),
             state_wait,

@@ -1,10 +1,10 @@
 //! What the operator has chosen about clients.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use ruma::OwnedServerName;
 use wade_ephemeral::PresenceMode;
-use wade_graph::RoomVersion;
+use wade_graph::{RoomVersion, ServerAcl};
 use wade_http::{MatrixError, Result};
 use wade_limits::RateLimits;
 use wade_net::WebClient;
@@ -12,6 +12,10 @@ use wade_net::WebClient;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub server_name: OwnedServerName,
+    /// The servers with which the operator federates.
+    pub servers: Arc<ServerAcl>,
+    /// Whether the room directory may be read without logging in.
+    pub has_public_directory: bool,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
     pub public_url: Option<String>,
     /// For clients that ask for a refresh token.
@@ -20,8 +24,14 @@ pub struct Settings {
     /// The service that lets users into LiveKit, which carries Element Call's calls.
     pub livekit_service_url: Option<String>,
     pub passwords: PasswordLogin,
+    /// Whether the OAuth 2.0 API is served, which gives Element X single sign-on and login by QR code.
+    /// It is off unless users need those, since it moves every login from the client's own pages to
+    /// ours (journal/oauth.md).
+    pub has_oauth: bool,
     pub single_sign_on: Option<wade_sso::Settings>,
     pub registration: Registration,
+    /// `None` if no email is sent.
+    pub mailer: Option<wade_email::Mailer>,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
     /// See [`wade_accounts::Accounts::new`].
@@ -31,6 +41,13 @@ pub struct Settings {
     pub partial_state_wait: Duration,
     pub presence: PresenceMode,
     pub rate_limits: RateLimits,
+}
+
+impl Settings {
+    /// Where a browser finds `path`.
+    pub(crate) fn url_of(&self, path: &str) -> String {
+        format!("{}{path}", self.public_url.as_deref().unwrap_or_default().trim_end_matches('/'))
+    }
 }
 
 /// The ways out to the web. Each may reach the private addresses that the operator has listed for it.

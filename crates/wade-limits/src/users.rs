@@ -18,6 +18,9 @@ pub const REQUEST_BYTES: Quota =
 /// Requests that change something.
 pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10));
 
+/// Invites. There is room for a whole team at once.
+pub const INVITES: Rate = Rate::each("user_invites", 100, Duration::from_mins(10));
+
 /// Profiles and aliases that we are looking up on other servers. A client that opens a list of
 /// mentions asks for a screenful at once.
 pub const REMOTE_LOOKUPS: Budget =
@@ -30,6 +33,15 @@ pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::fr
 /// keys and no messages, or else is refused. Scripts that log in for each run would otherwise make
 /// everybody encrypt for thousands of dead devices.
 pub const DEVICES: usize = 500;
+
+/// Events that wait to be sent, and the longest that one may. A call takes one for each device.
+pub const SCHEDULED_EVENTS: usize = 100;
+pub const LONGEST_DELAY_MS: u64 = 24 * 3_600_000;
+/// Delayed events whose outcome can still be looked up.
+pub const FINALISED_EVENTS: u32 = 200;
+
+/// Email addresses.
+pub const EMAIL_ADDRESSES: usize = 10;
 
 /// Rooms put into the public directory. Every search of it reads the state of every room in it.
 pub const PUBLISHED_ROOMS: u64 = 200;

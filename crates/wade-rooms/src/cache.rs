@@ -1,6 +1,11 @@
 //! A room's committed events and state nodes, behind caches that all rooms and threads share.
 
-use std::{collections::BTreeSet, hash::Hash, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::Hash,
+    ops::Range,
+    sync::Arc,
+};
 
 use parking_lot::RwLock;
 use quick_cache::{
@@ -12,7 +17,7 @@ use tokio::sync::Semaphore;
 use wade_graph::{
     Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion, ServerAcl,
 };
-use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
+use wade_limits::{Claims, RateLimiter, disk::Growth, members::PENDING_IN_ALL_ROOMS};
 use wade_store::{
     Store,
     rooms::{OutboxIndex, RoomNumber},
@@ -46,6 +51,9 @@ pub(crate) struct Caches {
     /// The weight of each room's pending events.
     pub(crate) pending: Claims<RoomNumber>,
     pub(crate) latest_rows: LatestRows,
+    pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
+    /// The rooms that are over their share of the disk.
+    pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -65,6 +73,8 @@ impl Default for Caches {
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
             latest_rows: LatestRows::default(),
+            erased_users: RwLock::default(),
+            over_share: RwLock::default(),
         }
     }
 }

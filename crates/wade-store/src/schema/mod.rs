@@ -62,6 +62,9 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("followed_upgrades.sql"),
     include_str!("to_device_stranger_times.sql"),
     include_str!("spool.sql"),
+    include_str!("account_standing.sql"),
+    include_str!("delayed_events.sql"),
+    include_str!("emails.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.
