@@ -652,6 +652,8 @@ fn a_message_follows_one_from_before_an_empty_disk_across_a_further_return() {
     server.push(&model, &ban);
 
     returns(&mut server, &mut model, &heard);
+    let behind = server.engine.status().catching_up.expect("the loss was less than an hour ago");
+    server.engine.end_catching_up(behind).unwrap();
     let second = says(&mut server, &mut model, ADA);
 
     assert!(descends(&model, &second, &first));
