@@ -11,7 +11,7 @@ Rulings 16 to 25 were built together with their tests, so the tests share the cu
 | | The lone newcomer after a lost disk: partial state omits our other user, for whose sake peers go on sending. | She reads past a ban that has not reached us, until it has. That is the stated price, but "the giver's own check was about them" is then untrue. |
 | | A resident and a moderator's server agree on a false state. | By reading: it opens the room until an honest witness is heard, as [we chose](checking-has-an-end.md). |
 | B, gaps | A witness omits a ban that we lack. | It opens messages (P4), which close when the gap is filled. |
-| | A witness omits a stricter setting that we hold, before an event that cites our only head. | **Broke.** All later events inherited the told state, and no other witness was asked. |
+| | A witness omits a stricter setting that we hold, before an event that cites our only head. | **Broke.** All later events inherited the told state, and no other witness was asked. A state whose author withholds a parent is now checked with the others. |
 | | 1,509 random rooms without forks or liars, of which we miss a quarter (`tests::told_gaps`). | **Broke** in 3. The guard on told states cut a true one, such as an unban by a moderator who was demoted in the same gap. In one, a kicked server was given messages. |
 | C, rejoins | 509 random rooms with racing levels and join rules, and a template from a resident that has everything. | None was called stale. |
 | | A made-up join that cites one true event, in a private room that we had left. | **Broke twice, mended.** See below. |
@@ -49,6 +49,7 @@ Both resolved the made-up past with the true one. The first gave the made-up mem
 | W45 waits 120 s, not 5. | It stands. The 5 s only shortened an expected failure, and its neighbours have the usual timeout. |
 | W99 keeps one seed of 4,500. | The old test stopped at its third. All have now been played, and `WADE_SEEDS` plays any others. |
 | The simulator excuses leaks that fall under a limit. | Too widely: one lie excused a server for the rest of a seed, and a room that had once been public passed for open. |
+| The simulator allows a seed 240 s of CPU. | It stands, as a guard against spinning. Optimized and without twists, seeds 0 to 19 took 35 s at `0def56d0` and 33 s at `54804934`. With twists, which differ, they took 56 and 84 s. |
 | CI's stages run side by side. | No test or scenario was dropped. |
 
 ## The failures under load

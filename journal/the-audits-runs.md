@@ -30,6 +30,27 @@ So we replaced the guesses by rules.
 | `sync-forwards`, `descends`, `send-at-once` | A user came back through a resident that had not heard of their leave. | [Settle one stay before the next](rejoining.md). |
 | `scroll-order`, `first-scroll` | A side branch was found after the page in which it belonged. | [No page before its order is known](the-order-of-history.md). |
 
+## With the rules
+
+The machine was overloaded, and stalled for up to 70 s in a story. So the runs that broke only a limit on a wait are counted apart.
+
+| build | seeds | runs | kept every promise | broke only a wait | broke more |
+|---|---|---|---|---|---|
+| `6b21126a` | 6101, 6102 | 22 | 9 | 7 | 6 |
+| `54804934` | 6103 | 9 | 3 | 4 | 2 |
+
+No run showed a leak or a wrong state.
+
+| check | story | cause |
+|---|---|---|
+| `held` | `backdating`, all three seeds | A new one, from the rule on who reads. A message from before a newcomer's join reached it alone. No peer could tell the state before an event that it lacked, and none was given the event while that state was unknown. We now ask at its parents. |
+| `soft-failed` | `backdating`, all three | P2. |
+| `shown` | `liars`, two | Messages behind an invented parent, whose reader rejoined later. It fits P8. |
+| `reaches-sync` | `liars`, 6103 | A user who had joined 11 s earlier was not given five messages. An older member on that server got at least the first. Probably P8 too, but that run did not log the graph. |
+| `descends` | `censors`, one | A leave was on a branch that the resident lacked, which the design excepts. |
+| `scroll-order` | `joins`, one | Probably a side branch that a page left out, which has been mended. |
+| `page-comes` | `backdating`, one | Not traced: a 503 after 55 s of partial state. |
+
 ## What we learnt about the method
 
 - A seed does not decide the timing, so a violation that does not recur on its seed says little. Each cause needs a test of the engine.
