@@ -12,7 +12,7 @@ Rulings 16 to 25 were built together with their tests, so the tests share the cu
 | | A resident and a moderator's server agree on a false state. | By reading: it opens the room until an honest witness is heard, as [we chose](checking-has-an-end.md). |
 | B, gaps | A witness omits a ban that we lack. | It opens messages (P4), which close when the gap is filled. |
 | | A witness omits a stricter setting that we hold, before an event that cites our only head. | **Broke.** All later events inherited the told state, and no other witness was asked. A state whose author withholds a parent is now checked with the others. |
-| | 1,509 random rooms without forks or liars, of which we miss a quarter (`tests::told_gaps`). | **Broke** in 3. The guard on told states cut a true one, such as an unban by a moderator who was demoted in the same gap. In one, a kicked server was given messages. |
+| | 1,509 random rooms without forks or liars, of which we miss a quarter (`tests::told_gaps`). | **Broke** in 3, mended. An unban did not count if its moderator was demoted after a gap, and in one a kicked server was given messages. An outlived head is now dropped at any change. |
 | C, rejoins | 509 random rooms with racing levels and join rules, and a template from a resident that has everything. | None was called stale. |
 | | A made-up join that cites one true event, in a private room that we had left. | **Broke twice, mended.** See below. |
 | D, heads | The same random rooms as for B (W71). | **Broke** in 4 of 309, mended. A head from before the gap was set aside, counted again when its sender returned, and was then compared only with the bridge. |

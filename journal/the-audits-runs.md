@@ -39,7 +39,8 @@ The machine was overloaded, and stalled for up to 70 s in a story. So the runs t
 | `6b21126a` | 6101, 6102 | 22 | 9 | 7 | 6 |
 | `54804934` | 6103 | 9 | 3 | 4 | 2 |
 
-No run showed a leak or a wrong state.
+No run showed a leak or a wrong state. `restores`, `lost-disks` and `rewinds` were played apart, with seed 6101. At `6b21126a` the last two broke `sync-no-repeat`,
+and `rewinds` also `sync-sender-order`. At `be3d2a07` all three broke only `join-in-3s` or `send-at-once`.
 
 | check | story | cause |
 |---|---|---|
