@@ -44,7 +44,7 @@ and `rewinds` also `sync-sender-order`. At `be3d2a07` all three broke only `join
 
 | check | story | cause |
 |---|---|---|
-| `held` | `backdating`, all three seeds | A new one, from the rule on who reads. A message from before a newcomer's join reached it alone. No peer could tell the state before an event that it lacked, and none was given the event while that state was unknown. We now ask at its parents. |
+| `held` | `backdating`, all three seeds | A new one, probably from the rule on who reads. A message from before a newcomer's join reached it alone. No peer could tell the state before an event that it lacked, and none was given the event while that state was unknown. It is open. Asking at its parents once it is set aside mended a test of the engine, but 6103 still lacked three events. |
 | `soft-failed` | `backdating`, all three | P2. |
 | `shown` | `liars`, two | Messages behind an invented parent, whose reader rejoined later. It fits P8. |
 | `reaches-sync` | `liars`, 6103 | A user who had joined 11 s earlier was not given five messages. An older member on that server got at least the first. Probably P8 too, but that run did not log the graph. |

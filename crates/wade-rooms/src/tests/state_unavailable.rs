@@ -122,31 +122,3 @@ fn the_state_before_it_is_worked_out_from_a_short_history() {
     assert!(server.engine.status().unchecked.is_empty());
     server.assert_agrees(&model);
 }
-
-/// No peer can tell the state before an event that it lacks, and we give none whose state we do not know.
-#[test]
-fn a_late_message_from_before_our_join_that_reached_only_us_is_passed_on() {
-    for is_partial in [true, false] {
-        let mut model = room();
-        chatter(&mut model);
-        let late = model.add(message(MALLORY, "last words"));
-        model.order.pop();
-        chatter(&mut model);
-        let mut server = ada_joins(&mut model);
-        if !is_partial {
-            server.resync(&model);
-        }
-        server.push(&model, &late);
-        if let Some(resync) = server.engine.status().resync {
-            server.supply_state(&model, &resync.join);
-        }
-
-        server.resync_without(&model, &late);
-        server.engine.stop_awaiting_witnesses();
-        server.despair_of_states();
-
-        assert!(server.tips_for("hub").contains(&late), "partial: {is_partial}");
-        assert!(server.serves("hub", &late), "partial: {is_partial}");
-        assert!(!server.shown(Display::Live).contains(&model[&late].event.prev_events()[0]));
-    }
-}

@@ -24,7 +24,6 @@ impl Engine {
         if self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some() {
             // Its branch may be cut off by a lost event, and then nothing else leads to its parents.
             self.keep_as_history(&boundary_event)?;
-            self.ask_at_parents(&boundary_event)?;
         }
         self.go_by_known_ancestors(&boundary_event)?;
         self.ask_at_newest_descendant(id)?;
@@ -38,19 +37,6 @@ impl Engine {
             {
                 self.pending.boundary_events.insert(child, origin);
             }
-        }
-        Ok(())
-    }
-
-    /// A `message` that was pushed may have reached us alone. No peer can then tell the state before it, and
-    /// we give it to none until we know that. But they can tell the states at its parents.
-    fn ask_at_parents(&mut self, message: &Event) -> Result<()> {
-        let pushed = self.pending.get(message.id()).filter(|it| it.arrival == Arrival::Pushed);
-        if let Some(origin) = pushed.map(|it| it.origin.clone())
-            && message.state_key().is_none()
-            && self.may_be_a_members(message)?
-        {
-            self.request_parents(message, &origin)?;
         }
         Ok(())
     }

@@ -157,7 +157,7 @@ impl Engine {
 
     /// Whether an event that has no verdict yet is worth spreading. The join of its sender may be
     /// lost or cut off, so it is enough that its auth events allow it, or that anybody may join.
-    pub(crate) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
+    pub(super) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
         if self.has_known_author(event)? {
             return Ok(true);
         }
