@@ -75,8 +75,8 @@ pub(crate) enum Trouble {
     Flaky(f64),
     /// Every request to a third of the endpoints has a mishap. The number picks which.
     Picky(u64),
-    /// Requests for the room's state arrive only afterwards.
-    StateWithheld,
+    /// Requests arrive only afterwards, if a word of their path begins with one of these.
+    Slow(&'static [&'static str]),
 }
 
 enum Fate {
@@ -210,17 +210,19 @@ impl Links {
     }
 
     fn withheld_until(&self, route: Route, bytes: &[u8]) -> Duration {
-        let is_state = |word: &&[u8]| word.starts_with(b"state") || *word == b"chunk";
-        let asks_for_state = endpoint(bytes).is_some_and(|words| words.iter().any(is_state));
-        let ends = self.troubles.iter().filter_map(|&(on, trouble, end)| {
-            (on == route && matches!(trouble, Trouble::StateWithheld)).then_some(end)
+        let asks_for = |start: &&str| {
+            endpoint(bytes).into_iter().flatten().any(|word| word.starts_with(start.as_bytes()))
+        };
+        let ends = self.troubles.iter().filter_map(|&(on, trouble, end)| match trouble {
+            Trouble::Slow(endpoints) if on == route && endpoints.iter().any(asks_for) => Some(end),
+            _ => None,
         });
-        ends.max().filter(|_| asks_for_state).unwrap_or_default()
+        ends.max().unwrap_or_default()
     }
 
     fn has_mishap(&mut self, route: Route, bytes: &[u8]) -> bool {
         self.troubles.iter().filter(|(on, ..)| *on == route).any(|(_, trouble, _)| match *trouble {
-            Trouble::Blocked | Trouble::StateWithheld => false,
+            Trouble::Blocked | Trouble::Slow(_) => false,
             Trouble::Flaky(chance) => self.rng.random_bool(chance),
             Trouble::Picky(taste) => endpoint(bytes).is_some_and(|endpoint| {
                 let mut hasher = DefaultHasher::new();

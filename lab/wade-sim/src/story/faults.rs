@@ -26,6 +26,8 @@ const LONGEST_FAULT: Duration = Duration::from_secs(150);
 /// Longer than any story.
 const FOR_EVER: Duration = Duration::from_hours(24);
 const GREATEST_SKEW: Duration = Duration::from_hours(3);
+const STATE_ENDPOINTS: &[&str] = &["state", "chunk"];
+const BACKLOG_ENDPOINTS: &[&str] = &["missed", "get_missing_events", "backfill"];
 
 /// A fault that no server could be expected to survive.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -35,7 +37,7 @@ pub(crate) enum Sabotage {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub(super) enum Fault {
     Partition,
     OneWayPartition,
     BrokenLink,
@@ -56,6 +58,8 @@ enum Fault {
     Death,
     /// The server's requests for the room's state are held up.
     SlowState,
+    /// Its requests for the events that it has missed are held up.
+    SlowBacklog,
 }
 
 const FAULTS: [Fault; 15] = {
@@ -134,15 +138,16 @@ pub(super) async fn strike(
     Ok(())
 }
 
-struct Strike<'a> {
-    world: &'a World,
-    server: &'a Server,
-    length: Duration,
-    rng: StdRng,
+pub(super) struct Strike<'a> {
+    pub world: &'a World,
+    pub server: &'a Server,
+    pub length: Duration,
+    pub rng: StdRng,
 }
 
 impl Strike<'_> {
-    async fn apply(mut self, fault: Fault) -> Result<()> {
+    /// Returns once the fault has passed.
+    pub(super) async fn apply(mut self, fault: Fault) -> Result<()> {
         let (world, server, length) = (self.world, self.server, self.length);
         if server.is_destroyed() {
             return Ok(());
@@ -193,7 +198,12 @@ impl Strike<'_> {
                 return self.reboot(Some(copied)).await;
             }
             Fault::EmptyDisk => return self.reboot(Some(Duration::ZERO)).await,
-            Fault::SlowState => self.afflict(&[server.host], &everyone, Trouble::StateWithheld),
+            Fault::SlowState => {
+                self.afflict(&[server.host], &everyone, Trouble::Slow(STATE_ENDPOINTS))
+            }
+            Fault::SlowBacklog => {
+                self.afflict(&[server.host], &everyone, Trouble::Slow(BACKLOG_ENDPOINTS))
+            }
             Fault::Death => {
                 if self.rng.random() {
                     self.length = FOR_EVER;

@@ -89,7 +89,7 @@ pub(super) async fn follow(world: &World, me: &Person, mut rng: StdRng) -> Resul
                     failure.is("M_UNKNOWN_TOKEN") && server.has_lost(Duration::ZERO, now());
                 ensure!(is_excused, "order: {} cannot go on: {failure}", me.client.id);
                 me.picture.replace(Picture { is_lazy, ..Picture::default() });
-                let is_over = now() > world.founded + super::STORM;
+                let is_over = now() > world.storm_ends.get();
                 sleep(if is_over { super::RESYNC / 4 } else { PAUSE_AFTER_FAILURE }).await;
             }
             Err(_) => sleep(PAUSE_AFTER_FAILURE).await,

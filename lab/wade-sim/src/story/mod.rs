@@ -4,6 +4,7 @@
 //! and a [`follower`] watches each one's sync. Then all is healed, nobody says another word, and an
 //! hour later comes the [`audit`]. A seed may also have [`twist`]s, some of which bring in a [`rogue`].
 
+mod absence;
 mod audit;
 mod faults;
 mod follower;
@@ -64,12 +65,12 @@ pub(crate) async fn play<T>(
 
 async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Result<()> {
     kernel::set_hiccups(*[0.0, 0.002, 0.02].choose(&mut rng).expect("there are three"));
-    let pace = Duration::from_secs(rng.random_range(5..15));
-    let lives = world.people.iter().map(|person| people::live(world, person, pace, rng.fork()));
-    let lives = try_join_all(lives.collect::<Vec<_>>());
-    let (faults, rogues_rng) = (faults::strike(world, sabotage, rng.fork()), rng.fork());
-    let rogue = try_join_all(world.rogue.as_ref().map(|rogue| rogue.act(world, rogues_rng)));
-    tokio::try_join!(lives, faults, rogue)?;
+    storm(world, &mut rng, |rng| faults::strike(world, sabotage, rng)).await?;
+    if world.has(Twist::Absence) {
+        sleep(a_while(RESYNC, &mut rng)).await;
+        tracing::info!("the second storm begins");
+        storm(world, &mut rng, |rng| absence::play(world, rng)).await?;
+    }
     kernel::set_hiccups(0.0);
     tracing::info!("all is healed");
 
@@ -79,6 +80,21 @@ async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Res
     sleep(SILENCE - RESYNC).await;
     tracing::info!("the audit begins");
     audit::all(world, &not_shown).await
+}
+
+/// People and any rogue act for [`STORM`], and this returns once the `faults` have passed too.
+async fn storm<F: Future<Output = Result<()>>>(
+    world: &World,
+    rng: &mut StdRng,
+    faults: impl FnOnce(StdRng) -> F,
+) -> Result<()> {
+    world.storm_ends.set(kernel::now() + STORM);
+    let pace = Duration::from_secs(rng.random_range(5..15));
+    let lives = world.people.iter().map(|person| people::live(world, person, pace, rng.fork()));
+    let lives = try_join_all(lives.collect::<Vec<_>>());
+    let (faults, rogues_rng) = (faults(rng.fork()), rng.fork());
+    let rogue = try_join_all(world.rogue.as_ref().map(|rogue| rogue.act(world, rogues_rng)));
+    tokio::try_join!(lives, faults, rogue).map(drop)
 }
 
 /// A time up to `longest`, and often far shorter: races need things to happen close together.

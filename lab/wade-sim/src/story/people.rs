@@ -52,13 +52,14 @@ pub(super) struct Person {
     pub read: RefCell<BTreeMap<Id, Duration>>,
     /// The number of their latest message that was given an ID, and that ID.
     last_message: Cell<Option<(u64, Id)>>,
+    deeds: Cell<u64>,
 }
 
 impl Person {
     pub(super) fn new(client: Client, role: Role) -> Self {
         let joins = Vec::from_iter((role == Role::Creator).then(now)).into();
-        let (was_unsettled, picture, overtakings, read, last_message) = Default::default();
-        Self { client, role, joins, was_unsettled, picture, overtakings, read, last_message }
+        let (was_unsettled, picture, overtakings, read, last_message, deeds) = Default::default();
+        Self { client, role, joins, was_unsettled, picture, overtakings, read, last_message, deeds }
     }
 
     pub(super) fn reads(&self, events: &[Value]) {
@@ -90,6 +91,26 @@ impl Person {
             world.count("transactions repeated");
         }
         Ok(answer.err())
+    }
+
+    /// Sends a message beside whatever else they are doing, and so in no order with that. Gives its ID.
+    pub(super) async fn remark(&self, world: &World) -> Result<String, Failure> {
+        let (path, asked) = (format!("send/m.room.message/{}", self.next_number()), now());
+        let answer = self.client.put(&world.path(&path), json!({ "body": "By the way" })).await?;
+        let event = text(&answer["event_id"]);
+        self.keep_receipt(world, Id::of(&event), asked);
+        Ok(event)
+    }
+
+    fn next_number(&self) -> u64 {
+        self.deeds.update(|count| count + 1);
+        self.deeds.get()
+    }
+
+    fn keep_receipt(&self, world: &World, event: Id, asked: Duration) {
+        let receipt = Receipt { event, origin: self.client.host, asked, answered: now() };
+        world.receipts.borrow_mut().push(receipt);
+        world.count("event IDs returned");
     }
 
     async fn send_message(&self, world: &World, number: u64) -> Answer {
@@ -147,8 +168,9 @@ const TWISTED_HABITS: [(Twist, Deed, u32); 7] = [
 
 /// Acts about once in every `pace` until the storm is over.
 pub(super) async fn live(world: &World, me: &Person, pace: Duration, rng: StdRng) -> Result<()> {
-    let (mut life, mut is_inside) = (Life { world, me, rng, deeds: 0 }, me.role == Role::Creator);
-    let (end, mut pause) = (world.founded + STORM, a_while(STORM, &mut life.rng));
+    let mut life = Life { world, me, rng, number: 0 };
+    let mut is_inside = me.role == Role::Creator || me.picture.borrow().is_joined;
+    let (end, mut pause) = (world.storm_ends.get(), a_while(STORM, &mut life.rng));
     let twisted = TWISTED_HABITS.into_iter().filter(|&(twist, ..)| world.has(twist));
     let habits = Vec::from_iter(twisted.map(|(_, deed, weight)| (deed, weight)).chain(HABITS));
     while now() + pause < end {
@@ -198,7 +220,8 @@ struct Life<'a> {
     world: &'a World,
     me: &'a Person,
     rng: StdRng,
-    deeds: u64,
+    /// That of the deed which is being done.
+    number: u64,
 }
 
 impl<'a> Life<'a> {
@@ -215,7 +238,7 @@ impl<'a> Life<'a> {
 
     async fn attempt(&mut self, deed: Deed) -> Result<Answer> {
         let (world, client, asked) = (self.world, &self.me.client, now());
-        self.deeds += 1;
+        self.number = self.me.next_number();
         let answer = self.perform(deed).await;
         let (id, since) = (&client.id, asked.as_secs_f64());
         match (&answer, deed) {
@@ -236,11 +259,9 @@ impl<'a> Life<'a> {
                 if !event.is_empty() {
                     let event = Id::of(&event);
                     if matches!(deed, Deed::Say | Deed::Repeat | Deed::Flood) {
-                        self.me.last_message.set(Some((self.deeds, event)));
+                        self.me.last_message.set(Some((self.number, event)));
                     }
-                    let receipt = Receipt { event, origin: client.host, asked, answered: now() };
-                    world.receipts.borrow_mut().push(receipt);
-                    world.count("event IDs returned");
+                    self.me.keep_receipt(world, event, asked);
                 }
             }
         }
@@ -249,7 +270,7 @@ impl<'a> Life<'a> {
 
     async fn perform(&mut self, deed: Deed) -> Answer {
         let (world, me, client) = (self.world, self.me, &self.me.client);
-        let words = format!("{} {}", client.id, self.deeds);
+        let words = format!("{} {}", client.id, self.number);
         match deed {
             Deed::Join => self.join().await,
             Deed::Say | Deed::Repeat | Deed::Flood => self.say().await,
@@ -306,7 +327,7 @@ impl<'a> Life<'a> {
                 let target = me.picture.borrow().timeline.choose(&mut self.rng.fork()).cloned();
                 let Some(target) = target else { return Ok(Value::Null) };
                 tracing::info!("{} wants to redact {target}", client.id);
-                let path = format!("redact/{}/{}", escape(&target), self.deeds);
+                let path = format!("redact/{}/{}", escape(&target), self.number);
                 client.put(&world.path(&path), json!({})).await
             }
             Deed::ListMembers => client.get(&world.path("members")).await,
@@ -346,11 +367,11 @@ impl<'a> Life<'a> {
     /// Retries under the same transaction ID, as a client should.
     async fn say(&self) -> Answer {
         for _ in 1..SEND_ATTEMPTS {
-            match self.me.send_message(self.world, self.deeds).await {
+            match self.me.send_message(self.world, self.number).await {
                 Err(failure) if !Failure::is_final(&failure) => sleep(PAUSE_BEFORE_RETRY).await,
                 answer => return answer,
             }
         }
-        self.me.send_message(self.world, self.deeds).await
+        self.me.send_message(self.world, self.number).await
     }
 }

@@ -20,7 +20,7 @@ use serde_json::{Value, json, value::to_raw_value};
 use tokio::time::sleep;
 
 use super::{
-    STORM, Twist, a_while,
+    Twist, a_while,
     world::{ANSWERS, FOUNDER, World},
 };
 use crate::{
@@ -59,7 +59,7 @@ impl Rogue {
     /// Returns once the storm is over.
     pub(super) async fn act(&self, world: &World, mut rng: StdRng) -> Result<()> {
         let mut has_made_siblings = false;
-        while now() < world.founded + STORM {
+        while now() < world.storm_ends.get() {
             sleep(Duration::from_millis(200) + a_while(Duration::from_secs(12), &mut rng)).await;
             let joined = world.people.iter().filter(|person| !person.joins.borrow().is_empty());
             let Some(person) = joined.choose(&mut rng) else { continue };

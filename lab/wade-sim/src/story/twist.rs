@@ -33,6 +33,8 @@ pub(crate) enum Twist {
     GreatestDepth,
     /// The room has too much state and is too deep for the checks that only a small room gets.
     LargeRoom,
+    /// There is a second storm, and a member's server is away for much of it.
+    Absence,
 }
 
 impl Twist {
@@ -40,7 +42,11 @@ impl Twist {
     fn chance(self) -> f64 {
         match self {
             Self::Flood => 0.03,
-            Self::InventedParents | Self::Redactions | Self::GreatestDepth | Self::LargeRoom => 0.1,
+            Self::InventedParents
+            | Self::Redactions
+            | Self::GreatestDepth
+            | Self::LargeRoom
+            | Self::Absence => 0.1,
             _ => 0.2,
         }
     }

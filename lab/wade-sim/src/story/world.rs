@@ -1,6 +1,12 @@
 //! The servers, the people and the room, and what has been promised to whom.
 
-use std::{cell::RefCell, collections::BTreeSet, path::Path, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
@@ -51,6 +57,8 @@ pub(super) struct World {
     /// Members from the start who never do anything, so that a partial state omits them.
     pub lurkers: Vec<String>,
     pub founded: Duration,
+    /// Until when people act.
+    pub storm_ends: Cell<Duration>,
     pub receipts: RefCell<Vec<Receipt>>,
     pub tally: RefCell<Tally>,
     twists: BTreeSet<Twist>,
@@ -118,6 +126,7 @@ impl World {
             lobby,
             lurkers,
             founded,
+            storm_ends: Cell::new(Duration::MAX),
             receipts,
             tally,
             twists,
