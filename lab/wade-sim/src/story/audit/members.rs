@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use wade_lab_check::NamedState;
+use wade_lab_check::{NamedState, history::Id};
 
-use super::{record::Record, unreachable::heads_offered};
+use super::{
+    record::{Holding, Record},
+    unreachable::heads_offered,
+};
 use crate::{
     client::{Client, items},
     network::Host,
@@ -28,10 +31,16 @@ pub(super) struct Room<'a> {
     pub members: Vec<&'a Person>,
     /// Those whom it counts in, and who cannot log in.
     pub locked_out: Vec<&'a Person>,
+    /// The events of dead servers whose key some member cannot get.
+    keyless: BTreeSet<Id>,
 }
 
 impl<'a> Room<'a> {
-    pub(super) async fn survey(world: &'a World, record: &Record) -> Result<Self> {
+    pub(super) async fn survey(
+        world: &'a World,
+        record: &Record,
+        keyless: BTreeSet<Id>,
+    ) -> Result<Self> {
         let mut answers = Vec::new();
         for person in world.living() {
             answers.push((person, at_home(world, &person.client).await?));
@@ -43,7 +52,7 @@ impl<'a> Room<'a> {
         };
         let members = counted(|answer| matches!(answer, AtHome::Joined(_)));
         let locked_out = counted(|answer| matches!(answer, AtHome::LockedOut));
-        let room = Self { state, members, locked_out };
+        let room = Self { state, members, locked_out, keyless };
         for (person, answer) in &answers {
             room.check_membership(world, record, person, answer).await?;
         }
@@ -106,7 +115,8 @@ impl<'a> Room<'a> {
         person: &Person,
     ) -> Result<()> {
         let (id, state) = (&person.client.id, state_for(world, &person.client).await?);
-        agree(record, &state, &self.state)
+        let theirs = with_keyless(record, &self.keyless, &self.state, person.client.host, &state);
+        agree(record, &theirs, &self.state)
             .with_context(|| format!("converge: {id} and the oracle differ"))?;
 
         // A lazy client may lack members, but none that it has may be wrong.
@@ -127,6 +137,20 @@ impl<'a> Room<'a> {
         agree(record, added_up, &owed)
             .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
     }
+}
+
+/// The state of `host`, with those `keyless` events of the room's state which it could not store (P3).
+pub(super) fn with_keyless(
+    record: &Record,
+    keyless: &BTreeSet<Id>,
+    of_room: &NamedState,
+    host: Host,
+    of_host: &NamedState,
+) -> NamedState {
+    let is_lacked = |id: &Id| record[*id].holders.get(&host) != Some(&Holding::Stored);
+    let lacked =
+        of_room.clone().into_iter().filter(|(_, id)| keyless.contains(id) && is_lacked(id));
+    of_host.clone().into_iter().chain(lacked).collect()
 }
 
 async fn at_home(world: &World, client: &Client) -> Result<AtHome> {

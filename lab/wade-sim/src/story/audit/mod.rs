@@ -19,6 +19,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use self::{
+    limits::Limit,
     members::{Room, agree, state_for},
     record::Record,
     shown::{Reader, Timeline},
@@ -47,11 +48,12 @@ pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     let mut record = Record::read(world)?;
     let unreachable = unreachable::find(world, &record).await?;
     unreachable.values().for_each(|limit| limit.count(world));
-    record.give_up(&Vec::from_iter(unreachable.into_keys()));
+    record.give_up(&Vec::from_iter(unreachable.keys().copied()));
+    let keyless = unreachable.into_iter().filter(|&(_, limit)| limit == Limit::LostKey);
     let record = &record;
     disclosed::check_clients(world, record)?;
     saved::check_receipts(world, record)?;
-    let room = &Room::survey(world, record).await?;
+    let room = &Room::survey(world, record, keyless.map(|(id, _)| id).collect()).await?;
     for Person { client: Client { id, .. }, .. } in not_shown {
         let is_out = record.membership(&room.state, id) != "join";
         ensure!(is_out, "join: {id} joined, and is not shown the room after ten minutes");

@@ -10,6 +10,7 @@ use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     audience::Audience::{Server, User},
     limits::{is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open, lacks_what_closes},
+    members::with_keyless,
     record::{Fate, Holding, Record, Surviving},
     unreachable::not_cited_by,
 };
@@ -389,4 +390,17 @@ fn a_redaction_by_somebody_without_the_right_excuses_no_missing_content() {
         room.add(sender, ("m.room.redaction", None), content, &[&founders], &[membership]);
     }
     assert_eq!([&bobs, &founders].map(|it| room.record().is_redacted(it).unwrap()), [true, false]);
+}
+
+#[test]
+fn a_state_may_lack_an_event_only_if_its_key_is_lost_and_the_server_has_not_stored_it() {
+    let (room, join) = Room::found();
+    let record = room.record();
+    let (with, without) =
+        (record.state_after([join.id()]).unwrap(), record.state_before(&join).unwrap());
+    let is_excused = |keyless: &[Id], host| {
+        with_keyless(&record, &keyless.iter().copied().collect(), &with, host, &without) == with
+    };
+    assert!(is_excused(&[join.id()], 2));
+    assert!(!is_excused(&[join.id()], 0) && !is_excused(&[], 2));
 }
