@@ -205,6 +205,14 @@ fn final_state(
         agree(record, claim, claims[0])
             .with_context(|| format!("converge: {user} and {} differ", users[0]))?;
     }
+    if let Some(&claim) = claims.first().filter(|_| most == 0) {
+        let distance = |state: &NamedState| {
+            state.keys().chain(claim.keys()).filter(|&key| state.get(key) != claim.get(key)).count()
+        };
+        let allowed = record.histories().flat_map(Record::final_states).flatten();
+        agree(record, claim, &allowed.min_by_key(distance).unwrap_or_default())
+            .context("converge: all servers differ from the oracle's nearest state")?;
+    }
     Ok(best)
 }
 
