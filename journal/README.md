@@ -67,6 +67,7 @@ is the machine's load average.
 - [Who reads follows from a state](who-reads.md)
 - [One set of budgets](budgets.md)
 - [What a bound must refuse](what-a-bound-must-refuse.md)
+- [A room's share of the disk](a-rooms-share-of-the-disk.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [Checking has an end](checking-has-an-end.md)
@@ -103,6 +104,8 @@ is the machine's load average.
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)
 - [A login in progress lives in a cookie](single-sign-on.md)
+- [OAuth stores nothing of its own](oauth.md)
+- [A link in an email is bound to the password](email.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating
