@@ -1,10 +1,12 @@
-//! The one rule by which every signature is checked, and the tables that make it cheap.
+//! The one rule by which every signature is checked, and the two ways that make it cheap.
 //!
 //! The rule is libsodium's, as Synapse uses it (ruling 2): `[s]B - [k]A` must encode to the very
-//! bytes of `R`, with `s` reduced and neither `A` nor `R` of small order. A table changes how
-//! that point is added up and never which point it is, so no verdict depends on what is cached.
+//! bytes of `R`, with `s` reduced and neither `A` nor `R` of small order. Vector lanes and tables change how
+//! that point is added up and never which point it is, so no verdict depends on the processor or on what is cached.
 
 mod busy;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
 mod multiples;
 #[cfg(test)]
 mod tests;
@@ -12,13 +14,17 @@ mod tests;
 use std::sync::LazyLock;
 
 use curve25519_dalek::{
-    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY,
+    EdwardsPoint, Scalar,
+    constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
+    edwards::CompressedEdwardsY,
 };
 use sha2::{Digest, Sha512};
 
 use self::{busy::BusyKeys, multiples::Multiples};
 
 static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::of(ED25519_BASEPOINT_POINT, 9));
+static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 static BUSY_KEYS: BusyKeys = BusyKeys::new();
 
 /// A server's public key, already decompressed.
@@ -43,51 +49,72 @@ impl VerifyKey {
     /// ruma's own check also accepts points of small order, which would let a key's owner show
     /// one event to Wade and not to Synapse.
     pub fn verifies(&self, message: &[u8], signature: &[u8]) -> bool {
-        self.equation(message, signature).is_some_and(|equation| equation.holds())
+        Self::each_verifies([Some((*self, message, signature))])[0]
     }
 
-    /// `None` if the signature is refused on sight.
-    pub(crate) fn equation(&self, message: &[u8], signature: &[u8]) -> Option<Equation> {
-        self.equation_with(BUSY_KEYS.count_use(self).as_deref(), message, signature)
-    }
-
-    fn equation_with(
-        &self,
-        table: Option<&Multiples>,
-        message: &[u8],
-        signature: &[u8],
-    ) -> Option<Equation> {
-        let (&[r, s], []) = signature.as_chunks::<32>() else { return None };
-        let s = Scalar::from_canonical_bytes(s).into_option()?;
-        let hash = Sha512::new().chain_update(r).chain_update(self.bytes).chain_update(message);
-        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
-        let expected = match table {
-            Some(table) => BASE.times(&s) + table.times(&k),
-            None => EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &self.negated, &s),
-        };
-        // If the bytes agree then `expected` is `R`, which therefore need not be decompressed.
-        (!self.is_weak && !expected.is_small_order()).then_some(Equation { expected, r })
+    /// [`Self::verifies`] for each key, message and signature, at a fraction of the cost. `None` fails.
+    pub fn each_verifies<'a>(
+        claims: impl IntoIterator<Item = Option<(Self, &'a [u8], &'a [u8])>>,
+    ) -> Vec<bool> {
+        let (mut verdicts, mut equations) = (Vec::new(), Vec::new());
+        for claim in claims {
+            let equation =
+                claim.and_then(|(key, message, signature)| Equation::of(key, message, signature));
+            verdicts.push(equation.is_some());
+            equations.extend(equation);
+        }
+        let open = verdicts.iter_mut().filter(|may_hold| **may_hold);
+        for ((verdict, equation), solution) in open.zip(&equations).zip(solve(&equations)) {
+            *verdict = solution == equation.r;
+        }
+        verdicts
     }
 }
 
-/// The last step of a check: whether a point encodes to the signature's `R`.
-pub(crate) struct Equation {
-    expected: EdwardsPoint,
+/// It holds if `[s]B - [k]A` encodes to `r`, where `A` is the key.
+struct Equation {
+    key: VerifyKey,
     r: [u8; 32],
+    s: Scalar,
+    k: Scalar,
 }
 
 impl Equation {
-    fn holds(&self) -> bool {
-        self.expected.compress().0 == self.r
+    /// `None` if the signature is refused on sight.
+    fn of(key: VerifyKey, message: &[u8], signature: &[u8]) -> Option<Self> {
+        let (&[r, s], []) = signature.as_chunks::<32>() else { return None };
+        let s = Scalar::from_canonical_bytes(s).into_option()?;
+        let hash = Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message);
+        let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+        // Another spelling of such a point is no encoding that we could come to.
+        (!key.is_weak && !SMALL_ORDER.contains(&r)).then_some(Self { key, r, s, k })
     }
 
-    /// Each is still compared alone. They share only the inversion that encoding a point takes.
-    pub(crate) fn each_holds(equations: &[Option<Self>]) -> impl Iterator<Item = bool> {
-        let point = |it: &Option<Self>| it.as_ref().map(|it| it.expected).unwrap_or_default();
-        let points = Vec::from_iter(equations.iter().map(point));
-        let encoded = EdwardsPoint::compress_batch_alloc(&points);
-        equations.iter().zip(encoded).map(|(it, is)| it.as_ref().is_some_and(|it| it.r == is.0))
+    /// `table` is that of the negated key.
+    fn point(&self, table: Option<&Multiples>) -> EdwardsPoint {
+        let Self { key, s, k, .. } = self;
+        match table {
+            Some(table) => BASE.times(s) + table.times(k),
+            None => EdwardsPoint::vartime_double_scalar_mul_basepoint(k, &key.negated, s),
+        }
     }
+}
+
+/// The encoding of each equation's `[s]B - [k]A`.
+fn solve(equations: &[Equation]) -> Vec<[u8; 32]> {
+    // The lanes take as long for one equation as for eight.
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = lanes::Lanes::detect().filter(|_| equations.len() > 1) {
+        return lanes.solve(equations);
+    }
+    solve_by_tables(equations)
+}
+
+/// They share only the inversion that encoding a point takes.
+fn solve_by_tables(equations: &[Equation]) -> Vec<[u8; 32]> {
+    let point = |it: &Equation| it.point(BUSY_KEYS.count_use(&it.key).as_deref());
+    let points = Vec::from_iter(equations.iter().map(point));
+    EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|encoded| encoded.0).collect()
 }
 
 impl PartialEq for VerifyKey {

@@ -49,7 +49,7 @@ impl Multiples {
 }
 
 /// The digits in base `2^width`, lowest first, each at most half the base from zero.
-fn signed_digits(scalar: &Scalar, width: usize) -> impl Iterator<Item = isize> {
+pub(super) fn signed_digits(scalar: &Scalar, width: usize) -> impl Iterator<Item = isize> {
     let byte = |index| isize::from(scalar.as_bytes().get(index).copied().unwrap_or(0));
     let base = 1 << width;
     (0..).step_by(width).scan(0, move |carry, bit: usize| {

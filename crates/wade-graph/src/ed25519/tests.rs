@@ -1,6 +1,7 @@
 //! Every way of checking must agree with `verify_strict`, above all on what a key's owner crafts.
 
-use curve25519_dalek::constants::EIGHT_TORSION;
+mod crafted;
+
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -39,6 +40,16 @@ fn encode(scalar: Scalar, torsion: usize) -> [u8; 32] {
     (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0
 }
 
+/// The same signature with an `s` that is not reduced.
+fn plus_the_order(mut signature: Vec<u8>) -> Vec<u8> {
+    let mut carry = 1;
+    for (byte, addend) in signature[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        let sum = u16::from(*byte) + u16::from(addend) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    signature
+}
+
 struct Verifiers {
     key: VerifyKey,
     tables: [Multiples; 3],
@@ -55,9 +66,14 @@ impl Verifiers {
         let strict = ed25519_dalek::VerifyingKey::from_bytes(self.key.as_bytes()).unwrap();
         let verdict = ed25519_dalek::Signature::from_slice(signature)
             .is_ok_and(|signature| strict.verify_strict(message, &signature).is_ok());
-        let tables = self.tables.iter().map(Some).chain([None]);
-        let equations = tables.map(|table| self.key.equation_with(table, message, signature));
-        assert!(Equation::each_holds(&Vec::from_iter(equations)).all(|holds| holds == verdict));
+        for table in self.tables.iter().map(Some).chain([None]) {
+            let equation = Equation::of(self.key, message, signature);
+            assert_eq!(equation.is_some_and(|it| it.point(table).compress().0 == it.r), verdict);
+        }
+        assert_eq!(
+            VerifyKey::each_verifies([Some((self.key, message, signature)); 3]),
+            [verdict; 3]
+        );
         assert_eq!(self.key.verifies(message, signature), verdict);
         verdict
     }
@@ -121,13 +137,7 @@ fn a_signature_has_one_spelling() {
         assert!(!verifiers.accept(b"{}", &flipped));
     }
 
-    let mut plus_the_order = good;
-    let mut carry = 1;
-    for (byte, addend) in plus_the_order[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
-        let sum = u16::from(*byte) + u16::from(addend) + carry;
-        (*byte, carry) = (sum as u8, sum >> 8);
-    }
-    assert!(!verifiers.accept(b"{}", &plus_the_order));
+    assert!(!verifiers.accept(b"{}", &plus_the_order(good)));
 
     // The identity, as 2^255 - 18 in place of 1.
     let mut unreduced = [0xff; 32];

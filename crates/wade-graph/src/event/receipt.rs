@@ -18,7 +18,6 @@ use super::{
 use crate::{
     EventHash, Identity, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
     canonical::Object,
-    ed25519::Equation,
     escaping::{RESERVED, escape, unescape},
 };
 
@@ -304,16 +303,20 @@ impl Unverified {
         events: Vec<Self>,
         key: impl Fn(&Self, &ServerName, &str) -> Option<VerifyKey>,
     ) -> Vec<Result<Verified, Box<Self>>> {
-        let equations = Vec::from_iter(events.iter().map(|event| {
+        let verdicts = VerifyKey::each_verifies(events.iter().map(|event| {
             let [signatures] = &event.required[..] else { return None };
             let (id, signature) = signatures.only()?;
-            key(event, signatures.server(), id)?.equation(event.signed_bytes.as_bytes(), signature)
+            Some((
+                key(event, signatures.server(), id)?,
+                event.signed_bytes.as_bytes(),
+                &signature[..],
+            ))
         }));
         let verdict = |(event, holds): (Self, _)| match holds {
             true => Ok(event.into_verified()),
             false => Err(event.into()),
         };
-        events.into_iter().zip(Equation::each_holds(&equations)).map(verdict).collect()
+        events.into_iter().zip(verdicts).map(verdict).collect()
     }
 
     /// Lets in an old event whose key cannot be had (ruling 4). A room holds it as

@@ -1,0 +1,264 @@
+//! Eight numbers modulo `p = 2^255 - 19`, one in each lane of five vectors.
+
+use std::arch::x86_64::*;
+
+const BITS: u32 = 51;
+const MASK: u64 = (1 << BITS) - 1;
+
+/// One number in base `2^51`, lowest limb first.
+pub(super) type Limbs = [u64; 5];
+
+/// One bit for each lane.
+pub(super) type LaneMask = __mmask8;
+
+/// Every limb is under `2^52`, which is all that the multiplier reads.
+#[derive(Clone, Copy)]
+pub(super) struct Field([__m512i; 5]);
+
+/// The result of a few additions, whose limbs may be too large to multiply.
+#[derive(Clone, Copy)]
+pub(super) struct Sum([__m512i; 5]);
+
+impl Sum {
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn plus(mut self, other: &Field) -> Self {
+        for i in 0..5 {
+            self.0[i] = _mm512_add_epi64(self.0[i], other.0[i]);
+        }
+        self
+    }
+
+    /// Adds `4p` too, so that no limb is negative.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn minus(mut self, other: &Field) -> Self {
+        for i in 0..5 {
+            let of_4p = splat(4 * if i == 0 { MASK - 18 } else { MASK });
+            self.0[i] = _mm512_sub_epi64(_mm512_add_epi64(self.0[i], of_4p), other.0[i]);
+        }
+        self
+    }
+
+    /// Moves each limb's excess into the next. That of the last is worth 19 times the first.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn carried(self) -> Field {
+        let mut limbs = self.0;
+        for (i, limb) in limbs.iter_mut().enumerate() {
+            let kept = _mm512_and_si512(*limb, splat(MASK));
+            let carry = _mm512_srli_epi64::<BITS>(self.0[(i + 4) % 5]);
+            *limb = match i {
+                0 => _mm512_madd52lo_epu64(kept, carry, splat(19)),
+                _ => _mm512_add_epi64(kept, carry),
+            };
+        }
+        Field(limbs)
+    }
+}
+
+/// The columns of a long multiplication. The multiplier gives the low and the high 52 bits apart.
+struct Columns {
+    low: [__m512i; 10],
+    high: [__m512i; 10],
+}
+
+impl Columns {
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn new() -> Self {
+        Self { low: [splat(0); 10], high: [splat(0); 10] }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn add_product(&mut self, column: usize, one: __m512i, other: __m512i) {
+        self.low[column] = _mm512_madd52lo_epu64(self.low[column], one, other);
+        self.high[column + 1] = _mm512_madd52hi_epu64(self.high[column + 1], one, other);
+    }
+
+    /// A high half begins at bit 52 and the next column at bit 51, so it counts twice. The total is under `2^56`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn total(&self, column: usize) -> __m512i {
+        _mm512_add_epi64(self.low[column], twice(self.high[column]))
+    }
+
+    /// The upper five columns are worth 19 times the lower five.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn reduced(&self) -> Field {
+        let mut limbs = [splat(0); 5];
+        for (i, limb) in limbs.iter_mut().enumerate() {
+            let upper = self.total(i + 5);
+            let times_18 = _mm512_add_epi64(_mm512_slli_epi64::<4>(upper), twice(upper));
+            *limb = _mm512_add_epi64(_mm512_add_epi64(self.total(i), upper), times_18);
+        }
+        Sum(limbs).carried()
+    }
+}
+
+impl Field {
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn in_every_lane([a, b, c, d, e]: Limbs) -> Self {
+        Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
+    }
+
+    /// Each number is little-endian, and its last bit is ignored.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn from_bytes(numbers: &[[u8; 32]; 8]) -> Self {
+        let mut limbs = [splat(0); 5];
+        for (lane, bytes) in numbers.iter().enumerate() {
+            for (i, limb) in limbs.iter_mut().enumerate() {
+                let (bit, mut word) = (BITS as usize * i, [0; 8]);
+                let start = (bit / 8).min(24);
+                word.copy_from_slice(&bytes[start..start + 8]);
+                let value = u64::from_le_bytes(word) >> (bit - 8 * start) & MASK;
+                *limb = _mm512_mask_set1_epi64(*limb, 1 << lane, value as i64);
+            }
+        }
+        Self(limbs)
+    }
+
+    /// The one encoding of each number that is under `p`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn to_bytes(self) -> [[u8; 32]; 8] {
+        let mut numbers = [[0; 5]; 8];
+        for (lane, limbs) in numbers.iter_mut().enumerate() {
+            for (limb, vector) in limbs.iter_mut().zip(self.0) {
+                *limb = _mm512_mask_reduce_or_epi64(1 << lane, vector) as u64;
+            }
+        }
+        numbers.map(encode)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn plus(&self, other: &Self) -> Sum {
+        Sum(self.0).plus(other)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn minus(&self, other: &Self) -> Sum {
+        Sum(self.0).minus(other)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn negated_in(&self, lanes: LaneMask) -> Self {
+        self.replaced_in(lanes, &Sum([splat(0); 5]).minus(self).carried())
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn replaced_in(mut self, lanes: LaneMask, by: &Self) -> Self {
+        for i in 0..5 {
+            self.0[i] = _mm512_mask_mov_epi64(self.0[i], lanes, by.0[i]);
+        }
+        self
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn times(&self, other: &Self) -> Self {
+        let mut columns = Columns::new();
+        for i in 0..5 {
+            for j in 0..5 {
+                columns.add_product(i + j, self.0[i], other.0[j]);
+            }
+        }
+        columns.reduced()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn squared(&self) -> Self {
+        let mut columns = Columns::new();
+        for i in 0..5 {
+            for j in i + 1..5 {
+                columns.add_product(i + j, self.0[i], self.0[j]);
+            }
+        }
+        for i in 0..10 {
+            (columns.low[i], columns.high[i]) = (twice(columns.low[i]), twice(columns.high[i]));
+        }
+        for i in 0..5 {
+            columns.add_product(2 * i, self.0[i], self.0[i]);
+        }
+        columns.reduced()
+    }
+
+    /// The power `(p - 5) / 8 = 2^252 - 3`, from which both inverses and square roots follow.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn to_the_p_minus_5_over_8(self) -> Self {
+        // Each `ones_n` is the power `2^n - 1`.
+        let ones_2 = self.squared_and_times(1, &self);
+        let ones_5 = ones_2.squared_and_times(2, &ones_2).squared_and_times(1, &self);
+        let ones_10 = ones_5.squared_and_times(5, &ones_5);
+        let ones_25 = ones_10.squared_and_times(10, &ones_10).squared_and_times(5, &ones_5);
+        let ones_50 = ones_25.squared_and_times(25, &ones_25);
+        let ones_125 = ones_50.squared_and_times(50, &ones_50).squared_and_times(25, &ones_25);
+        ones_125.squared_and_times(125, &ones_125).squared_and_times(2, &self)
+    }
+
+    /// The power `p - 2`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub(super) fn inverse(&self) -> Self {
+        self.to_the_p_minus_5_over_8().squared_and_times(3, &self.squared().times(self))
+    }
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn squared_and_times(mut self, squarings: usize, factor: &Self) -> Self {
+        for _ in 0..squarings {
+            self = self.squared();
+        }
+        self.times(factor)
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn splat(value: u64) -> __m512i {
+    _mm512_set1_epi64(value as i64)
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn twice(vector: __m512i) -> __m512i {
+    _mm512_add_epi64(vector, vector)
+}
+
+/// `limbs` have been [carried](Sum::carried), and so stand for less than `2p`.
+fn encode(limbs: Limbs) -> [u8; 32] {
+    // It is at least `p` if adding 19 carries into bit 255. Then we add 19 and drop that bit.
+    let mut carry = 19 * limbs.iter().fold(19, |carry, limb| (limb + carry) >> BITS);
+    let [a, b, c, d, e] = limbs.map(|limb| {
+        let sum = limb + carry;
+        carry = sum >> BITS;
+        u128::from(sum & MASK)
+    });
+    let mut bytes = [0; 32];
+    bytes[..16].copy_from_slice(&(a | b << 51 | c << 102).to_le_bytes());
+    bytes[16..].copy_from_slice(&(c >> 26 | d << 25 | e << 76).to_le_bytes());
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_around_p_are_encoded_as_their_remainders() {
+        let small = |number| encode([number, 0, 0, 0, 0]);
+        let mut p_minus_1 = [0xff; 32];
+        (p_minus_1[0], p_minus_1[31]) = (0xec, 0x7f);
+
+        assert_eq!(encode([MASK - 19, MASK, MASK, MASK, MASK]), p_minus_1);
+        for over in 0..40 {
+            assert_eq!(encode([MASK - 18 + over, MASK, MASK, MASK, MASK]), small(over));
+        }
+        assert_eq!(encode([1, 0, 0, 0, MASK + 1]), small(20));
+    }
+}
