@@ -127,6 +127,17 @@ impl PackedPdu {
         })
     }
 
+    /// Whether what is read from a peer's packing without unpacking it is true of `pdu`, whose JSON it gave.
+    /// A name with a quote or an escape in it would be read in two ways.
+    pub fn has_the_names_of(&self, pdu: &Pdu) -> bool {
+        let Ok((Rest::Parts(parts), [])) = postcard::take_from_bytes(&self.rest) else {
+            return false;
+        };
+        matches!(parts.signatures, Signatures::Own { key_version, .. } if !key_version.contains('"'))
+            && (parts.sender, parts.state_key()) == (pdu.stated_sender(), pdu.state_key())
+            && parts.kind() == pdu.type_name()
+    }
+
     /// [`Pdu::slot`], which needs no other event.
     pub fn slot(rest: &[u8]) -> Option<Option<Slot>> {
         #[derive(Deserialize)]

@@ -1,9 +1,11 @@
 //! The room versions that Wade speaks.
 
 use ruma::{
-    RoomVersionId,
+    RoomId, RoomVersionId,
     room_version_rules::{RoomVersionRules, StateResolutionV2Rules},
 };
+
+use crate::EventHash;
 
 /// A room version that Wade supports, so that its rules always exist.
 ///
@@ -24,6 +26,12 @@ pub enum RoomVersion {
 pub struct UnsupportedVersion(pub String);
 
 impl RoomVersion {
+    /// The create event that every other event of `room` cites by its `room_id` alone, from version 12 on.
+    pub fn implied_create(self, room: &RoomId) -> Option<EventHash> {
+        self.rules().authorization.room_create_event_id_as_room_id.then_some(())?;
+        EventHash::parse(&room.as_str().replacen('!', "$", 1))
+    }
+
     pub const ALL: [Self; 7] =
         [Self::V6, Self::V7, Self::V8, Self::V9, Self::V10, Self::V11, Self::V12];
 

@@ -168,7 +168,7 @@ impl LargeAnswers {
 }
 
 /// The events that the room lacks, and those that are listed as state.
-pub fn sort_out(
+fn sort_out(
     view: &View,
     events: impl Iterator<Item = Result<(Listing, Unverified)>>,
 ) -> Result<(Vec<Unverified>, Vec<Listed>)> {

@@ -7,6 +7,7 @@ mod credence;
 mod handover;
 mod heads;
 mod history;
+mod loading;
 mod lost_events;
 mod outliers;
 mod overload;
@@ -103,6 +104,7 @@ impl PeerClients {
     }
 }
 
+#[derive(Clone)]
 pub struct PeerClient {
     clients: PeerClients,
     pub room: Room,

@@ -101,5 +101,6 @@ pub use self::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
         LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll, Shown, StateAccess,
         StateIds, View,
+        precheck::{Precheck, Prechecked},
     },
 };

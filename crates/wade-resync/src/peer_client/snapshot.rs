@@ -3,19 +3,19 @@
 //! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
 //! holds up only its own chunk, and memory holds only the few that are being checked.
 
-use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use ruma::{OwnedEventId, ServerName};
+use ruma::OwnedEventId;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
     time,
 };
-use wade_graph::{EventHash, Listed, Prefix, State, Subtree, Verified};
-use wade_keys::{BulkQuery, WayIn, Witnesses, verify::Awaited};
+use wade_graph::{EventHash, Prefix, State, Subtree};
+use wade_keys::{BulkQuery, WayIn, Witnesses};
 use wade_protocol::manifest::Manifest;
-use wade_rooms::{MemberBatch, StateIds, View};
+use wade_rooms::{StateIds, View};
 
 use super::{
     PeerClient,
@@ -23,11 +23,7 @@ use super::{
     stages::{Stage, Stages},
     window::{self, Window},
 };
-use crate::{
-    failure::{Failure, Result},
-    large_answer::{BATCH, sort_out},
-    snapshot::{ChunkFile, Reader, chunk},
-};
+use crate::failure::{Failure, Result};
 
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
 /// spend as long in waiting for commits as in being checked (journal/the-resync.md).
@@ -142,65 +138,6 @@ impl PeerClient {
         };
         fetched.map(|()| lacking.into_iter().collect())
     }
-
-    async fn load(
-        &self,
-        chunk_file: Arc<ChunkFile>,
-        Subtree { prefix, digest }: Subtree,
-        redacted: &BTreeSet<OwnedEventId>,
-        way: &WayIn,
-    ) -> Result<Vec<EventHash>> {
-        let open = move || chunk_file.get(digest).map(|sealed| chunk::open(&sealed?));
-        let reader = self.clients.verifier.run_in_background(open).await?;
-        let reader = reader.ok_or_else(|| malformed(&self.server))?;
-        let (mut haul, mut next) = (MemberBatch::default(), self.check_batch(reader, way).await?);
-        while let Some(Batch { new, members, rest }) = next {
-            let as_shown = |event: Verified| match redacted.contains(event.id()) {
-                true => event.to_redacted(self.room.version()),
-                false => event,
-            };
-            let holding = async {
-                let new = new.into_iter().map(as_shown).collect();
-                let (early, haul) = self.room.store_listed(new, members, haul).await?;
-                if !early.is_empty() {
-                    self.hold(early).await?;
-                }
-                Ok(haul)
-            };
-            (haul, next) = future::try_join(holding, self.check_batch(rest, way)).await?;
-        }
-        let lacking = self.room.gather(prefix, haul).await?;
-        tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
-        Ok(lacking)
-    }
-
-    /// `None` at the chunk's end.
-    async fn check_batch(&self, mut reader: Reader, way: &WayIn) -> Result<Option<Batch>> {
-        if !reader.has_more() {
-            return Ok(None);
-        }
-        let (room, source) = (self.room.clone(), self.server.clone());
-        let read = move || {
-            let next = || reader.has_more().then(|| reader.next(room.version(), room.id()));
-            let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&source)));
-            let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
-            Ok::<_, Failure>((new, (members, reader)))
-        };
-        let (new, (members, rest)) =
-            self.clients.verifier.verify_in_bulk(way, read, Awaited::ByAResync).await?;
-        Ok(Some(Batch { new, members, rest }))
-    }
-}
-
-/// Some of a chunk's events, ready for the room.
-struct Batch {
-    new: Vec<Verified>,
-    members: Vec<Listed>,
-    rest: Reader,
-}
-
-fn malformed(source: &ServerName) -> Failure {
-    Failure::bad_answer(source, "a chunk is malformed")
 }
 
 /// The subtrees that `earlier` lacks, and what another manifest left in it outside all of them.

@@ -77,8 +77,14 @@ impl Reader {
         self.at < self.records.len()
     }
 
+    /// The next event, with its packing unless we hold the event in another spelling than that gives.
+    ///
     /// `None` if anything is amiss, since a state source holds nothing but well-formed events.
-    pub fn next(&mut self, version: RoomVersion, room: &RoomId) -> Option<(Listing, Unverified)> {
+    pub fn next(
+        &mut self,
+        version: RoomVersion,
+        room: &RoomId,
+    ) -> Option<(Listing, Unverified, Option<PackedPdu>)> {
         let (Record { listing, auth, parents, rest }, after) =
             postcard::take_from_bytes(&self.records[self.at..]).ok()?;
         self.at = self.records.len() - after.len();
@@ -91,10 +97,13 @@ impl Reader {
         };
         let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
         let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
-        let json = PackedPdu { auth, parents, rest: rest.to_vec() }.unpack(room)?;
+        let packed = PackedPdu { auth, parents, rest: rest.to_vec() };
+        let json = packed.unpack(room)?;
         self.json_bytes = Some(self.json_bytes + json.len()).filter(|&n| n <= MAX_JSON_BYTES)?;
-        let event = parse(version, room, &RawValue::from_string(json).ok()?).ok()?;
+        let json = RawValue::from_string(json).ok()?;
+        let event = parse(version, room, &json).ok()?;
+        let packed = (event.json().get() == json.get()).then_some(packed);
         self.ids.push(event.hash());
-        Some((listing, event))
+        Some((listing, event, packed))
     }
 }

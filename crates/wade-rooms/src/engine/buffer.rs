@@ -15,7 +15,7 @@ use wade_graph::{
 };
 use wade_store::{
     Batch, Store, StreamPosition,
-    rooms::{AuthNumbers, EventMeta, LogIndex, LogRow, RoomNumber},
+    rooms::{AuthNumbers, EventMeta, LogIndex, LogRow, PackedEvent, RoomNumber},
 };
 
 use super::{
@@ -26,6 +26,7 @@ use super::{
 use crate::{
     Error, Result,
     cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, vouched_field},
+    view::precheck::AllowedMember,
 };
 
 const RECENT_SENDERS: usize = 4096;
@@ -77,10 +78,19 @@ struct Uncommitted {
     ids: HashMap<EventHash, EventIndex>,
     seldom_read: Vec<EventIndex>,
     events: HashMap<EventIndex, (Arc<Event>, Body)>,
+    /// Those that are parsed only if somebody asks for them, by number.
+    packed: Vec<PackedEvent>,
     auth_edges: BTreeSet<(EventIndex, EventIndex)>,
     nodes: BTreeMap<NodeId, Arc<Node>>,
     metas: BTreeMap<EventIndex, EventMeta>,
     log: BTreeMap<LogIndex, LogRow>,
+}
+
+impl Uncommitted {
+    fn packed(&self, index: EventIndex) -> Option<&PackedEvent> {
+        self.packed.first().filter(|first| first.index <= index)?;
+        Some(&self.packed[self.packed.binary_search_by_key(&index, |it| it.index).ok()?])
+    }
 }
 
 impl WriteBuffer {
@@ -121,6 +131,7 @@ impl WriteBuffer {
     pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
         let Some(index) = self.find(id)? else { return Ok(None) };
         let drafted = self.draft.events.get(&index).map(|(_, body)| body);
+        let drafted = drafted.or_else(|| self.draft.packed(index).and(Some(&Body::Intact)));
         if let Some(&body) = drafted.or_else(|| self.recent_bodies.get(&index)) {
             return Ok(Some((index, body)));
         }
@@ -155,6 +166,8 @@ impl WriteBuffer {
         let known = self.draft.metas.get(&index).or_else(|| self.recent_metas.get(&index));
         if let Some(&meta) = known {
             return Ok(meta);
+        } else if self.draft.packed(index).is_some() {
+            return Ok(EventMeta::default());
         }
         let meta = self.cache.store.meta(self.cache.number, index)?;
         self.recent_metas.insert(index, meta);
@@ -224,6 +237,18 @@ impl WriteBuffer {
         self.draft.events.insert(index, (event.clone(), body));
         self.recent_metas.insert(index, EventMeta::default());
         Ok(event)
+    }
+
+    /// [`Self::add_event`] for one that is [seldom](Demand::Seldom) read, and that no redaction names.
+    pub(super) fn add_packed(&mut self, member: AllowedMember, auth: Vec<EventIndex>) {
+        let AllowedMember { hash, membership, packed: pdu, .. } = member;
+        let parents = Vec::from_iter(pdu.parents.iter().map(|&parent| self.at_hand(parent)));
+        let event = PackedEvent { index: self.events_end(), hash, auth, pdu };
+        self.counters.events += 1;
+        self.batch.add_packed_member(self.cache.number, &event, membership, &parents);
+        self.draft.auth_edges.extend(event.auth.iter().map(|&cited| (cited, event.index)));
+        self.draft.ids.insert(hash, event.index);
+        self.draft.packed.push(event);
     }
 
     /// The store rebuilds an event's `auth_events` from their numbers, unless it is told not to.
@@ -388,7 +413,11 @@ impl Graph for WriteBuffer {
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
         let uncommitted = self.draft.events.get(&index).map(|(event, _)| event.clone());
-        uncommitted.map_or_else(|| self.cache.event(index), Ok)
+        match (uncommitted, self.draft.packed(index)) {
+            (Some(event), _) => Ok(event),
+            (None, Some(packed)) => Ok(packed.unpack(&self.cache.id)?.into()),
+            (None, None) => self.cache.event(index),
+        }
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {

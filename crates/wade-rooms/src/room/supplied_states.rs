@@ -9,7 +9,7 @@ use wade_graph::{
 
 use super::Room;
 use crate::{
-    Error, Lacking, LogIndex, Result, StateIds, View,
+    Error, Lacking, LogIndex, Prechecked, Result, StateIds, View,
     engine::{Engine, MemberBatch},
     full_state::full,
     view::Reconciled,
@@ -48,7 +48,7 @@ impl Room {
     /// [`Self::store_outliers`], and then adds the `listed` members to `members`.
     pub async fn store_listed(
         &self,
-        events: Vec<Verified>,
+        events: Vec<Prechecked>,
         listed: Vec<Listed>,
         mut members: MemberBatch,
     ) -> Result<(Vec<Verified>, MemberBatch)> {

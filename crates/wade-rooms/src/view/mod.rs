@@ -19,6 +19,7 @@ mod outsiders;
 mod overlooked;
 mod peer_state;
 mod policy;
+pub(crate) mod precheck;
 mod readers;
 mod redaction;
 mod removal;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{RoomId, ServerName, api::Direction};
-use wade_graph::{Body, Event, EventHash, EventIndex, Node, NodeId, PackedPdu};
+use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, PackedPdu};
 
 use super::{
     EventMeta, RoomNumber, index_of,
@@ -245,6 +245,19 @@ impl Batch {
             event.index.0.into(),
             Record::pack(event, body, numbers, parents),
         );
+    }
+
+    /// [`Self::add_event`] for an intact member event that is packed already.
+    pub fn add_packed_member(
+        &mut self,
+        room: RoomNumber,
+        event: &PackedEvent,
+        membership: Membership,
+        parents: &[Option<EventIndex>],
+    ) {
+        let record = Record::of_packed(event, Body::Intact, Some(membership), parents);
+        self.changes.put(Table::Hashes, room, event.index.0.into(), event.hash.0.to_vec());
+        self.changes.put(Table::Events, room, event.index.0.into(), record);
     }
 
     /// Swaps a redacted copy of an event for the intact one.

@@ -60,6 +60,22 @@ impl Record<'_> {
             AuthNumbers::AsCited => PackedPdu::of(event),
             AuthNumbers::WithStandIns => PackedPdu::whole(event),
         };
+        let (index, hash, auth) = (event.index, event.hash(), event.auth.clone());
+        Self::of_packed(
+            &PackedEvent { index, hash, auth, pdu: packed },
+            body,
+            event.membership(),
+            parents,
+        )
+    }
+
+    pub(super) fn of_packed(
+        event: &PackedEvent,
+        body: Body,
+        membership: Option<Membership>,
+        parents: &[Option<EventIndex>],
+    ) -> Vec<u8> {
+        let packed = &event.pdu;
         let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
             Some(parent) if parent < event.index && event.index.0 - parent.0 <= NEAR => {
                 Parent::Back(event.index.0 - parent.0)
@@ -68,7 +84,7 @@ impl Record<'_> {
         };
         pack(&Record {
             intact: body == Body::Intact,
-            membership: event.membership(),
+            membership,
             auth: event.auth.clone(),
             cited: packed.auth.len(),
             parents: packed.parents.iter().enumerate().map(parent).collect(),
@@ -141,10 +157,10 @@ pub struct PackedEvent {
 }
 
 impl PackedEvent {
-    pub(super) fn unpack(self, room: &RoomId) -> Result<Event> {
+    pub fn unpack(&self, room: &RoomId) -> Result<Event> {
         let json = self.pdu.unpack(room).ok_or_else(garbled)?;
         let pdu = Pdu::from_storage(self.hash, json).map_err(Error::damaged)?;
-        Ok(Event::new(self.index, pdu, self.auth))
+        Ok(Event::new(self.index, pdu, self.auth.clone()))
     }
 }
 

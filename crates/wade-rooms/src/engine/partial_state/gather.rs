@@ -3,11 +3,12 @@
 //! Nothing depends on them until a state is [supplied](Engine::supply_state). They are saved with the
 //! join, so that neither a crash nor a change of source has a subtree fetched twice.
 
-use wade_graph::{Edits, Entry, EventHash, Listed, Prefix, State, Verified};
+use wade_graph::{Body, Edits, Entry, EventHash, EventIndex, Listed, Pdu, Prefix, State, Verified};
 
 use crate::{
-    Error, Result,
+    Error, Prechecked, Result,
     engine::{Demand, Engine},
+    view::precheck::AllowedMember,
 };
 
 /// The members of one subtree that have been listed so far, less those that we reject.
@@ -25,12 +26,60 @@ impl Engine {
     /// Looks `listed` up in the turn that stores `events`, when that takes no search on disk.
     pub(crate) fn store_listed(
         &mut self,
-        events: Vec<Verified>,
+        events: Vec<Prechecked>,
         listed: Vec<Listed>,
         members: &mut MemberBatch,
     ) -> Result<Vec<Verified>> {
-        let early = self.store_outliers(events, Demand::Seldom)?;
+        let (create, mut early) = (self.version.implied_create(&self.cache().id), Vec::new());
+        for Prechecked(event) in events {
+            let event = match event {
+                Ok(member) => match self.auth_if_usual(&member, create)? {
+                    Some(auth) => {
+                        self.buffer.add_packed(member, auth);
+                        continue;
+                    }
+                    None => self.unpack(&member)?,
+                },
+                Err(event) => event,
+            };
+            early.extend(self.store_outliers(vec![event], Demand::Seldom)?);
+        }
+        let early = self.store_outliers(early, Demand::Seldom)?;
         self.look_up(listed, members).map(|()| early)
+    }
+
+    /// The numbers of its auth events, if storing `member` takes no more than writing it: it is new, nothing
+    /// waits for it, and all that it cites is stored and not rejected.
+    fn auth_if_usual(
+        &mut self,
+        member: &AllowedMember,
+        implied_create: Option<EventHash>,
+    ) -> Result<Option<Vec<EventIndex>>> {
+        let &AllowedMember { ref id, hash, .. } = member;
+        if self.buffer.find_hash(hash)?.is_some()
+            || self.pending.knows_of(id)
+            || self.is_bridged(hash)
+            || self.stand_ins.contains_key(&hash)
+            || self.join.resync().is_some_and(|it| it.join_parents.contains(id))
+            || self.cache().store.may_be_targeted(hash)
+        {
+            return Ok(None);
+        }
+        let mut auth = Vec::with_capacity(member.packed.auth.len() + 1);
+        for cited in member.packed.auth.iter().copied().chain(implied_create) {
+            match self.buffer.find_meta_of(cited)? {
+                Some((index, meta)) if !meta.is_rejected() => auth.push(index),
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(auth))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it was verified before it was dropped")]
+    fn unpack(&self, member: &AllowedMember) -> Result<Verified> {
+        let json = member.packed.unpack(&self.cache().id).unwrap_or_default();
+        let pdu = Pdu::from_storage(member.hash, json).map_err(Error::invalid)?;
+        Ok(Verified::from_storage(pdu, Body::Intact))
     }
 
     pub(crate) fn gather(

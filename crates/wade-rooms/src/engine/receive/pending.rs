@@ -141,6 +141,13 @@ impl Pending {
         self.events.get(id)
     }
 
+    /// Whether the event is pending, or is sought or waited for.
+    pub(crate) fn knows_of(&self, id: &EventId) -> bool {
+        self.events.contains_key(id)
+            || self.waiters.contains_key(id)
+            || self.missing.contains_key(id)
+    }
+
     /// Whether another event needs this pending one as a parent.
     pub(crate) fn is_needed(&self, id: &EventId) -> bool {
         self.get(id).is_some_and(|waiting| waiting.is_needed)
