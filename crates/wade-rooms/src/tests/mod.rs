@@ -79,6 +79,7 @@ mod told_gaps;
 mod unconfirmed_auth;
 mod unknown_senders;
 mod untold_auth;
+mod precheck;
 mod unused_states;
 mod visibility;
 mod vouching;
