@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use ruma::api::client::discovery::{discover_homeserver, get_capabilities, get_supported_versions};
 use serde_json::{Value, json};
+use wade_accounts::{Accounts, Role};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
+use wade_limits::users::{LONGEST_DELAY_MS, SCHEDULED_EVENTS};
 
 use crate::{
     session::Session,
@@ -14,7 +16,7 @@ use crate::{
 };
 
 /// v1.16 would promise custom profile fields. Of the optional modules, Wade has no
-/// guests or third-party identifiers, and says so where clients ask.
+/// guests or phone numbers, and says so where clients ask.
 const VERSIONS: [&str; 16] = [
     "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
     "v1.11", "v1.12", "v1.13", "v1.14", "v1.15",
@@ -38,6 +40,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc3827.stable",
     // Authenticated media.
     "org.matrix.msc3916.stable",
+    // Delayed events.
+    "org.matrix.msc4140",
     // `state_after` in a sync.
     "org.matrix.msc4222",
     // Simplified sliding sync (MSC4186).
@@ -65,23 +69,29 @@ pub(crate) async fn versions(
 ) -> Result<get_supported_versions::Response> {
     let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
     response.unstable_features.extend(FEATURES.iter().map(|&name| (name.into(), true)));
+    // Login by QR code.
+    if settings.has_oauth {
+        response.unstable_features.insert("org.matrix.msc4108".into(), true);
+    }
     // MatrixRTC. Clients ask for its transports, and offer calls, only if they find this.
     if settings.livekit_service_url.is_some() {
         response.unstable_features.insert("org.matrix.msc4143".into(), true);
+        response.unstable_features.insert("org.matrix.msc4143.stable".into(), true);
     }
     Ok(response)
 }
 
 /// Each is stated even if it is the default, which ruma's type would leave out.
 pub(crate) async fn capabilities(
-    settings: Arc<Settings>,
-    _: Session,
+    (settings, accounts): (Arc<Settings>, Accounts),
+    session: Session,
     _: get_capabilities::v3::Request,
 ) -> Result<Json<Value>> {
     let available = RoomVersion::ALL.map(|version| (version.id().to_string(), "stable"));
-    Ok(Json(json!({ "capabilities": {
-        "m.3pid_changes": { "enabled": false },
+    let mut capabilities = json!({
+        "m.3pid_changes": { "enabled": settings.mailer.is_some() },
         "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
+        "m.delayed_events": { "max_delay_ms": LONGEST_DELAY_MS, "max_scheduled": SCHEDULED_EVENTS },
         "m.get_login_token": { "enabled": false },
         "m.room_versions": {
             "default": settings.default_room_version.id(),
@@ -89,5 +99,9 @@ pub(crate) async fn capabilities(
         },
         "m.set_avatar_url": { "enabled": true },
         "m.set_displayname": { "enabled": true },
-    }})))
+    });
+    if accounts.role(&session.user_id).await? == Role::Admin {
+        capabilities["m.account_moderation"] = json!({ "lock": true, "suspend": true });
+    }
+    Ok(Json(json!({ "capabilities": capabilities })))
 }

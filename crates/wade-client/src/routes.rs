@@ -3,13 +3,16 @@
 //! Only here do handlers meet [`Services`]. A handler names the parts that it uses and nothing else,
 //! so no module depends on the others through it.
 
+use std::sync::Arc;
+
+use axum::extract::FromRef;
 use http::Method;
 use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
     account, account_data, amendments, appservices, devices, directory, discovery, encryption,
-    filters, media, presence, profile, push, receipts, reports, rooms, services::Services, sync,
-    third_party, typing, voip,
+    filters, media, oauth, presence, profile, push, receipts, reports, rooms, services::Services,
+    settings::Settings, sync, third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -19,9 +22,11 @@ pub(crate) fn all(services: Services) -> Api {
         account,
         account_data,
         appservices,
+        delayed_events,
         devices,
         directory,
         discovery,
+        email,
         encryption,
         filters,
         media,
@@ -36,7 +41,9 @@ pub(crate) fn all(services: Services) -> Api {
         typing,
         voip,
     ];
-    modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
+    let has_oauth = Arc::<Settings>::from_ref(&services).has_oauth;
+    let routes = modules.into_iter().fold(Routes::new(services), |routes, module| module(routes));
+    if has_oauth { oauth(routes) } else { routes }
 }
 
 fn account(routes: Api) -> Api {
@@ -84,6 +91,19 @@ fn appservices(routes: Api) -> Api {
     routes.serve(appservices::ping).serve(appservices::set_visibility)
 }
 
+#[rustfmt::skip]
+fn delayed_events(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::PUT, "/_matrix/client/v3/rooms/{room_id}/delayed_event/{event_type}/{txn_id}", rooms::delayed::schedule)
+        .serve_raw(Method::PUT, "/_matrix/client/unstable/org.matrix.msc4140/rooms/{room_id}/delayed_event/{event_type}/{txn_id}", rooms::delayed::schedule)
+        .serve_raw(Method::GET, "/_matrix/client/v1/delayed_events/{delay_id}", rooms::delayed::get)
+        .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::get)
+        .serve_raw(Method::POST, "/_matrix/client/v1/delayed_events/{delay_id}/{action}", rooms::delayed::act)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/{action}", rooms::delayed::act)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::act)
+        .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events", rooms::delayed::list)
+}
+
 fn devices(routes: Api) -> Api {
     routes
         .serve(devices::get_all)
@@ -115,6 +135,21 @@ fn directory(routes: Api) -> Api {
 
 fn discovery(routes: Api) -> Api {
     routes.serve(discovery::well_known).serve(discovery::versions).serve(discovery::capabilities)
+}
+
+fn email(routes: Api) -> Api {
+    use account::{FORGOTTEN_PASSWORD_PATH, email, email_pages};
+    routes
+        .serve(email::list)
+        .amending(amendments::auth, |routes| routes.serve(email::add))
+        .serve(email::delete)
+        .serve_raw(Method::POST, email::REQUEST_TO_ADD_PATH, email::request_token)
+        .serve_raw(Method::POST, email::REQUEST_TO_REGISTER_PATH, email::request_token)
+        .serve_raw(Method::POST, email::REQUEST_TO_RESET_PATH, email::request_token)
+        .serve_raw(Method::GET, email_pages::CONFIRM_PATH, email_pages::confirm)
+        .serve_raw(Method::POST, email_pages::CONFIRM_PATH, email_pages::confirm)
+        .serve_raw(Method::GET, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)
+        .serve_raw(Method::POST, FORGOTTEN_PASSWORD_PATH, email_pages::forgotten)
 }
 
 fn encryption(routes: Api) -> Api {
@@ -162,6 +197,27 @@ fn media(routes: Api) -> Api {
         .serve_with_raw(media::deprecated::download)
         .serve_with_raw(media::deprecated::download_as)
         .serve(media::deprecated::thumbnail)
+}
+
+fn oauth(routes: Api) -> Api {
+    use oauth::{account_page, code_grant, device_grant, metadata, rendezvous, tokens};
+    routes
+        .serve_raw(Method::GET, metadata::PATHS[0], metadata::get)
+        .serve_raw(Method::GET, metadata::PATHS[1], metadata::get)
+        .serve_raw(Method::POST, oauth::REGISTER_PATH, oauth::register)
+        .serve_raw(Method::GET, oauth::AUTHORIZE_PATH, code_grant::authorize)
+        .serve_raw(Method::POST, oauth::AUTHORIZE_PATH, code_grant::authorize)
+        .serve_raw(Method::POST, oauth::DEVICE_PATH, device_grant::begin)
+        .serve_raw(Method::GET, oauth::LINK_PATH, device_grant::link)
+        .serve_raw(Method::POST, oauth::LINK_PATH, device_grant::link)
+        .serve_raw(Method::POST, oauth::TOKEN_PATH, tokens::issue)
+        .serve_raw(Method::POST, oauth::REVOKE_PATH, tokens::revoke)
+        .serve_raw(Method::GET, oauth::ACCOUNT_PATH, account_page::page)
+        .serve_raw(Method::POST, oauth::ACCOUNT_PATH, account_page::page)
+        .serve_raw(Method::POST, rendezvous::PATH, rendezvous::create)
+        .serve_raw(Method::GET, rendezvous::MAILBOX_PATH, rendezvous::read_or_replace)
+        .serve_raw(Method::PUT, rendezvous::MAILBOX_PATH, rendezvous::read_or_replace)
+        .serve_raw(Method::DELETE, rendezvous::MAILBOX_PATH, rendezvous::delete)
 }
 
 fn presence(routes: Api) -> Api {
@@ -238,9 +294,9 @@ fn rooms(routes: Api) -> Api {
         .serve_with_raw(rooms::relations::by_both_types)
         .serve(rooms::relations::threads)
         .serve(rooms::search::search)
-        .serve_with_raw(rooms::send::send_message)
+        .serve_with_raw(rooms::delayed::send_or_schedule_message)
         .serve(rooms::send::redact)
-        .serve_with_raw(rooms::send::send_state)
+        .serve_with_raw(rooms::delayed::send_or_schedule_state)
         .serve(rooms::state::get_one)
         .serve(rooms::state::get_all)
         .serve(rooms::state::members)
@@ -257,11 +313,7 @@ fn sync(routes: Api) -> Api {
 }
 
 fn third_party(routes: Api) -> Api {
-    let refuse =
-        |routes: Api, path| routes.serve_raw(Method::POST, path, third_party::request_token);
-    let routes = third_party::REQUEST_TOKEN_PATHS.into_iter().fold(routes, refuse);
     routes
-        .serve(third_party::get_ids)
         .serve(third_party::get_protocols)
         .serve(third_party::get_protocol)
         .serve_with_raw(third_party::users)
@@ -275,5 +327,8 @@ fn typing(routes: Api) -> Api {
 }
 
 fn voip(routes: Api) -> Api {
-    routes.serve(voip::turn_server).serve_raw(Method::GET, voip::TRANSPORTS_PATH, voip::transports)
+    routes
+        .serve(voip::turn_server)
+        .serve_raw(Method::GET, voip::TRANSPORTS_PATH, voip::transports)
+        .serve_raw(Method::GET, voip::UNSTABLE_TRANSPORTS_PATH, voip::transports)
 }

@@ -41,10 +41,16 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         identity_providers: WebClient::new(&outgoing.clone().allowing_any_address())?,
     };
     let bridges = WebClient::new(&outgoing.clone().allowing_any_address())?;
-    let appservices =
-        Appservices::new(settings.appservices, &identity.server_name, store.clone(), &bridges)?;
+    let appservices = Appservices::new(
+        settings.appservices,
+        &identity.server_name,
+        store.clone(),
+        &bridges,
+        settings.rate_limits,
+    )?;
     let enrolling = appservices.clone();
     store.read(move |_| enrolling.enrol()).await.with_context(|| storage.cannot_use())?;
+    let servers = outgoing.servers.clone();
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = home.open_rooms().await?;
     if let Some(last_commit) = LastCommit::of(storage) {
@@ -91,13 +97,17 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
+        servers,
+        has_public_directory: settings.has_public_directory,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
         livekit_service_url: settings.livekit_service_url,
         public_url: settings.client_public_url,
         passwords: settings.login.passwords,
+        has_oauth: settings.login.has_oauth,
         single_sign_on: settings.login.single_sign_on,
         registration: registration(&settings.registration, storage)?,
+        mailer: settings.mailer,
         shared_secret: settings.registration.shared_secret,
         password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,
@@ -109,6 +119,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let ClientApi {
         router,
         accounts,
+        closing,
         memberships,
         notices,
         profiles,
@@ -124,6 +135,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     );
     let admin_services = wade_admin::Services {
         accounts,
+        closing,
         media,
         memberships,
         monitor: monitor.clone(),

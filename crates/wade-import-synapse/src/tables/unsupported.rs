@@ -7,10 +7,16 @@ const NO_SUCH_FEATURE: &str = "Wade does not have them";
 /// What the rows are, and the query that names each.
 const LISTS: &[(&str, &str)] = &[
     ("dehydrated devices", "SELECT user_id FROM dehydrated_devices"),
-    ("email addresses and phone numbers", "SELECT user_id || ' ' || address FROM user_threepids"),
+    (
+        "phone numbers",
+        "SELECT user_id || ' ' || address FROM user_threepids WHERE medium <> 'email'",
+    ),
     ("custom profile fields", "SELECT user_id FROM profiles WHERE CAST(fields AS TEXT) <> '{}'"),
     ("expiry dates of accounts", "SELECT user_id FROM account_validity"),
-    ("exceptions to rate limits", "SELECT user_id FROM ratelimit_override"),
+    (
+        "users' own rate limits",
+        "SELECT user_id FROM ratelimit_override WHERE messages_per_second <> 0",
+    ),
     ("delayed events", "SELECT user_localpart || ' in ' || room_id FROM delayed_events"),
     (
         "bridges' own directories",
