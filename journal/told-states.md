@@ -96,3 +96,7 @@ A lying witness then replaced the guess, and that passed for the state which had
 
 Two more came from new seeds. In 2001890 a witness was believed, in the cross-check, on the state behind its own invented parent, and added a forged topic that nobody could take out. It is now a stranger there.
 In 2001500 a lie that kept a moderator in had probably lost by the common descendant at which we compare, while her forged ban on the same branch counted. A state with a moderator who has since gone is now compared by itself.
+
+In 2002739 a stale state was harmless when one server took it, and undid a ban 44 s later, once other heads had been merged. A server that came to it after that kept the ban. The guard does depend on the moment,
+and the cure for that existed: an entry that our state has lost to a supplied one comes back on any member's word. But it looked only for a fall back to the stale state's own entry. Here that had none,
+and resolution had found the target's join in the ban's auth chain. Filling a guess from the known parents alone would be the same on every server, but would let the lie undo the ban on all of them.

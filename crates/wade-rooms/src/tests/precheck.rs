@@ -18,7 +18,8 @@ fn store(server: &mut Server, model: &Model, ids: &[OwnedEventId]) -> usize {
     let view = server.view();
     let mut precheck = Precheck::new(&view);
     let events = ids.iter().map(|id| &model[id].event);
-    let events = Vec::from_iter(events.map(|it| precheck.of(it.clone(), Some(PackedPdu::of(it))).unwrap()));
+    let events =
+        Vec::from_iter(events.map(|it| precheck.of(it.clone(), Some(PackedPdu::of(it))).unwrap()));
     let packed = events.iter().filter(|it| Prechecked::is_packed(it)).count();
     let early = server.engine.store_listed(events, Vec::new(), &mut MemberBatch::default());
     assert!(early.unwrap().is_empty());

@@ -106,6 +106,29 @@ fn a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that
     }
 }
 
+/// The stale state has nothing in that slot, and resolution finds the join in the ban's auth chain.
+#[test]
+fn a_ban_comes_back_that_a_stale_state_from_before_its_targets_join_has_undone() {
+    for version in RECENT_VERSIONS {
+        let (mut scene, target) = (Scene::new(version), "@cy:near");
+        let stale = scene.state();
+        let join = scene.hears(member(target, target, "join"));
+        let ban = [scene.hears(member(BO, target, "ban"))];
+        let (depth, time) = (scene.model[&ban[0]].event.depth(), scene.model.clock);
+        let bait = scene.bait(&ban, depth - 1, time - 5);
+        let Scene { server, model } = &mut scene;
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+        let demotion = model.add_after(model.levels(FOUNDER, json!({})), &ban, &[]);
+        server.push(model, &demotion);
+        assert!(scene.state().values().any(|id| *id == join), "{version:?}");
+
+        scene.hears_a_stranger();
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
+    }
+}
+
 #[test]
 fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
     for version in RECENT_VERSIONS {
