@@ -282,3 +282,41 @@ fn only_signature<'a>(signatures: &'a str, server: &str) -> Option<(&'a str, Vec
     let signature = rest.strip_prefix(":\"")?.strip_suffix("\"}}")?;
     Some((key_version, STANDARD_NO_PAD.decode(signature).ok()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use ruma::room_id;
+
+    use super::*;
+
+    #[test]
+    fn a_peers_packing_is_not_kept_if_a_name_in_it_reads_in_two_ways() {
+        let is_kept = |kind, state_key, key_version| {
+            let parts = Parts {
+                kind,
+                sender: "@ada:hub",
+                state_key: StateKey::Other(state_key),
+                content: "{}",
+                depth: 1,
+                time: 1,
+                hashes: None,
+                has_origin: false,
+                has_prev_state: false,
+                signatures: Signatures::Own { key_version, signature: &[] },
+            };
+            let packed = PackedPdu {
+                auth: Vec::new(),
+                parents: Vec::new(),
+                rest: Rest::Parts(parts).to_bytes(),
+            };
+            let json = packed.unpack(room_id!("!room:hub")).unwrap();
+            packed.has_the_names_of(&Pdu::from_storage(EventHash([0; 32]), json).unwrap())
+        };
+
+        assert!(is_kept("m.room.member", "@bo:far", "a"));
+        assert!(!is_kept("m.room.member", r#"@bo:far","t":""#, "a"));
+        assert!(!is_kept("m.room.member", r"@b\\o:far", "a"));
+        assert!(!is_kept(r#"m.room.member","u":""#, "@bo:far", "a"));
+        assert!(!is_kept("m.room.member", "@bo:far", r#"a":""},"other":{"ed25519:a"#));
+    }
+}

@@ -45,8 +45,9 @@ const PURGE_EVERY: Duration = Duration::from_mins(2);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
 const SEEDER_WAIT: Duration = Duration::from_secs(1);
-/// Packing gives way to the joins of a storm, but not for ever.
-const PACKING_YIELDS_FOR: Duration = Duration::from_mins(1);
+/// Packing gives way to the joins that have set it off. On a saturated core it then gets next to nothing
+/// done, so that must end well before a newcomer gives up on its first chunk.
+const PACKING_YIELDS_FOR: Duration = Duration::from_secs(3);
 
 /// Those that this server made, and those that it fetched. Cheap to clone.
 #[derive(Clone)]
