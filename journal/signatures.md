@@ -1,4 +1,4 @@
-# The same signature check, from tables
+# The same signature check, from tables and in vector lanes
 
 ## The problem
 
@@ -47,6 +47,26 @@ checks, are now ours. A test compares IDs and hashes with ruma's for every kind 
 I had expected 12 to 15 µs for a busy key. dalek's public addition takes nine multiplications where a table of affine
 points needs seven, but that would be curve arithmetic of our own. Encoding the point takes an inversion, which a slice
 of events now shares. Each point is still compared alone, so that is no batch in the sense of ruling 2.
+
+## Eight at a time
+
+With the tables, signatures were still the largest part of a resync: 13.7 s of a profile of 49.8. Three of those seconds were cache misses in the tables.
+
+| option | µs a signature | |
+|---|---|---|
+| the tables, grouped by server; in any order | 19.6; 30 | |
+| affine tables over `fiat-crypto`, grouped by server | 12.4 | Portable. Not built: it is a second set of point arithmetic, and still wants a table for each key. |
+| the crate `ed25519-simd` 0.1 | 6.0 | It has no detection at run time, so it takes a second binary or a fork. |
+| **lanes of our own** | 10.5 | In the same run libsodium took 52, and the tables in any order 36. |
+
+The first three rows are from an earlier run, in which libsodium took 48. Ours is from a machine at a load of 70 on 32 cores, and was not run beside the crate, so we do not know how much of that difference is the code's.
+
+Each lane holds one check, as five limbs of 51 bits. The key is decoded in its lane, gets a table of eight multiples, and both scalars are walked four bits at a time: 256 doublings and 128 additions.
+So nothing is kept for a key, and order does not matter. The only `unsafe` is the one call, after the processor has been asked. A single signature goes by the tables, since it costs the lanes as much as eight,
+and two cost the same either way (36 µs each). Processors without AVX-512 IFMA gain nothing.
+
+Alone, this took a resync's signatures from 13.7 s to about 5. An eighth of that is SHA-512, which could run in the lanes too.
+`crafted_signatures_get_the_verdicts_of_libsodium` holds both ways to the libsodium that Synapse uses, on 224,496 crafted cases.
 
 ## Whether it still stands
 

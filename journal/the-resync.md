@@ -192,6 +192,31 @@ than the changes do. Only the profiles' parts are evidence of a gain. From a pla
 **Neither goal is met.** The two cores are now busy, so 20 s needs a third less work. In a profile of 48 s, signatures
 took 11.6, holding 8.1, parsing and looking up 6.3, and commits 5.6. Nothing else that I could see was worth over 2 s.
 
+### Members are stored as they came
+
+With signatures [in vector lanes](signatures.md#eight-at-a-time), the largest part was the writer's. It authorized each parsed event, packed it again, and freed some twenty allocations that another thread had made.
+
+Now 32 events at a time are unpacked, verified, authorized and dropped on one thread. The writer gets each one's hash and the bytes that it came in. It checks only that the event is new and that nothing it cites is rejected.
+Any event that is not so plain is parsed again and goes the usual way, so no chunk is a special case. A peer's packing is kept only if it gives the very JSON that was verified, and its names read the same without unpacking.
+
+| newcomer's CPU seconds, full-size room, 30 messages a second | before | after |
+|---|---|---|
+| signatures | 13.7 | about 5 |
+| unpacking and parsing, and before also a look-up of each ID | 7.4 | 4.8 |
+| authorizing beside the parser | | 4.4 |
+| the writer, without commits | 10.1 | 2.4 |
+| commits | 5.1 | 4.7 |
+| these together | 36.3 | about 21 |
+
+These are one profile each, at loads of about 70 and 140 on 32 cores. TLS handshakes, which did not change, cost twice as much in the second. So storing events as they came saves at least 6 s by itself.
+
+- **The allocator did not get cheaper**: 3.6 s and then 3.3. We had blamed frees by other threads, but at such a load no cache stays warm.
+- **Batches four times as long saved little in commits.**
+- **The resident is the limit on a busy machine.** Its packing thread yielded for a minute, and in that time gave 5 to 10 chunks a second, so full state took 82 to 115 s whichever newcomer asked.
+  It now yields for 3 s. What that costs the joins of a storm is not measured.
+- **Keeping every large room packed** was not built. A snapshot lasts for 1,000 changes of membership, or eight minutes at the peak, so each of 2,400 servers would spend about 6 s and 58 MB that often for newcomers that few of them get.
+- **Event IDs as hashes in a parsed event** was not built either. A member event now lives for microseconds, and all of `Pdu::new` is 1.4 s.
+
 ### The resync gives way to live events (`250ab92`, `a105f16`)
 
 Checking and packing run on threads that are ten steps nicer. At niceness 19 a thread gets 1.5% of a busy core, so 20 s
