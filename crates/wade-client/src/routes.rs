@@ -243,7 +243,7 @@ fn rooms(routes: Api) -> Api {
         .serve_with_raw(rooms::send::send_state)
         .serve(rooms::state::get_one)
         .serve(rooms::state::get_all)
-        .serve(rooms::state::members)
+        .serve_with_raw(rooms::state::members)
         .serve(rooms::state::joined_members)
         .serve(rooms::upgrade::upgrade)
 }

@@ -28,7 +28,7 @@ use crate::{
         Aliases, Memberships, Notices, StateWait, Successors, UpgradesElsewhere, search::Searches,
     },
     settings::{Settings, WebClients},
-    sync::{EncryptionSync, SentMembersCache, Sources, sliding},
+    sync::{EncryptionSync, LazyDevices, SentMembersCache, Sources, sliding},
 };
 
 wade_http::services! {
@@ -47,6 +47,7 @@ wade_http::services! {
         identity_keys: IdentityKeys,
         one_time_keys: OneTimeKeys,
         filters: Filters,
+        lazy_devices: LazyDevices,
         limiters: Arc<Limiters>,
         indexer: Indexer,
         media: Media,
@@ -207,6 +208,7 @@ impl Services {
             remote,
             rooms,
             searches: Searches::new(&store),
+            lazy_devices: LazyDevices::default(),
             sent_members: SentMembersCache::default(),
             settings,
             sliding_connections: sliding::Connections::default(),

@@ -29,6 +29,8 @@ pub struct Settings {
     pub default_room_version: RoomVersion,
     /// How long a request that needs full state waits for it before it is refused.
     pub partial_state_wait: Duration,
+    /// A browser may be refused a list of more members than this.
+    pub max_members_for_browsers: u32,
     pub presence: PresenceMode,
     pub rate_limits: RateLimits,
 }

@@ -62,6 +62,7 @@ impl Api {
             password_pepper: String::new(),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
+            max_members_for_browsers: u32::MAX,
             presence: PresenceMode::On,
             rate_limits: RateLimits::Off,
         };

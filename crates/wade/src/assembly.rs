@@ -102,6 +102,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
+        max_members_for_browsers: settings.max_members_for_browsers,
         presence: settings.presence,
         rate_limits: settings.rate_limits,
     };

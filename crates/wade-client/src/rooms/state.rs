@@ -1,19 +1,26 @@
 //! Reading a room's state and members. No list is ever made from a partial state (ruling 7).
 
-use ruma::api::{
-    Direction,
-    client::{
-        membership::{get_member_events::v3 as members, joined_members::v3 as joined_members},
-        state::{
-            get_state_event_for_key::v3::{self as get_one, StateEventFormat},
-            get_state_events::v3 as get_all,
+use std::sync::Arc;
+
+use http::{StatusCode, header::USER_AGENT};
+use ruma::{
+    api::{
+        Direction,
+        client::{
+            membership::{get_member_events::v3 as members, joined_members::v3 as joined_members},
+            state::{
+                get_state_event_for_key::v3::{self as get_one, StateEventFormat},
+                get_state_events::v3 as get_all,
+            },
         },
+        error::ErrorCode,
     },
+    events::StateEventType,
 };
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot, State};
-use wade_http::{JsonStream, MatrixError, Result};
+use wade_http::{Incoming, JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
 
@@ -21,6 +28,8 @@ use super::{StateWait, find, interim::FromState, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     session::Session,
+    settings::Settings,
+    sync::LazyDevices,
 };
 
 pub(crate) async fn get_one(
@@ -70,9 +79,16 @@ pub(crate) async fn get_all(
 }
 
 pub(crate) async fn members(
-    (store, rooms, state_wait): (Store, Rooms, StateWait),
+    (store, rooms, state_wait, settings, lazy_devices): (
+        Store,
+        Rooms,
+        StateWait,
+        Arc<Settings>,
+        LazyDevices,
+    ),
     session: Session,
     members::Request { room_id, at, membership, not_membership, .. }: members::Request,
+    incoming: Incoming,
 ) -> Result<FromState<JsonStream>> {
     #[derive(Serialize)]
     struct Response {
@@ -87,9 +103,44 @@ pub(crate) async fn members(
     FromState::of(&room, async {
         let state =
             full_state(state_wait, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
+        // Nobody else is refused, since matrix-rust-sdk cannot look up one member without the list.
+        if is_a_browser(&incoming) && lazy_devices.includes(&session) {
+            let (is_wanted, most) = (is_wanted.clone(), settings.max_members_for_browsers);
+            room.read(move |view| refuse_a_crowd(view, state, is_wanted, most)).await?;
+        }
         Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
     })
     .await
+}
+
+fn is_a_browser(incoming: &Incoming) -> bool {
+    let agent = incoming.http().headers().get(USER_AGENT);
+    agent.is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))
+}
+
+/// A list of over `most` members would freeze a browser (ruling 7). It is needed all the same to encrypt,
+/// or to know who reads a closed room.
+fn refuse_a_crowd(
+    view: &View,
+    state: FullState,
+    is_wanted: impl Fn(&Entry) -> bool,
+    most: u32,
+) -> Result<()> {
+    let encryption = view.status().state.event(view, StateEventType::RoomEncryption)?;
+    if encryption.is_some() || !view.is_public()? {
+        return Ok(());
+    }
+    let mut wanted =
+        state.entries(view, Prefix::MEMBERS).filter(|it| it.as_ref().map_or(true, &is_wanted));
+    match wanted.nth(most as usize).transpose()? {
+        None => Ok(()),
+        Some(_) => {
+            let why = format!(
+                "This room has over {most} members, which is too many to list in a browser"
+            );
+            Err(MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::TooLarge, why))
+        }
+    }
 }
 
 pub(crate) async fn joined_members(

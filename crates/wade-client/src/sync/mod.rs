@@ -13,6 +13,7 @@ mod answer;
 mod ask;
 mod encryption;
 mod hidden_stay;
+mod lazy_devices;
 mod lost;
 mod outside;
 mod presence;
@@ -42,12 +43,20 @@ use self::{
     sent_members::SentMembers,
 };
 pub(crate) use self::{
-    encryption::EncryptionSync, sent_members::SentMembersCache, sources::Sources,
+    encryption::EncryptionSync, lazy_devices::LazyDevices, sent_members::SentMembersCache,
+    sources::Sources,
 };
 use crate::{filters::Filters, session::Session};
 
 pub(crate) async fn sync(
-    (store, filters, poller, cache, sources): (Store, Filters, Poller, SentMembersCache, Sources),
+    (store, filters, poller, cache, lazy_devices, sources): (
+        Store,
+        Filters,
+        Poller,
+        SentMembersCache,
+        LazyDevices,
+        Sources,
+    ),
     session: Session,
     request: Request,
     incoming: Incoming,
@@ -55,6 +64,7 @@ pub(crate) async fn sync(
     let presence = request.set_presence.clone();
     let ask = Arc::new(Ask::parse(&store, &filters, session, request, &incoming).await?);
     let Session { user_id, device_id, .. } = &ask.session;
+    lazy_devices.record_sync(&ask.session, ask.is_lazy());
     let _syncing = sources.presence.syncing(user_id, device_id, presence).await?;
     if ask.since.is_none() {
         poller.wait_for_catch_up(user_id).await?;

@@ -62,7 +62,7 @@ impl SentMembers {
     }
 }
 
-type Device = (OwnedUserId, OwnedDeviceId);
+pub(super) type Device = (OwnedUserId, OwnedDeviceId);
 
 /// What each device had after its last answer, with that answer's token.
 #[derive(Clone)]
@@ -86,7 +86,7 @@ impl SentMembersCache {
     }
 }
 
-fn device(session: &Session) -> Device {
+pub(super) fn device(session: &Session) -> Device {
     (session.user_id.clone(), session.device_id.clone())
 }
 

@@ -59,6 +59,7 @@ pub(crate) struct Settings {
     pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
+    pub max_members_for_browsers: u32,
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
@@ -215,6 +216,9 @@ impl Settings {
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             partial_state_wait: Duration::from_secs(wait_s.into()),
+            max_members_for_browsers: source
+                .take("rooms.max_members_for_browsers")?
+                .unwrap_or(20_000),
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
             rate_limits,

@@ -17,6 +17,7 @@ use super::in_time;
 pub(crate) struct Client {
     address: SocketAddr,
     token: Option<String>,
+    user_agent: Option<&'static str>,
 }
 
 #[derive(Debug)]
@@ -57,11 +58,15 @@ impl Answer {
 
 impl Client {
     pub(crate) fn new(address: SocketAddr) -> Self {
-        Self { address, token: None }
+        Self { address, token: None, user_agent: None }
     }
 
     pub(crate) fn with_token(&self, token: &str) -> Self {
-        Self { address: self.address, token: Some(token.to_owned()) }
+        Self { token: Some(token.to_owned()), ..self.clone() }
+    }
+
+    pub(crate) fn in_a_browser(&self) -> Self {
+        Self { user_agent: Some("Mozilla/5.0 (X11; Linux x86_64) Firefox/140.0"), ..self.clone() }
     }
 
     pub(crate) fn address(&self) -> SocketAddr {
@@ -130,6 +135,9 @@ impl Client {
             .uri(format!("http://{}{prefix}{path}", self.address));
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        if let Some(user_agent) = self.user_agent {
+            request = request.header(header::USER_AGENT, user_agent);
         }
         if let Some(content_type) = content_type {
             request = request.header(header::CONTENT_TYPE, content_type);

@@ -3,6 +3,7 @@
 mod aliases;
 mod creating;
 mod history;
+mod long_member_lists;
 mod membership;
 mod order;
 mod sending;
