@@ -12,6 +12,7 @@ mod outliers;
 mod overload;
 mod pace;
 mod question;
+mod senders;
 mod sighting;
 mod snapshot;
 mod stages;

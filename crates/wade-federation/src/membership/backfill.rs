@@ -110,6 +110,10 @@ pub(super) fn is_denial(failure: &Failure) -> bool {
     matches!(failure.denial().map(u16::from), Some(400 | 403..=405))
 }
 
+fn has_a_short_history(room: &Room) -> bool {
+    room.status().join_boundary.depth <= SHORT_HISTORY
+}
+
 fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<Vec<EventHash>> {
     let mut found = Vec::new();
     for id in events {
@@ -191,6 +195,9 @@ impl Remote {
         let (passed, ahead): (Vec<_>, _) =
             frontier.into_iter().partition(|id| self.stuck.is_passed(id));
         let frontier = starting_points(if ahead.is_empty() { passed } else { ahead });
+        if !has_a_short_history(room) {
+            self.ask_ahead_about_earlier_stays(room);
+        }
         let mut sources = Sources::new(&room.status());
         let mut servers = Vec::new();
         for _ in 0..SERVERS_TO_TRY {
@@ -313,7 +320,7 @@ impl Remote {
             Purpose::Excerpt => room.status().log_end.participation(),
         };
         let (mut added, mut asked, mut read_from, mut pages_ahead) = (0, None, None, 0);
-        let is_short = room.status().join_boundary.depth <= SHORT_HISTORY;
+        let is_short = has_a_short_history(room);
         history.avoids_estimates = true;
         loop {
             let outcome = match purpose {

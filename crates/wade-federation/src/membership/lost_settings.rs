@@ -8,6 +8,7 @@ use tokio::time;
 use wade_protocol::Extension;
 use wade_resync::{failure::Result, peer_client::PeerClient};
 use wade_rooms::{History, Room, View};
+use wade_tasks::spawn;
 
 use super::{
     Remote,
@@ -43,19 +44,32 @@ impl Remote {
     /// Waits for full state, if the partial one may omit a former user of ours of whom we have no record.
     /// That costs far less than a state for each branch of a page.
     pub(super) async fn learn_of_earlier_stays(&self, room: &Room) -> wade_rooms::Result<()> {
-        let Some(resident) = room.status().resync.map(|it| it.resident) else { return Ok(()) };
-        let keys = &self.peer_clients.keys;
-        // A Wade resident omits none of our users.
-        if keys.shares(&resident, Extension::Snapshots) {
-            return Ok(());
-        } else if room.read(View::has_an_unbroken_record).await?
-            && (self.know_only_us.includes(&resident)
-                || keys.knows_only_our_present_key(&resident).await)
-        {
-            self.know_only_us.insert(resident);
+        if self.knows_earlier_stays(room).await? {
             return Ok(());
         }
         let full = time::timeout(DEADLINE, room.full_state()).await;
         full.map(drop).map_err(|_| wade_rooms::Error::PartialState)
+    }
+
+    /// Asks now what the first page would have to ask once it has come.
+    pub(super) fn ask_ahead_about_earlier_stays(&self, room: &Room) {
+        let (remote, room) = (self.clone(), room.clone());
+        spawn(async move { remote.knows_earlier_stays(&room).await });
+    }
+
+    async fn knows_earlier_stays(&self, room: &Room) -> wade_rooms::Result<bool> {
+        let Some(resident) = room.status().resync.map(|it| it.resident) else { return Ok(true) };
+        let keys = &self.peer_clients.keys;
+        // A Wade resident omits none of our users.
+        if keys.shares(&resident, Extension::Snapshots) {
+            return Ok(true);
+        }
+        let has_no_past = room.read(View::has_an_unbroken_record).await?
+            && (self.know_only_us.includes(&resident)
+                || keys.knows_only_our_present_key(&resident).await);
+        if has_no_past {
+            self.know_only_us.insert(resident);
+        }
+        Ok(has_no_past)
     }
 }

@@ -81,7 +81,11 @@ impl Remote {
     /// Fetches now what would be fetched unasked, for a user who begins to scroll. Events that we
     /// already show may turn out to belong further back, which is too late once a page has had them.
     pub async fn backfill_what_is_owed(&self, room: &Room) {
-        if room.status().to_backfill.is_empty() || self.unfillable.includes(&room.id().to_owned()) {
+        let Status { to_backfill, state, log_end, .. } = room.status();
+        // In a busy room a newcomer is always owed some, and its first page waits for what belongs in it anyway.
+        let is_newcomer = state.is_partial() && log_end.participation() == 1;
+        if to_backfill.is_empty() || is_newcomer || self.unfillable.includes(&room.id().to_owned())
+        {
             return;
         }
         let work = async { while self.walk_on(room).await.unwrap_or(false) {} };

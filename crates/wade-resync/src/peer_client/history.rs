@@ -122,7 +122,16 @@ impl PeerClient {
         let (links, bare, wanted): (Vec<_>, Vec<_>, Vec<_>) =
             verifier.map(events, link).await.into_iter().flatten().collect();
         let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
-        let verified = source.sift_history(wanted.into_iter().flatten().collect()).await?;
+        let wanted = Vec::from_iter(wanted.into_iter().flatten());
+        tracing::debug!(events = wanted.len(), "a page of the history has come");
+        let (verified, members) =
+            tokio::join!(source.sift_history(wanted.clone()), source.members_cited_by(wanted));
+        let mut verified = verified?;
+        tracing::debug!(
+            new = verified.len(),
+            members = members.len(),
+            "a page of the history is verified"
+        );
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
         let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
@@ -130,6 +139,7 @@ impl PeerClient {
         let boundary = room.status().join_boundary;
         let news = verified.iter().filter(|copy| !boundary.is_after(copy));
         join_all(news.map(|copy| self.recover_content_later(copy))).await;
+        verified.extend(members.into_iter().filter(|it| !has_key.contains(it.id())));
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
         let withheld = room.read(|view| held_whole(view, bare.into_iter().flatten())).await?;

@@ -19,7 +19,7 @@ use wade_rooms::{Arrival, View};
 use super::{Copies, PROMPT_PAGE, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL, pace::Pace};
 use crate::failure::{Failure, Result};
 
-const REQUESTS_AT_ONCE: usize = 8;
+pub(super) const REQUESTS_AT_ONCE: usize = 8;
 /// How much of one server's answers waits in memory for auth events.
 const MAX_HELD_BYTES: usize = 16 << 20;
 /// An allowance is overdrawn by no more than so many events.
@@ -66,7 +66,7 @@ impl PeerClient {
         time::timeout(FOLLOWED_FOR, walk).await.ok();
     }
 
-    async fn fetch_auth_events(
+    pub(super) async fn fetch_auth_events(
         &self,
         ids: Vec<OwnedEventId>,
         timeout: Duration,

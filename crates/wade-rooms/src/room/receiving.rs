@@ -122,7 +122,7 @@ impl Room {
     /// Extends a participation's history with those events of `history` that continue it.
     pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
         self.screen_history(history.events.clone()).await?;
-        self.writer.call(move |engine| engine.backfill(participation, &history)).await
+        self.writer.call_favoured(move |engine| engine.backfill(participation, &history)).await
     }
 
     /// Judges the events of `history`, which need not continue any that we have, so that they can be read
