@@ -11,9 +11,9 @@ use tokio::time;
 use wade_graph::Graph;
 use wade_resync::failure::{Failure, RemoteError};
 use wade_rooms::{Display, LogIndex, Room, Status, View};
-use wade_tasks::{Backoff, spawn_worker};
+use wade_tasks::{Backoff, spawn, spawn_worker};
 
-use super::Remote;
+use super::{Remote, backfill::has_a_short_history};
 
 /// A plain peer expects no such request sooner (ruling 10), and by then most boundary events are
 /// in.
@@ -52,6 +52,11 @@ impl Remote {
         let work = async {
             if room.read(is_new_and_quiet).await? {
                 self.asked_for_heads.insert(stay);
+                // The first page is on its way meanwhile. A head that is found will still get its place.
+                if !has_a_short_history(room) {
+                    let (remote, room) = (self.clone(), room.clone());
+                    spawn(async move { remote.backfill(&room, log_end.participation()).await });
+                }
                 let source = self.peer_clients.source(room, resident.clone());
                 let heads = source.heads(&us).await?.heads;
                 let unfetched = room.read(move |view| {

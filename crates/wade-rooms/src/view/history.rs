@@ -53,7 +53,9 @@ pub struct HistoryPage {
 /// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
 const MOST_SEARCHED: usize = 20_000;
 const MOST_PLACED: usize = 64;
-/// Few events have a parent that is shallower by more than this.
+/// A page that spans no more generations than this is from a busy time, when parents often lag by a whole page.
+const NARROW_PAGE: u64 = 40;
+/// At other times few events have a parent that is shallower by more than this.
 const USUAL_LAG: u64 = 20;
 
 impl View {
@@ -180,8 +182,10 @@ impl View {
         let events = page.iter().filter_map(|id| self.find(id).transpose());
         let events = events.collect::<Result<Vec<_>>>()?;
         let Some(last) = events.iter().min_by_key(|it| it.depth()) else { return Ok(Vec::new()) };
+        let is_narrow = events.iter().any(|it| it.depth() > last.depth_after(NARROW_PAGE));
         let is_passed = |child: &&Arc<Event>| {
-            last.prev_events().is_empty() || child.depth() > last.depth_after(USUAL_LAG)
+            last.prev_events().is_empty()
+                || is_narrow && child.depth() > last.depth_after(USUAL_LAG)
         };
         let mut cited =
             BTreeSet::from_iter(events.iter().filter(is_passed).flat_map(|it| it.prev_events()));
