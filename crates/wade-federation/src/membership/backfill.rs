@@ -110,7 +110,7 @@ pub(super) fn is_denial(failure: &Failure) -> bool {
     matches!(failure.denial().map(u16::from), Some(400 | 403..=405))
 }
 
-fn has_a_short_history(room: &Room) -> bool {
+pub(super) fn has_a_short_history(room: &Room) -> bool {
     room.status().join_boundary.depth <= SHORT_HISTORY
 }
 

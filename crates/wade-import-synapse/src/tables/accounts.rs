@@ -33,6 +33,17 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
     };
     accounts(steps)?;
 
+    let sql = "SELECT name, COALESCE(creation_ts, 0) FROM users ORDER BY name";
+    steps.copy("dates of registration", sql, |(user, seconds): (OwnedUserId, i64), batch| {
+        batch.set_created(&user, seconds.unsigned_abs().saturating_mul(1000));
+        Ok(())
+    })?;
+    let sql = "SELECT user_id FROM ratelimit_override WHERE COALESCE(messages_per_second, 0) = 0 ORDER BY 1";
+    steps.copy("exemptions from rate limits", sql, |(user,): (OwnedUserId,), batch| {
+        batch.set_exempt(&user, true);
+        Ok(())
+    })?;
+
     let sql = "SELECT user_id, displayname, avatar_url FROM profiles ORDER BY user_id";
     steps.copy("profiles", sql, |(user, name, avatar): (_, _, Option<String>), batch| {
         let user = local(user)?;
@@ -40,6 +51,21 @@ pub(super) fn copy(steps: Steps<'_>) -> Result<()> {
         batch.change_profile(&user, ProfileChange::AvatarUrl(avatar.map(Into::into)));
         Ok(())
     })?;
+
+    // Synapse once told addresses apart by their case. Of two such, the older is taken.
+    let sql = "SELECT user_id, address, added_at FROM user_threepids t
+               WHERE medium = 'email' AND NOT EXISTS (SELECT 1 FROM user_threepids o
+                   WHERE o.medium = 'email' AND LOWER(o.address) = LOWER(t.address)
+                   AND (o.added_at, o.address) < (t.added_at, t.address))
+               ORDER BY address";
+    steps.copy(
+        "email addresses",
+        sql,
+        |(user, address, added): (OwnedUserId, String, i64), batch| {
+            batch.add_email(&user, &address.to_lowercase(), added.unsigned_abs());
+            Ok(())
+        },
+    )?;
 
     // Our providers have the IDs that Synapse gave them.
     let sql = "SELECT user_id, auth_provider, external_id FROM user_external_ids ORDER BY 2, 3";

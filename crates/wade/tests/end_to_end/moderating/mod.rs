@@ -1,13 +1,17 @@
 //! What an operator does about users, rooms and files, from the command line, and what a
 //! room does through its policy server.
 
+mod invites;
 mod keys;
 mod media;
 mod notices;
 mod policy_servers;
 mod reports;
 mod rooms;
+mod servers;
+mod standing;
 mod tokens;
+mod tools;
 mod users;
 
 use serde_json::{Value, json};
@@ -27,6 +31,12 @@ async fn try_wade(server: &Server, line: &str) -> Result<String, String> {
 
 async fn wade(server: &Server, line: &str) -> String {
     try_wade(server, line).await.unwrap()
+}
+
+async fn admin(server: &Server, name: &str) -> User {
+    let user = server.user(name).await;
+    wade(server, &format!("users promote {name}")).await;
+    user
 }
 
 fn last_word(text: &str) -> &str {
