@@ -46,6 +46,7 @@ is the machine's load average.
 - [A message that crosses its sender's mute stays hidden](messages-that-cross-a-mute.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
 - [`/messages` has no event before its ancestors](the-order-of-history.md)
+- [A newcomer's first screen of history](the-first-screen.md)
 - [Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join](authorizing-history.md)
 - [An old event is fetched by its ID, and gets no row](old-events-by-id.md)
 - [An old event is history if somebody vouches for it](which-old-events-are-history.md)

@@ -89,7 +89,7 @@ Reading found two more ways, and a test shows each:
 
 - A page with an event that backfill had yet to place was given whole if backfill took over 10 s. It now ends before that event.
 - A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left. If an answer goes 20 generations past an event without its parent, the other servers are now asked before it is used.
-  Looking only at the frontier that we had named did not do, since the branch usually begins inside the page.
+  Looking only at the frontier that we had named did not do, since the branch usually begins inside the page. A page that spans 40 generations or fewer is taken as it is, since at such a time honest parents lag as far.
 
 ## What a first scroll cannot know
 

@@ -1,0 +1,41 @@
+# A newcomer's first screen of history
+
+## The problem
+
+The join returns in a second, and the room is then empty for 5 to 10 s. The lab's `history_within_ms` asks for the right 20 messages within 3 s. The floor is the join itself, since a Wade resident's feed brings 20 old events.
+But [no page is given before its order is known](the-order-of-history.md#no-page-before-its-order-is-known), and at 300 messages a second some 75 events from beside the join turn up within 1.5 s. Each leads to parents that may belong on the screen.
+So the screen waits for two rounds of backfill, and each waited in turn for the page, its senders' keys, their member events, and the room's writer.
+
+## Options
+
+| | |
+|---|---|
+| Answer with what is held | 0.4 to 0.6 s after the join in a trial, but the page can skip messages. |
+| Give the rows that are too deep for any missing event to descend from | A generation has about 14 events, and only the last one is safe. That is no screen, so it was not built. |
+| Ask a plain resident for 32 member events at a time | It gained nothing in a trial, and Synapse limits the rate. |
+| Have the feed bring the side branches' parents, and settle the gap by it | Not built. It is the only one of these that could reach the floor. |
+| **Shorten each round** | Built. |
+
+## The choice
+
+- The member events are fetched while the keys are found. A plain giver is not asked for them: each sender's own server is, all at once.
+- The resident is asked for its heads, and [about our own keys](bugs/a-long-history-hid-a-setting-that-lost.md#a-stay-that-we-do-not-know-of), beside the first page.
+- A page has our users' share of the writer, and a newcomer's scroll does not begin with a second of unasked backfill.
+
+## Measurements
+
+One run each, with 240 servers at 300 messages a second. The whole lab shared three cores of a machine at a load of 75 to 165, and the earlier build logged more. So these show where time goes, and not what each change gained alone.
+
+| | before | shorter rounds |
+|---|---|---|
+| first screen, Wade resident | 4.4 s | 4.0 s |
+| its first round, from the page to its rows | 1.3 s | 0.5 s |
+| first screen, plain resident | 8.8 s | 8.9 s |
+
+Those logs showed a mistake in the second build. It took every busy page for one that [leaves out a branch](the-order-of-history.md#the-audits-first-scrolls), and asked other servers for it too. That cost 1.0 s of the 4.0, and up to 2.8 s of the 8.9.
+It no longer does, and the heads are now asked for beside the first page. Neither of those two changes has been timed.
+
+## The member list
+
+Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.
+To refuse every client would be simpler, but matrix-rust-sdk cannot look up one member without the list.
