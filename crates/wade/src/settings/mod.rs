@@ -174,6 +174,8 @@ impl Settings {
         }
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
+        let max_members_for_browsers =
+            source.take("rooms.max_members_for_browsers")?.unwrap_or(20_000);
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
         let presence = source.take("presence.enabled")?.unwrap_or(false);
         let push_allow_ips: Vec<IpRange> = source.take("push.allow_ips")?.unwrap_or_default();
@@ -225,9 +227,7 @@ impl Settings {
                 .context("wrong value for `rooms.default_version`")?,
             has_public_directory,
             partial_state_wait: Duration::from_secs(wait_s.into()),
-            max_members_for_browsers: source
-                .take("rooms.max_members_for_browsers")?
-                .unwrap_or(20_000),
+            max_members_for_browsers,
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
             rate_limits,
