@@ -34,7 +34,7 @@ use crate::{
         UpgradesElsewhere, search::Searches,
     },
     settings::{Settings, WebClients},
-    sync::{EncryptionSync, SentMembersCache, Sources, sliding},
+    sync::{EncryptionSync, LazyDevices, SentMembersCache, Sources, sliding},
 };
 
 wade_http::services! {
@@ -59,6 +59,7 @@ wade_http::services! {
         identity_resets: IdentityResets,
         one_time_keys: OneTimeKeys,
         filters: Filters,
+        lazy_devices: LazyDevices,
         limiters: Arc<Limiters>,
         indexer: Indexer,
         invites: Invites,
@@ -265,6 +266,7 @@ impl Services {
             remote,
             rooms,
             searches: Searches::new(&store),
+            lazy_devices: LazyDevices::default(),
             sent_members: SentMembersCache::default(),
             settings,
             sliding_connections: sliding::Connections::default(),

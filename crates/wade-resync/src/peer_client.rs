@@ -13,6 +13,7 @@ mod outliers;
 mod overload;
 mod pace;
 mod question;
+mod senders;
 mod sighting;
 mod snapshot;
 mod stages;

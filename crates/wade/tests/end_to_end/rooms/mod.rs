@@ -4,6 +4,7 @@ mod aliases;
 mod creating;
 mod delayed;
 mod history;
+mod long_member_lists;
 mod membership;
 mod order;
 mod sending;
