@@ -31,7 +31,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use wade_tasks::{shake_hands, spawn_worker};
+use wade_tasks::{Side, shake_hands, spawn_worker};
 
 use crate::{
     Error, Network, Settings, SetupError, Stream,
@@ -103,7 +103,7 @@ impl Connector {
 
         let secure = |tcp: TcpStream| {
             let (tls, name) = (self.tls.clone(), name.clone());
-            shake_hands(async move {
+            shake_hands(Side::Client, async move {
                 tcp.set_nodelay(true)?;
                 tls.connect(name, tcp).await
             })

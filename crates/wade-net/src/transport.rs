@@ -470,6 +470,12 @@ impl Transport {
         last_answers.note(server, Err(error))
     }
 
+    /// Opens one more connection to `server`, for a request that is soon to come.
+    pub async fn connect_ahead(&self, server: &ServerName) -> Result<(), Error> {
+        let turn = self.0.pool.turn(server, Length::Short).await?;
+        self.connect(server).await.map(|connection| self.keep(turn, connection))
+    }
+
     fn idle_connection(&self, turn: &Turn) -> Option<Parked> {
         (self.1 == Afterwards::Keep).then(|| turn.idle_connection()).flatten()
     }

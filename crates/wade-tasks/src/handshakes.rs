@@ -15,8 +15,16 @@ use tokio::{
 use crate::spawn::{Boxed, joined};
 
 /// So many may be under way on the caller's threads, which spares them the trips to another.
-/// Most of their time is spent waiting for the network.
-static IN_PLACE: Semaphore = Semaphore::const_new(12);
+/// Most of their time is spent waiting for the network. Each [`Side`] has its own places, so that a
+/// newcomer's few calls do not queue behind the thousands of peers that come for its key.
+static IN_PLACE: [Semaphore; 2] = [const { Semaphore::const_new(12) }; 2];
+
+/// Our part in a handshake.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Client,
+    Server,
+}
 
 const MAX_THREADS: usize = 4;
 
@@ -31,14 +39,15 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
 /// Runs `handshake`, on another thread if many are under way. It must use no timer, and it ends if
 /// the caller is dropped.
 pub fn shake_hands<T: Send + 'static>(
+    side: Side,
     handshake: impl Future<Output = T> + Send + 'static,
 ) -> impl Future<Output = T> {
     // Boxed at once, so that its memory is freed when it ends and is no part of the caller's.
-    run(Box::pin(handshake))
+    run(side, Box::pin(handshake))
 }
 
-async fn run<T: Send + 'static>(handshake: Boxed<T>) -> T {
-    if let Ok(_place) = IN_PLACE.try_acquire() {
+async fn run<T: Send + 'static>(side: Side, handshake: Boxed<T>) -> T {
+    if let Ok(_place) = IN_PLACE[side as usize].try_acquire() {
         return handshake.await;
     }
     let mut task = JoinSet::new();
@@ -53,15 +62,16 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn only_a_few_of_a_crowd_run_on_the_callers_thread() {
+    async fn only_a_few_of_a_crowd_of_callers_run_in_place_and_our_own_call_still_does() {
         static ALL_BEGUN: LazyLock<Barrier> = LazyLock::new(|| Barrier::new(100));
-        let crowd = JoinSet::from_iter((0..100).map(|_| {
-            shake_hands(async {
+        let crowd = JoinSet::from_iter((0..100).map(|number| {
+            let side = if number < 99 { Side::Server } else { Side::Client };
+            shake_hands(side, async {
                 ALL_BEGUN.wait().await;
                 thread::current().id()
             })
         }));
         let threads = crowd.join_all().await;
-        assert_eq!(threads.iter().filter(|&&id| id == thread::current().id()).count(), 12);
+        assert_eq!(threads.iter().filter(|&&id| id == thread::current().id()).count(), 12 + 1);
     }
 }

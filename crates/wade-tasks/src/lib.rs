@@ -19,7 +19,7 @@ mod turns;
 
 pub use self::{
     backoff::Backoff,
-    handshakes::shake_hands,
+    handshakes::{Side, shake_hands},
     spawn::{blocking, failed_service, joined, spawn, spawn_service, spawn_worker},
     turns::Turns,
 };

@@ -25,7 +25,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
-use wade_tasks::shake_hands;
+use wade_tasks::{Side, shake_hands};
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
@@ -125,7 +125,7 @@ impl Connection {
                         tls.accept_with(stream, |session| session.set_buffer_limit(buffer));
                     accept.await.map(Box::new)
                 };
-                shake_hands(accept).await
+                shake_hands(Side::Server, accept).await
             });
             match self.stop.run_until_cancelled(handshake).await {
                 Some(stream) => self.serve(stream??).await,

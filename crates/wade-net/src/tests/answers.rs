@@ -84,6 +84,19 @@ async fn requests_in_turn_share_one_connection() {
 }
 
 #[tokio::test]
+async fn requests_use_the_connections_that_were_opened_ahead() {
+    let world = World::new().await;
+    let (site, transport) = (world.homeserver("127.0.0.1").await, world.transport());
+    let name = OwnedServerName::try_from(site.address.to_string()).unwrap();
+    for _ in 0..2 {
+        transport.connect_ahead(&name).await.unwrap();
+    }
+    let ask = || host_header(&transport, name.as_str());
+    tokio::try_join!(ask(), ask()).unwrap();
+    assert_eq!(site.connections(), 2);
+}
+
+#[tokio::test]
 async fn a_server_that_closes_its_connections_loses_no_request() {
     let (transport, name) = peer(any(([(header::CONNECTION, "close")], "{}"))).await;
     for _ in 0..20 {

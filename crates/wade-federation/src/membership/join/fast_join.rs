@@ -27,6 +27,11 @@ const GREETED: usize = 3;
 /// keys are still here before the offer, for which the resident must fetch ours.
 const PROMPT_ANSWER: Duration = Duration::from_millis(60);
 
+/// The moment that a join returns, the resync, the first screen and the user's first message all have
+/// requests for the resident. In a room of many servers that is also when they come for our key.
+const CONNECTIONS_AHEAD: usize = 6;
+const MANY_SERVERS: usize = 16;
+
 /// What has been started on a Wade resident's word, before it has taken the join.
 pub(super) struct Prefetch {
     /// Ends when the keys for the answer are here, or their owners have had their time.
@@ -84,6 +89,13 @@ impl Remote {
         // If we are in the room already, everybody pushes to us.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
             return None;
+        }
+        if signers.len() + speakers.len() >= MANY_SERVERS {
+            for _ in 0..CONNECTIONS_AHEAD {
+                let (transport, resident) =
+                    (self.peer_clients.transport.clone(), join.server.clone());
+                spawn(async move { transport.connect_ahead(&resident).await });
+            }
         }
         let needs = signers.iter().take(MAX_LISTED);
         let needs =
