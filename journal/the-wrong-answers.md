@@ -42,12 +42,12 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W31 | B | A member's false state at an invented parent closes honest messages to users who left later. | Fixed if a witness tells; else P8 | `a_later_leave_in_a_false_state_closes_no_honest_message` |
 | W32 | B | The same opens a postdated message to a later user. | Fixed | `a_later_join_in_a_false_state_opens_no_message_from_a_fast_clock` |
 | W33 | B | Our own state stands in across a gap, so a user whose join is about to lose reads the other side. | Fixed | `a_join_that_is_about_to_lose_opens_no_message_from_the_other_side_of_a_partition` |
-| W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_not_used` |
-| W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `a_device_that_was_lost_with_a_disk_stays_with_peers` |
+| W35 | X | A state across a gap with over 16,000 keyless events is not used at all. | Fixed for a witness's list | `a_state_with_very_many_keyless_events_is_used` |
+| W36 | G | After an old disk that we were not told of, peers keep a device that no longer exists. | Fixed | `peers_learn_that_a_device_was_lost_with_a_disk` |
 | W42 | B | A member's lie about the state before an old event has us reject that event. | Fixed | `a_witness_takes_out_a_later_leave_that_is_beside_our_join_too` |
 | W43 | C | After a return through a liar, a message of the earlier stay stays withdrawn (749901, which still fails). | **Open**, and not reproduced |  |
 | W45 | X | A redacted copy stays blank if only a server that is out of the room has the content. | Fixed | `content_is_sought_from_a_server_that_has_since_been_put_out` |
-| W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | **Open** | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
+| W49 | B | A true old auth event is taken for a forgery if no peer tells a state within 64 ancestors. | Fixed | `news_that_cites_true_levels_is_shown_however_far_back_the_lost_ancestor_is` |
 | W50 | C | A witness's correction does not reach an earlier stay that is sealed. | Fixed | `a_correction_reaches_an_earlier_participation_that_is_still_sealed` |
 | W51 | C | The resident of a made-up rejoin plants a ban in the earlier stay, which counts after a true join. | Fixed | `a_made_up_state_withdraws_no_message_once_a_true_join_has_lifted_the_seal` |
 | W52 | C | A join that lost to a closing comes back when another user joins through a resident that lacks the closing. | Fixed | `a_join_that_has_lost_to_a_closing_does_not_come_back_with_a_resident_that_lacks_the_closing` |
@@ -85,7 +85,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W95 | X | A kick that withdraws an invite can be in a sync twice. | Fixed | `an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one` |
 | W97 | C | After a private stay that ended under partial state, an invited user never sees a message that crossed their join (8300463). | Fixed | `a_message_whose_state_an_earlier_participation_guessed_is_shown_once_its_seal_is_lifted` |
 | W99 | E | A first scroll has an event before its ancestor, on a branch that is found late or over 2,000 events back. | Fixed | `a_first_scroll_is_in_order_though_a_branch_is_found_after_its_ancestors` |
-| W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_lacks_a_side_branch` |
+| W101 | E | A first scroll lacks messages of a side branch. | Fixed | `a_first_scroll_has_a_side_branch` |
 | W102 | E | Every scroll is out of order if an event between the two is never given to us. | Fixed | `a_late_message_comes_before_a_descendant_beyond_an_event_that_never_comes` |
 | W103 | E | A page taken from our incomplete store puts later scrolls out of order. | Fixed | `a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store` |
 | W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | **Partly open**: a backlog that stands still, or has no witness's event | `a_gap_stays_open_however_long_its_backlog_takes` |
@@ -93,16 +93,16 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | **Partly open**: beyond 2,000 events from a known state | `no_scroll_shows_what_they_said_under_a_mute_that_has_lost` |
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | Fixed | `a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other` |
-| W115 | X | After an empty disk a returning user's sync once lacked two messages. | **Not reproduced** |  |
-| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | **Partly open**: a key that Wade did not make | `an_emptied_server_signs_in_a_room_that_it_was_in` |
-| W117 | G | The same in a room that the restored backup lacks. | **Partly open**: a shallow branch on which others have answered | `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
-| W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_does_not_ask_a_failed_peer_again` |
+| W115 | X | After an empty disk a returning user's sync once lacked two messages. | Struck: it has no record, and [did not recur](lost-disks.md#two-reports-that-did-not-recur) |  |
+| W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | Fixed, but for a key that the operator made together with a resident that has never heard of us, which is [a new server's very history](lost-disks.md#keys-that-wade-did-not-make) | `a_key_that_synapse_made_beside_no_database_is_taken_for_a_lost_disk`, `a_join_of_ours_that_is_older_than_the_database_shows_a_lost_disk`, `a_message_after_an_empty_disk_follows_its_senders_last` |
+| W117 | G | The same in a room that the restored backup lacks. | Fixed, for up to 1,000 answers | `a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallower_than_our_join`, `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
+| W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_asks_a_failed_peer_again_before_it_signs` |
 | W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | Fixed: an ID is kept for 30 days at least, and further strangers wait | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
 | W151 | A | History after an earlier stay ignores the states that we know, so it asks a peer or uses an estimate. | Fixed | `no_state_is_asked_for_where_history_follows_an_earlier_stay` |
 | W160 | X | Beyond 2,000 events, an only copy that came with a failed or repeated join may not be passed on. | Fixed for the 2,000 events before the join, and the state at the join before | `a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large` |
 | W164 | A | Under partial state a server whose known members are all out is still sent changes of state. | Fixed | `under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state` |
 | W165 | A | A message that was shown early before our last user left may never be judged. | Fixed | `a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict` |
-| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | **Open** |  |
+| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | Fixed at any distance. Until a state is told it looks like a true one (W49), and stands. | `news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_an_event` |
 | W173 | B | Beyond 16,384 changes of state, stand-ins for keyless auth events stay though the key has come. | Fixed | `every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full` |
 | W175 | B | In a large or deep room, one server's word on a boundary state or on history goes unchecked. | Fixed for a member's word; a witness's is P4 | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | Fixed | `lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member` |
@@ -112,7 +112,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W187 | X | A policy server is not asked about history, so a scroll shows what it would hide. | Fixed | `history_lacks_what_the_policy_server_refuses_and_it_is_shown_nothing_older_than_the_policy` |
 | W190 | X | Three moderators of another room can push out a dead witness's signature on a key. | Fixed | `moderators_of_another_room_do_not_push_out_a_witnesses_signature` |
 | W195 | A | With `--strict`, a removed server's disk has a later message of shared history, from a giver that lacked the removal or still listed it. | Fixed by the rule of W22 and W25; the simulator now checks it by default |  |
-| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | **Open**: ten seconds for a slow peer held up every start in the lab, and were taken out again |  |
+| W202 | G | An old disk signs after 1.5 s though a peer in reach has its lost events (`rewinds` 291). | Fixed | `the_first_event_after_an_old_disk_waits_for_a_peer_that_is_in_reach_and_slow` |
 | W204 | X | A client that was shown an invented user's receipt under partial state keeps it. | Limit: an omitted member's receipt looks the same, and Complement demands that one | `receipts_of_invented_users_are_gone_once_the_state_is_full` |
 | W205 | D | If the clock went back, a rejected invite is taken for a user's last event. | Fixed | `a_rejected_invite_does_not_pass_for_a_users_last_event_though_our_clock_went_back` |
 | W206 | G | A user's first event after an empty disk is dated by the clock alone, and can lose to their last. | Fixed | `a_join_after_an_empty_disk_outlasts_a_leave_from_before_our_clock_went_back` |

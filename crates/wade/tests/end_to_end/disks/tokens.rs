@@ -104,7 +104,7 @@ async fn a_lost_token_gets_a_restored_room_once_that_has_caught_up_and_nothing_t
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a lost token is not given a room that was just joined")]
-async fn it_gets_a_room_at_once_that_its_user_joins_after_the_restore() {
+async fn a_lost_token_gets_a_room_at_once_that_its_user_joins_after_the_restore() {
     let mut scene = Scene::new(true).await;
     let (hub, gate) = (&scene.servers[0], &scene.gates[0]);
     scene.gates.iter().for_each(Gate::release);
@@ -192,7 +192,8 @@ async fn times_shown(ahead: Duration) -> usize {
 }
 
 #[tokio::test]
-async fn nor_if_a_fast_clock_has_dated_it() {
+async fn what_comes_back_after_a_lost_token_is_not_in_a_timeline_again_though_a_fast_clock_dated_it()
+ {
     assert_eq!(times_shown(Duration::from_hours(1)).await, 1);
 }
 
@@ -345,4 +346,29 @@ async fn a_member_whose_join_counted_only_in_the_lost_time_is_taken_from_the_cli
     let has_left =
         state.iter().any(|it| it["state_key"] == member && it["content"]["membership"] == "leave");
     assert!(has_left);
+}
+
+#[tokio::test]
+async fn a_message_from_between_two_losses_is_not_in_a_timeline_again_after_the_second() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let (mut token, mut shown) = (ada.token_now().await, Vec::new());
+    let mut say_and_sync = async |text| {
+        ada.say(&room, text).await;
+        let sync = ada.sync(Some(&token)).await;
+        shown.extend(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body"));
+        token = sync["next_batch"].as_str().unwrap().to_owned();
+    };
+
+    for [lost, kept] in [["One", "Two"], ["Three", "Four"]] {
+        let copy = copy_disk(&world, &mut server).await;
+        say_and_sync(lost).await;
+        go_back_to(&copy, &mut server).await;
+        std::fs::remove_dir_all(copy).unwrap();
+        say_and_sync(kept).await;
+    }
+
+    assert_eq!(shown, ["One", "Two", "Three", "Four"]);
 }

@@ -13,7 +13,10 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Scene;
-use crate::harness::{Answer, User, World, eventually, in_time, texts};
+use crate::{
+    harness::{Answer, Puppet, Server, User, World, escape, eventually, in_time, texts},
+    joining::{Pen, pdu, promote, public_room, push},
+};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 const UNLUCKY: &str = "Unlucky";
@@ -110,6 +113,36 @@ async fn a_gateway_hears_of_messages_invites_and_what_has_been_read() {
 }
 
 #[tokio::test]
+async fn a_message_that_its_reader_had_to_wait_for_is_pushed_once_they_may_read_it() {
+    let world = World::new();
+    let mut hub = Server::new(&world);
+    hub.set("push.allow_ips", ["127.0.0.1"]).start().await;
+    let (moderator, mut gateway) = tokio::join!(Puppet::new(&world), Gateway::start());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), hub.user("bob"));
+    bob.join(&room, hub.name()).await;
+    promote(&ada, &room, moderator.user().as_str()).await;
+    let pen = Pen::of(&moderator, &hub, &ada, &room).await;
+    let slow = pen.event("org.example.silent", None, json!({}), &ada.say(&room, "Hello").await);
+    let message = pen.message("Psst", slow.id().as_str());
+    let lost = pen.message("Lost", slow.id().as_str());
+    let (pen, leave) = (pen.citing(&ada, &bob.id).await, json!({ "membership": "leave" }));
+    let kick = pen.event("m.room.member", Some(&bob.id), leave, lost.id().as_str());
+    set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
+
+    // The kick waits for good. Until its parent comes, the message may follow it.
+    push(&moderator, &hub, &[pdu(&kick), pdu(&message)]).await.ok();
+    ada.sees(&room, message.id().as_str()).await;
+    let later = ada.say(&room, "Meanwhile").await;
+    assert_eq!(gateway.taken().await["event_id"], later);
+    assert_eq!(bob.event(&room, &escape(message.id().as_str())).await.status, 404);
+    push(&moderator, &hub, &[pdu(&slow)]).await.ok();
+
+    assert_eq!(gateway.taken().await["event_id"], message.id().as_str());
+    let last = ada.say(&room, "Goodbye").await;
+    assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
 async fn nothing_is_lost_to_an_outage_and_a_crash_and_nothing_redacted_is_pushed() {
     let (mut scene, mut gateway) = (Scene::new().await, Gateway::start().await);
     let Scene { room, ada, bob, .. } = &scene;
@@ -148,7 +181,8 @@ async fn a_notification_that_the_gateway_always_fails_on_holds_up_no_other() {
 }
 
 #[tokio::test]
-async fn one_that_it_fails_on_for_a_while_is_not_given_up_because_it_takes_another() {
+async fn a_notification_that_the_gateway_fails_on_for_a_while_is_not_given_up_because_it_takes_another()
+ {
     let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
     let Scene { room, ada, bob, .. } = &scene;
     set_pusher(bob, "key", json!({ "url": gateway.url })).await.ok();
