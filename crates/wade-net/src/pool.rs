@@ -29,6 +29,12 @@ pub(crate) enum Length {
     Endless,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    Usual,
+    High,
+}
+
 /// Requests in flight to one server, by [`Length`], so that a silent one cannot take every socket.
 /// Together they stay well below the connections that a Wade server allows a member.
 const MAX_PER_SERVER: [usize; 4] = [32, 32, 16, 64];
@@ -61,6 +67,8 @@ struct Server {
 struct Idle {
     connection: Parked,
     since: Instant,
+    /// Only a request that is at least so urgent may take it.
+    kept_for: Urgency,
     _place: OwnedSemaphorePermit,
 }
 
@@ -102,22 +110,28 @@ impl Pool {
     }
 
     /// Ends a turn whose answer was read to its end, which leaves the connection fit for another.
-    pub(crate) fn keep(&self, turn: Turn, connection: Connection) {
+    pub(crate) fn keep(&self, turn: Turn, connection: Connection, kept_for: Urgency) {
         let mut idle = turn.server.idle.lock();
         if idle.len() < MAX_IDLE_PER_SERVER
             && let Ok(place) = self.idle_places.clone().try_acquire_owned()
             && let Some(connection) = connection.park()
         {
-            idle.push(Idle { connection, since: Instant::now(), _place: place });
+            idle.push(Idle { connection, since: Instant::now(), kept_for, _place: place });
         }
     }
 }
 
 impl Turn {
     /// The most recently used connection, so that the surplus of a burst goes idle and closes.
-    pub(crate) fn idle_connection(&self) -> Option<Parked> {
+    pub(crate) fn idle_connection(&self, urgency: Urgency) -> Option<Parked> {
         let mut idle = self.server.idle.lock();
-        std::iter::from_fn(|| idle.pop())
+        let next = || {
+            let place = (0..idle.len())
+                .filter(|&at| idle[at].kept_for <= urgency)
+                .max_by_key(|&at| idle[at].kept_for)?;
+            Some(idle.remove(place))
+        };
+        std::iter::from_fn(next)
             .find_map(|mut idle| idle.connection.is_open().then_some(idle.connection))
     }
 }

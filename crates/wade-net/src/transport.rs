@@ -38,7 +38,7 @@ use crate::{
     discovery::{DefaultPorts, Discovery},
     dns::Search,
     own_answer::{self, LastAnswers},
-    pool::{Length, Pool, Turn},
+    pool::{Length, Pool, Turn, Urgency},
     x_matrix,
 };
 
@@ -114,7 +114,7 @@ pub struct Transport(Arc<Shared>, Afterwards);
 /// What becomes of a request's connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Afterwards {
-    Keep,
+    Keep(Urgency),
     Close,
 }
 
@@ -229,7 +229,7 @@ impl Transport {
                 last_answers: LastAnswers::new(),
                 on_answer: OnceLock::new(),
             }),
-            Afterwards::Keep,
+            Afterwards::Keep(Urgency::Usual),
         ))
     }
 
@@ -252,6 +252,11 @@ impl Transport {
     /// For one request each to very many servers: it leaves no connection open.
     pub fn in_passing(&self) -> Self {
         Self(self.0.clone(), Afterwards::Close)
+    }
+
+    /// For requests that must not wait for a handshake. Other requests leave their connections alone.
+    pub fn urgent(&self) -> Self {
+        Self(self.0.clone(), Afterwards::Keep(Urgency::High))
     }
 
     /// For a [small answer](sizes::SMALL_ANSWER). A request that may bring more has to say so, with
@@ -477,12 +482,13 @@ impl Transport {
     }
 
     fn idle_connection(&self, turn: &Turn) -> Option<Parked> {
-        (self.1 == Afterwards::Keep).then(|| turn.idle_connection()).flatten()
+        let Afterwards::Keep(urgency) = self.1 else { return None };
+        turn.idle_connection(urgency)
     }
 
     fn keep(&self, turn: Turn, connection: Connection) {
-        if self.1 == Afterwards::Keep {
-            self.0.pool.keep(turn, connection);
+        if let Afterwards::Keep(urgency) = self.1 {
+            self.0.pool.keep(turn, connection, urgency);
         }
     }
 

@@ -185,7 +185,8 @@ impl Delegates {
         join_all(runs).map(move |runs| runs.into_iter().fold(fates, together)).boxed()
     }
 
-    /// While we hardly know the room, a server that we joined through shares out our broadcasts.
+    /// While we hardly know the room, a server that we joined through shares out our broadcasts. If
+    /// those are plain, another witness does, since even our own share would be hundreds of handshakes.
     fn coordinator(
         &self,
         room: &Room,
@@ -199,8 +200,9 @@ impl Delegates {
         let may_serve = |coordinator| {
             self.room_delegates(room, |it| it.assignment.may_serve(Instant::now(), coordinator))
         };
-        let mut residents = status.via.iter().filter(|_| is_new_here && is_broadcast);
-        residents.find(|&it| entitled.contains(it) && may_serve(it)).cloned()
+        let others = entitled.iter().filter(|_| status.state.is_partial());
+        let mut witnesses = status.via.iter().chain(others).filter(|_| is_new_here && is_broadcast);
+        witnesses.find(|&it| entitled.contains(it) && may_serve(it)).cloned()
     }
 
     fn lane(&self, room: &Room, sender: &ServerName) -> Lane {
@@ -249,7 +251,7 @@ impl Delegates {
         peers: Vec<OwnedServerName>,
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let open = || Line::open(self.transport.clone(), job.room.id(), delegate);
+        let open = || Line::open(self.transport.urgent(), job.room.id(), delegate);
         let for_next_coordinator = matches!(task, Task::ShareOutAllBut(_)).then(|| task.clone());
         let report = self.room_delegates(&job.room, |RoomDelegates { lines, .. }| {
             lines.retain(|_, line| line.is_open());

@@ -84,15 +84,17 @@ async fn requests_in_turn_share_one_connection() {
 }
 
 #[tokio::test]
-async fn requests_use_the_connections_that_were_opened_ahead() {
+async fn a_connection_that_is_opened_ahead_for_an_urgent_request_is_left_to_it() {
     let world = World::new().await;
-    let (site, transport) = (world.homeserver("127.0.0.1").await, world.transport());
-    let name = OwnedServerName::try_from(site.address.to_string()).unwrap();
-    for _ in 0..2 {
-        transport.connect_ahead(&name).await.unwrap();
-    }
-    let ask = || host_header(&transport, name.as_str());
-    tokio::try_join!(ask(), ask()).unwrap();
+    let (site, usual) = (world.homeserver("127.0.0.1").await, world.transport());
+    let (name, urgent) =
+        (OwnedServerName::try_from(site.address.to_string()).unwrap(), usual.urgent());
+    urgent.connect_ahead(&name).await.unwrap();
+
+    host_header(&usual, name.as_str()).await.unwrap();
+    assert_eq!(site.connections(), 2);
+    tokio::try_join!(host_header(&usual, name.as_str()), host_header(&urgent, name.as_str()))
+        .unwrap();
     assert_eq!(site.connections(), 2);
 }
 

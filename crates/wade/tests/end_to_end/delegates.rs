@@ -225,6 +225,23 @@ async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing(
 }
 
 #[tokio::test]
+async fn a_newcomer_whose_resident_is_plain_is_heard_through_a_wade_witness() {
+    let scene = Scene::new().await;
+    let (server, gate) = scene.world.gated(Speaks::PlainMatrix).await;
+    let (resident, newcomer) =
+        tokio::join!(Member::of(server, gate), wade_in_large_rooms(&scene.world));
+    resident.user.join(&scene.room, scene.hub.name()).await;
+    converge(&resident.user, &scene.hub.user, &scene.room).await;
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
+    [&scene.hub, &scene.delegate, &resident].into_iter().for_each(|it| it.gate.hold("/state"));
+    newcomer.user.join(&scene.room, resident.name()).await;
+
+    newcomer.user.say(&scene.room, "Hello").await;
+
+    scene.all_hear("Hello").await;
+}
+
+#[tokio::test]
 async fn a_newcomer_that_can_reach_everybody_itself_does_not_rely_on_its_resident_to_be_heard() {
     let scene = Scene::new().await;
     let mut newcomer = Server::new(&scene.world);

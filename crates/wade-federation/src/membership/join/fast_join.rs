@@ -1,6 +1,6 @@
 //! The joiner's side of a [fast](wade_protocol::fast_join) `make_join`.
 
-use std::{pin::pin, time::Duration};
+use std::{iter, pin::pin, time::Duration};
 
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
 use tokio::{task::JoinHandle, time::timeout};
@@ -29,7 +29,7 @@ const PROMPT_ANSWER: Duration = Duration::from_millis(60);
 
 /// The moment that a join returns, the resync, the first screen and the user's first message all have
 /// requests for the resident. In a room of many servers that is also when they come for our key.
-const CONNECTIONS_AHEAD: usize = 6;
+const CONNECTIONS_AHEAD: usize = 5;
 const MANY_SERVERS: usize = 16;
 
 /// What has been started on a Wade resident's word, before it has taken the join.
@@ -91,9 +91,12 @@ impl Remote {
             return None;
         }
         if signers.len() + speakers.len() >= MANY_SERVERS {
-            for _ in 0..CONNECTIONS_AHEAD {
-                let (transport, resident) =
-                    (self.peer_clients.transport.clone(), join.server.clone());
+            let usual = &self.peer_clients.transport;
+            // The urgent one is for the delegation of the first message.
+            for transport in
+                iter::repeat_n(usual.clone(), CONNECTIONS_AHEAD).chain([usual.urgent()])
+            {
+                let resident = join.server.clone();
                 spawn(async move { transport.connect_ahead(&resident).await });
             }
         }
