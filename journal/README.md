@@ -1,8 +1,8 @@
 # Journal
 
 One file for each key design decision: the problem and how we knew, the options with their figures, the choice, what
-failed, and whether it still stands. Each bug has a file in [bugs/](bugs), and the earliest are rows of [one table](bugs.md). Measured runs
-are in [docs/performance.md](../docs/performance.md), and Wade's own words in the [glossary](../docs/glossary.md).
+failed, and whether it still stands. Each bug has a file in [bugs/](bugs), and the earliest are rows of [one table](bugs.md). The present figures
+are in [docs/performance.md](../docs/performance.md), every earlier run in that page's history (`git show 0def56d0:docs/performance.md`), and Wade's own words in the [glossary](../docs/glossary.md).
 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.
 A file has no section on what failed if no failure is on record.

@@ -92,7 +92,7 @@ work and after nearly all of it. Much else changed in between, so the gains are 
 | the referee, plain, with a late surprise, and with hidden servers | 0.1 to 0.4 s | 0.05 to 0.06 s | 34 to 41 s | 23 to 30 s |
 | the referee, with 30% of the servers dead | within that range | **0.51 s** | within that range | 28 s |
 
-Those runs were on different machines. In [pairs on one machine](../docs/performance.md#against-736b8f4), and after more work on security and on right answers, full state came
+Those runs were on different machines. In [pairs on one machine](what-a-delivery-costs.md#against-736b8f4), and after more work on security and on right answers, full state came
 up to 31% later than at `736b8f4`, and the time to speak was the same in four pairs of six and 0.2 and 0.6 s longer in the others. We have not found which change costs that.
 
 A join waits 400 ms for the keys of its answer, which only their owners may now supply. That would account for the 0.51 s, but we have not confirmed it.

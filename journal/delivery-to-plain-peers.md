@@ -217,6 +217,36 @@ the cores.
 Yes, but with a room's witnesses as its only delegates. The figures are from before that, from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
 once there are too few detours (15), and one's key holds up another's message.
 
+## Seven storms
+
+Full size, on 20 to 22 machines of 8 cores that were joined by tunnels, on top of the lab's 80 ms and 100 Mbit/s. The
+builds are without link-time optimization. These are all the runs that had so many machines, and a resident's was 39 to
+66% busy.
+
+| seed | build | | time to speak, median and worst | full state, median and worst | the busier resident sent | residents' sends, p99, in the storm and before |
+|---|---|---|---|---|---|---|
+| 9411 | `044b7fd` | the lab broke `converge` | 1.70, 2.71 s | 31, 62 s | 276 MB | 195, 11 ms |
+| 9413 | `7a4a8e4` | all kept | 1.68, 2.72 s | 35, 74 s | 288 MB | 40, 199 ms |
+| 9414 | `7a4a8e4` | all kept | 1.64, 2.67 s | 34, 58 s | 284 MB | 51, 29 ms |
+| 9416 | `262882c` | **`join` broken** | 1.75, **3.31 s** | 35, 73 s | 253 MB | 100, 13 ms |
+| 9417 | `262882c` | all kept | 1.76, 2.73 s | 37, 98 s | 261 MB | 138, 167 ms |
+| 9412 | `c042413` | a resident dies; no verdict | | | | |
+| 9415 | `7a4a8e4` and a fix ([bugs](bugs.md), seed 9412) | a resident dies; all kept | 1.65, 2.09 s | 32, 64 s | 367 MB | 109, 18 ms |
+| goal | | | 1.5 s | 45 s | 400 MB | twice |
+
+A newcomer's memory until it was full was 315 to 331 MiB at the median, against a goal of 256, and its disk 141 MB. The
+sends before a storm are a dozen or so just after a cold start, so their ratio says little. Seed 9413 shared its
+machines with the stuck audit of 9412.
+
+**One join in 300 missed the 3 s.** On seed 9416 three clumps fell together, thirty joins in 3.1 s. Four of them reached
+some plain peer late, at worst after 4.6 s, and one of those was drawn. There and on seed 9411, clumps that came apart
+reached every peer within 2.9 s. So what is left is probably what the first
+storms suggested: more newcomers at once than there are delegates to take them
+side by side.
+
+**Live events can be slow in a storm.** The p99 until a message was visible everywhere was 2.6 to 15.5 s. No promise
+covers that, and we have not looked into it.
+
 ## A gap that was not the delegates'
 
 In one run among 1,750 plain peers, with one Wade member on a thin uplink, newcomers' last messages had not reached 40 to 73 peers after 210 s. Our guess was that the slow delegate had reported

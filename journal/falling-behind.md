@@ -87,7 +87,7 @@ server in a busy room is strained all the time, so a healed partition would have
 
 In part.
 
-**`raid`** has kept every promise on [five seeds in a row](../docs/performance.md#raid-deep-fork-and-overload-3cd78a1-to-543b5a5). The margin is small. Three newcomers that join at
+**`raid`** has kept every promise on five seeds in a row, on three machines of 8 cores and a draft of `af12990`. The margin is small. Three newcomers that join at
 once and share their cores still fall over 3 s behind for a moment.
 
 **`deep-fork`** has the right state everywhere 6 to 9 s after the heal, and its longest stall is as long. The goal of 1 s would take 11,000 events a second

@@ -35,7 +35,7 @@ in a room, beside the room's own. The whole process runs two, which bounds their
 [Messages are shown](showing-messages-early.md) while their merge waits.
 
 The goal was for live messages to be at most 1 s late while such a fork is merged. It is missed, because the backlog
-itself takes seconds to come in. [docs/performance.md](../docs/performance.md) has the runs of `deep-fork`.
+itself takes seconds to come in. [docs/performance.md](../docs/performance.md) has the figures of `deep-fork`.
 
 ### Most slots are resolved alone, and the outcome is kept
 

@@ -94,7 +94,7 @@ Those waits are judgement, and not measurement.
 
 A gap that is closed by a peer-supplied state may be filled later, oldest first. Nothing in such an event says that it
 leads to what we have shown, so we compare it with what its own sender has had shown. That was a map in memory, which
-[the storm](../docs/performance.md) overflowed and which a restart forgot. A test with one restart showed the latter at
+[the storm](the-job.md#storm) overflowed and which a restart forgot. A test with one restart showed the latter at
 once.
 
 What we weighed, without measuring:

@@ -73,7 +73,7 @@ asking for states six minutes after the last fault.
 ### The run that kept every promise
 
 The fifth was seed 9501 at `9a03d9f5`, on six machines of 8 cores: 15 Wade servers and 37 stand-ins, 140,410 events at 303 messages a second, twelve joins, and 20 faults. **It kept all five
-promises, and missed the goal of 5 s for a takeover.** [The table of its figures](../docs/performance.md#failover) is with the other runs.
+promises, and missed the goal of 5 s for a takeover.** [Its figures](#its-figures) are below.
 
 - From the loss of a process to the next acknowledged message took 5.26 s at the median of 15, and 6.57 s at worst. The lease accounts for up to 3 s of that.
   Most of the rest was the first send, which [has since become about a second faster](two-databases.md#a-takeover) on one machine.
@@ -86,3 +86,16 @@ promises, and missed the goal of 5 s for a takeover.** [The table of its figures
   which the newcomer put in its history and not in its timeline. It is an inference, and which rule put it there is unknown: the run's history was not kept. The checker did find every honest message shown on every server.
 
 [One active process](two-databases.md#the-ceiling-of-one-process) takes at least three times this room's peak, so rooms do not need spreading over processes next.
+
+### Its figures
+
+| | median | worst | |
+|---|---|---|---|
+| from a lost process to the next acknowledged message | **5.26 s** | **6.57 s** | The goal is 5 s. |
+| time to speak | 5.42 s | 15.3 s | It was 0.73 to 0.98 s for the four joins whose resident stayed up. |
+| full state | 36.2 s | 53.0 s | |
+| a send | 12.7 ms | 14.5 s | p99 11.9 s. None of 29,123 failed, and 3,810 were retried. |
+| visible everywhere | 594 ms | **446 s** | p99 5.83 s. The worst is also the longest stall: probably a message that one newcomer has only in `/messages`. |
+| a newcomer's peak memory | 266 MiB | 313 MiB | |
+
+It made 140,410 events, at 303 messages a second and 1,309 µs of CPU a delivery. The resident sent 198 MB to newcomers, and its uplink peaked at 64.7 Mbit/s.

@@ -127,7 +127,7 @@ and the same history gave 14.7 s and none once an event was put in the last gap 
 A review found that too kind, since any unrelated gap then ended a stall. Now the event counts as passed only when the
 descendant is shown. The first figures of `late-surprise` and `deep-fork` came from the kinder rule.
 
-**The audit raced with the servers.** In [the baseline's storm](../docs/performance.md#storm) the founders' states were
+**The audit raced with the servers.** In [the baseline's storm](the-job.md#storm) the founders' states were
 not those of the events that they held. The server had [two faults](bugs.md) there, but neither is needed to see the
 same. Five small founders in a room of 100 servers, given 600 events a second for 25 s, were all accused when given only
 5 s to settle, and the same binary kept `converge` when left the 89 s that it needed.

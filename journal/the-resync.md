@@ -3,7 +3,7 @@
 ## The problem
 
 A resident sent every newcomer 19 MB of IDs and then the whole state. In a storm that is gigabytes from a 100 Mbit/s
-link ([performance](../docs/performance.md)), and a crash or a dead resident meant starting again.
+link ([the baseline](the-job.md#in-the-lab)), and a crash or a dead resident meant starting again.
 
 ## Options
 

@@ -36,8 +36,8 @@ all lines are always enabled, and only their printing is optional.
 A crash cannot simply stop a server's threads: they may hold a lock of the process, such as parking_lot's table. Instead
 they are cut off from disk and network in one instant, and then wind down unseen.
 
-What it found is in the [table of bugs](bugs.md), and its sweeps are in
-[docs/performance.md](../docs/performance.md#sweeps-of-the-simulator).
+What it found is in the [table of bugs](bugs.md), and in
+[the first sweeps](#the-first-sweeps).
 
 ## What failed
 
@@ -66,3 +66,42 @@ and no class had more than a third of those. Some were faults of the checks, whi
 ## Whether it still stands
 
 Yes. [docs/simulator.md](../docs/simulator.md) says how to use it.
+
+## The first sweeps
+
+All seeds were fresh. *Biased* ones had mostly clock jumps or partitions, and in most people left five times as often.
+They failed about four times as often as the usual ones, and mostly for the same reasons.
+
+| build | usual | failed | biased | failed |
+|---|---|---|---|---|
+| about `92ee450` | 3,410 | 1 | 4,744 | 5 |
+| `450b99b` | 1,122 | 0 | 1,840 | 0 |
+| `79ebd0d` | 693 | 0 | 1,261 | 3 |
+| drafts between that and the next | 4,669 | 3 | 5,093 | 12 |
+| `9d8c6b9` | 3,715 | 1 | 601 | 0 |
+
+| cause | seeds | |
+|---|---|---|
+| a false head stayed, or a true one was not raised | 12 | fixed ([the join boundary](the-join-boundary.md)) |
+| order across participations | 3 | fixed |
+| only the server that sent a boundary event knew the state before it | 2 | fixed ([the join boundary](the-join-boundary.md)) |
+| a gap no longer sought, or an event whose ancestors were lost | 4 | see [repair](repair.md#what-failed) |
+| a witness with an old state keeps a user out | 2 | open |
+| a rejected event is not passed on | 1 | open |
+| the audit asks a passive server too early | 1 | open |
+
+At `7a4a8e4` nine of the seeds from 700,000,000 to 700,020,000 failed, all in `saved`; 700014261 and 700017749 were among them. At `736b8f4` three of 23,000 did.
+
+The checks then became much stricter, and the seeds gained their twists. Between these builds five faults of the checks were mended too.
+
+| build | twists | seeds | failed |
+|---|---|---|---|
+| `d04dcfb` | four of the nine | 9,000 | 35 |
+| `8ff1344` | seven, and in 4,000 seeds all nine | 13,000 | 44 |
+| two drafts before `08b4643` | seven, and all nine | 4,000 and 3,600 | 9 and 10 |
+| `08b4643` | all nine | 3,000 | 8 |
+| `8e56230` | all nine | 12,000 | 19 |
+| `3cd78a1` | all nine | 8,000 | 16 |
+| `c66eaad` | all nine | about 9,600 | 8 |
+| about `3ef0b77` | all nine | about 5,850 | 5 |
+| `4614a26`, which also checks the order of `/messages` | all nine | 15,000 | 14, and 9 of them in that check |

@@ -50,5 +50,36 @@ is now 150 ms and not 100. **That is a trade and no saving:** in `peak-300` the 
 
 ## Whether it still stands
 
-Yes. In [three pairs of runs](../docs/performance.md#against-736b8f4) a delivery costs 5 to 13% less than at `736b8f4`. A server at the peak still holds 18 MiB more, about as much as the binary has grown, and
+Yes. In [three pairs of runs](#against-736b8f4) a delivery costs 5 to 13% less than at `736b8f4`. A server at the peak still holds 18 MiB more, about as much as the binary has grown, and
 a newcomer's full state in `lone-join` was later in seven pairs of eight, by 15% at the median, on machines too unsteady to be sure of that. The one pair of profiles that we took of that newcomer was no help: in it the new build was the faster.
+
+## Against `736b8f4`
+
+Each pair ran on the same machines, one after the other, and each cell has the old figure and then the new. The new build has the changes of
+[what a delivery costs](what-a-delivery-costs.md), up to `89916bd`, with `codegen-units = 1`. Every run kept every promise.
+
+**Time to speak is back where it was, and a delivery is cheaper. Two figures are not back.** A newcomer into the full-size room had full state later in seven pairs of eight, by 15% at the median.
+That is not traced, and one build's own runs differ by more. At the peak a server holds 18 MiB more, which is about as much as its binary has grown. And the median message is visible 0.13 s later, which is the price of the cheaper delivery.
+
+| `peak-300` on one machine of 32 cores, with link-time optimization | slowest join, s | slowest full state, s | visible everywhere, median and p99, s | CPU a delivery, µs | the median founder's memory, MiB | the worst server's | processors waited for their host, s |
+|---|---|---|---|---|---|---|---|
+| 8801 | 1.34, 1.27 | 6.4, 6.4 | 0.46, 0.59 and 2.84, 1.63 | 791, 703 | 81, 98 | 124, 143 | 311, 27 |
+| 8802 | 1.29, 1.24 | 6.4, 7.1 | 0.46, 0.59 and 1.60, 1.66 | 769, 733 | 80, 98 | 123, 154 | 199, 637 |
+| 8803 | 1.18, 1.29 | 8.9, 6.5 | 0.47, 0.60 and 1.72, 1.69 | 876, 758 | 80, 98 | 127, 141 | 1,834, 489 |
+
+At `e31a172`, where a quiet large room also [pushes directly](gossip.md), one run of seed 1 without link-time optimization kept every promise. The slowest join spoke after 1.25 s and
+had full state after 6.1 s. Visible everywhere was 0.50 s and 1.93 s, a delivery took 931 µs, and the median founder 132 MiB and the worst server 164. The builds differ too much for a close comparison.
+
+| `lone-join` | first to run | the join returned, s | time to speak, s | full state, s | the newcomer's CPU, s | its memory, MiB |
+|---|---|---|---|---|---|---|
+| 8811 | the old | 1.12, 0.95 | 1.55, 1.27 | 22.5, 23.8 | 39, 41 | 324, 322 |
+| 8813 | the new | 1.12, 0.96 | 1.72, 1.65 | 23.5, 23.1 | 42, 40 | 328, 321 |
+| 8815 | the old | 1.04, 1.01 | 1.63, 1.76 | 26.3, 29.1 | 46, 51 | 308, 331 |
+| 8817 | the new | 1.13, 1.02 | 1.99, 1.62 | 23.9, 26.9 | 41, 47 | 320, 315 |
+| 8819 | the old | 1.30, 1.03 | 1.89, 1.87 | 23.9, 30.0 | 41, 52 | 328, 321 |
+| 8812, on a second machine | the new | 1.07, 0.95 | 1.57, 1.54 | 19.1, 22.5 | 32, 39 | 298, 299 |
+| 8814, likewise | the old | 1.00, 1.01 | 1.42, 1.69 | 18.5, 31.3 | 32, 52 | 309, 344 |
+| 8816, likewise | the new | 1.21, 1.09 | 1.82, 2.40 | 29.9, 38.0 | 49, 56 | 329, 342 |
+
+The second machine slowed down as the runs went on, and was seen to lose 9% of its time to its host.
+The first is not steady either: a few minutes later the new build took 19.3 s on seed 8817, just after `3cd78a1` had taken 21.3 s, and a draft without `codegen-units = 1` 25.2 s.

@@ -263,7 +263,7 @@ fn layout(cast: &Cast, roster: &Roster, look_up: Duration) -> Layout {
 }
 
 /// While one stand-in lists a large room's state, every other that has an event for their shared copy
-/// blocks its thread. On the clients' threads that would count against the servers (docs/performance.md).
+/// blocks its thread. On the clients' threads that would count against the servers.
 fn stand_ins_runtime() -> Result<&'static Runtime> {
     // It lasts as long as the process, since no runtime may be dropped from within another.
     Ok(Box::leak(Box::new(Builder::new_multi_thread().worker_threads(2).enable_all().build()?)))
