@@ -14,6 +14,7 @@ mod encryption;
 mod filters;
 mod lookups;
 mod media;
+mod oauth;
 mod presence;
 mod profile;
 mod push;
@@ -43,6 +44,7 @@ use wade_store::Store;
 
 use self::services::Services;
 pub use self::{
+    account::Closing,
     profile::Profiles,
     rooms::{Memberships, Notices},
     settings::{PasswordLogin, Registration, Settings, Turn, WebClients},
@@ -52,6 +54,7 @@ pub use self::{
 pub struct ClientApi {
     pub router: Router,
     pub accounts: Accounts,
+    pub closing: Closing,
     pub memberships: Memberships,
     pub notices: Notices,
     pub profiles: Profiles,
@@ -71,6 +74,7 @@ impl ClientApi {
         let services = Services::new(settings, store, rooms, remote, features, web);
         Self {
             accounts: FromRef::from_ref(&services),
+            closing: FromRef::from_ref(&services),
             memberships: FromRef::from_ref(&services),
             notices: FromRef::from_ref(&services),
             profiles: FromRef::from_ref(&services),

@@ -33,7 +33,9 @@ impl Api {
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
         let media = wade_media::Settings { folder: folder.path().into(), ..Default::default() };
         let web = WebClient::new(&Default::default()).unwrap();
-        let appservices = Appservices::new(Vec::new(), &server_name, store.clone(), &web).unwrap();
+        let appservices =
+            Appservices::new(Vec::new(), &server_name, store.clone(), &web, Default::default())
+                .unwrap();
         let features =
             Features::start(&server_name, &store, &rooms, &transport, media, appservices)
                 .await
@@ -51,11 +53,15 @@ impl Api {
         let remote = federation.await.unwrap().remote();
         let settings = Settings {
             server_name,
+            servers: Default::default(),
+            has_public_directory: false,
             public_url: None,
             access_token_lifetime: Duration::from_hours(1),
             turn: None,
             livekit_service_url: None,
             passwords: PasswordLogin::On,
+            has_oauth: true,
+            mailer: None,
             single_sign_on: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),

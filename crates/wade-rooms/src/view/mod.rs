@@ -6,6 +6,7 @@ mod ancestry;
 mod chains;
 mod disclosure;
 mod doubtful_words;
+mod erased;
 mod excerpts;
 mod heads;
 mod history;

@@ -185,7 +185,7 @@ async fn a_scroll_goes_past_the_messages_of_a_dead_server_whose_key_nobody_serve
 }
 
 #[tokio::test]
-async fn nor_does_it_wait_for_that_server_though_it_is_still_a_member() {
+async fn a_scroll_does_not_wait_for_a_dead_server_without_a_key_though_it_is_still_a_member() {
     assert_scroll_passes_a_dead_server("stay").await;
 }
 
@@ -249,12 +249,12 @@ async fn an_old_message_that_news_has_cited_waits_for_its_place_in_a_first_scrol
 }
 
 #[tokio::test]
-async fn so_it_does_if_its_place_is_before_an_earlier_join() {
+async fn an_old_message_that_news_has_cited_waits_for_its_place_before_an_earlier_join() {
     first_scroll_places_an_old_message(Comes::CitedAfterRejoin).await;
 }
 
 #[tokio::test]
-async fn so_it_does_if_it_was_pushed_as_news() {
+async fn an_old_message_that_was_pushed_as_news_waits_for_its_place_in_a_first_scroll() {
     first_scroll_places_an_old_message(Comes::Pushed).await;
 }
 
@@ -528,4 +528,63 @@ async fn a_scroll_gives_no_empty_page_at_the_message_of_a_server_that_lagged_beh
     let second = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1&from={from}")).await.ok();
 
     assert_ne!(second["chunk"], json!([]));
+}
+
+#[tokio::test]
+async fn a_scroll_has_a_branch_in_its_place_though_the_resident_does_not_serve_it() {
+    let world = World::new();
+    let ((hub, gate), other, newcomer, puppet) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.wade(),
+        world.wade(),
+        Puppet::new(&world)
+    );
+    let ((ada, room), cy, bob) =
+        tokio::join!(public_room(&hub), other.user("cy"), newcomer.user("bob"));
+    cy.join(&room, hub.name()).await;
+    converge(&cy, &ada, &room).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    let trunk = pen.clone().at_depth(1000).message("Trunk", &fork);
+    let aside = pen.at_depth(1001).message("Aside", &fork);
+    push(&puppet, &hub, &[pdu(&trunk), pdu(&aside)]).await.ok();
+    cy.sees(&room, &ada.say(&room, "Merged").await).await;
+    cy.sees(&room, &ada.set_topic(&room, "In the graph").await).await;
+    gate.falsify("/backfill/", |answer| {
+        answer["pdus"].as_array_mut().unwrap().retain(|it| it["content"]["body"] != "Aside");
+    });
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    has_membership(&cy, &room, &bob, "join").await;
+
+    let read = scroll_to_the_start(&bob, &room, Some(String::new())).await;
+
+    assert_eq!(read, ["Merged", "Aside", "Trunk", "Fork"]);
+}
+
+#[tokio::test]
+async fn a_page_does_not_have_an_old_message_out_of_its_place_while_backfill_is_slow() {
+    let world = World::new();
+    let ((hub, gate), newcomer, puppet) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let fork = ada.say(&room, "Fork").await;
+    push(&puppet, &hub, &[pdu(&pen.message("Deep", &fork))]).await.ok();
+    for text in ["One", "Two", "Three"] {
+        ada.say(&room, text).await;
+    }
+    gate.hold("/backfill/");
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    // Its depth says that it is old, and its date that it is news. Only backfill can tell.
+    let shallow = pen.at_depth(100).message("Shallow", &fork);
+    for server in [&hub, &newcomer] {
+        push(&puppet, server, &[pdu(&shallow)]).await.ok();
+    }
+    bob.sees(&room, &ada.set_topic(&room, "In the graph").await).await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+
+    assert!(page["end"].is_string() && !page.to_string().contains("Shallow"), "{page}");
 }
