@@ -159,6 +159,15 @@ The two changes were not measured apart. The builds before were also optimized f
 
 Not tried: a newcomer that leaves its first message to gossip, as it once did. That would spare it a handshake with each server, but it is what [keeps it heard](never-kept-waiting.md#pushing-to-all) in a partition.
 
+## The first message and the rush for keys
+
+Once a join is out, 2,400 servers call the newcomer for its key, and its first message must leave through that crowd. On one core, no peer had heard before 3.03 s in one run of two.
+We took it that the request to a delegate needed a new connection, whose handshake waited behind theirs. So our own handshakes have their own permits, and one connection
+to the resident is opened ahead and left to that request. In two runs since, the first peer heard after 1.4 and 1.3 s, the median one after 2.5 and 2.1 s, and the last still after 3.4 and 3.0 s.
+
+Through a plain resident a newcomer pushed to every peer itself, and the last heard after 5.0 s. Now any Wade witness may coordinate, and that is 3.6 and 3.1 s.
+The median peer hears no sooner, at about 3 s. These builds were not run by turns, and differ in other ways too.
+
 ## Whether it still stands
 
 Yes. The figures of the first two sections are from a machine at a load of 115 to 190 on 32 cores. But a join [no longer
