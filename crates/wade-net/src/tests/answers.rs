@@ -84,6 +84,21 @@ async fn requests_in_turn_share_one_connection() {
 }
 
 #[tokio::test]
+async fn a_connection_that_is_opened_ahead_for_an_urgent_request_is_left_to_it() {
+    let world = World::new().await;
+    let (site, usual) = (world.homeserver("127.0.0.1").await, world.transport());
+    let (name, urgent) =
+        (OwnedServerName::try_from(site.address.to_string()).unwrap(), usual.urgent());
+    urgent.connect_ahead(&name).await.unwrap();
+
+    host_header(&usual, name.as_str()).await.unwrap();
+    assert_eq!(site.connections(), 2);
+    tokio::try_join!(host_header(&usual, name.as_str()), host_header(&urgent, name.as_str()))
+        .unwrap();
+    assert_eq!(site.connections(), 2);
+}
+
+#[tokio::test]
 async fn a_server_that_closes_its_connections_loses_no_request() {
     let (transport, name) = peer(any(([(header::CONNECTION, "close")], "{}"))).await;
     for _ in 0..20 {
