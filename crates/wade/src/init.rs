@@ -45,6 +45,12 @@ pub(crate) struct Init {
 
 impl Init {
     pub(crate) fn run(&self, config: Option<PathBuf>) -> Result<()> {
+        let host = self.server_name.host();
+        let usual = host.trim_end_matches('.').to_ascii_lowercase();
+        anyhow::ensure!(
+            host == usual,
+            "a server's name can never be changed, so write `{host}` as `{usual}`"
+        );
         let (file, data_dir) = match self.systemd {
             true => (SYSTEM_FILE.into(), SYSTEM_DATA_DIR),
             false => (config.unwrap_or_else(|| LOCAL_FILE.into()), "data"),

@@ -190,6 +190,15 @@ impl Settings {
             turn_uris.is_empty() == turn_secret.is_none(),
             "set both `turn.uris` and `turn.shared_secret`, or neither"
         );
+        if let Some(uri) = turn_uris.iter().find(|uri| {
+            !matches!(uri.split_once(':'), Some(("turn" | "turns" | "stun" | "stuns", _)))
+        }) {
+            bail!("wrong value for `turn.uris`: `{uri}` does not begin with `turn:` or `turns:`");
+        }
+        ensure!(
+            !data_dir.starts_with("~") || source.resolve(data_dir.clone()).exists(),
+            "wrong value for `data_dir`: write the home folder out, in place of `~`"
+        );
         let federation = federation
             .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
         if let Some(path) = federation.outgoing.extra_ca.iter().find(|path| !path.is_file()) {

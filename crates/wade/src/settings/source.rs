@@ -46,7 +46,7 @@ impl Source {
         let variable = variable_for(name);
         let (origin, parsed) = match (self.variables.remove(&variable), in_file) {
             (Some(text), _) => (variable.as_str(), parse_variable(&text)),
-            (None, Some(value)) => (name, value.try_into()),
+            (None, Some(value)) => (name, as_meant(value)),
             (None, None) => return Ok(None),
         };
         parsed.map(Some).map_err(|error| anyhow!("wrong value for `{origin}`: {}", error.message()))
@@ -86,10 +86,11 @@ impl Source {
         let key = |name: &str| name.rsplit('.').next().unwrap_or_default().to_owned();
         let distance = |known: &str| {
             let whole = strsim::damerau_levenshtein(name, known);
-            whole.min(1 + strsim::damerau_levenshtein(&key(name), &key(known)))
+            (whole.min(1 + strsim::damerau_levenshtein(&key(name), &key(known))), whole)
         };
         let candidates = self.known.iter().map(|known| (distance(known), *known));
-        candidates.min().expect("some setting has been taken")
+        let ((distance, _), known) = candidates.min().expect("some setting has been taken");
+        (distance, known)
     }
 }
 
@@ -107,9 +108,23 @@ fn variable_for(name: &str) -> String {
     format!("{VARIABLE_PREFIX}{}", name.replace('.', "__").to_uppercase())
 }
 
+/// Where the value will not do as it is, a number stands for its digits and `localhost` for its address.
+fn as_meant<T: DeserializeOwned>(value: Value) -> Result<T, toml::de::Error> {
+    let meant = match &value {
+        Value::Integer(number) => Some(number.to_string()),
+        Value::String(text) => {
+            text.strip_prefix("localhost:").map(|port| format!("127.0.0.1:{port}"))
+        }
+        _ => None,
+    };
+    value
+        .try_into()
+        .or_else(|error| meant.and_then(|it| Value::from(it).try_into().ok()).ok_or(error))
+}
+
 /// A variable is the text itself where the setting is text, and otherwise a TOML value.
 fn parse_variable<T: DeserializeOwned>(text: &str) -> Result<T, toml::de::Error> {
-    Value::from(text).try_into().or_else(|not_text| match text.parse::<Value>() {
+    as_meant(text.into()).or_else(|not_text| match text.parse::<Value>() {
         Ok(value) => value.try_into(),
         Err(_) => Err(not_text),
     })

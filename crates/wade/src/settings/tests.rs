@@ -46,6 +46,7 @@ fn the_environment_overrides_the_file_with_values_of_any_type() {
 #[test]
 fn an_unknown_setting_names_the_nearest_known_one() {
     let cases = [
+        ("[presense]\nenabled = true", "`presence.enabled`"),
         ("servername = 'a'", "`server_name`"),
         ("[federation]\ntls_crt = 'c'\ntls_key = 'k'", "`federation.tls_cert`"),
         ("[client]\nrate_limits = false", "`limits.rate_limits`"),
@@ -65,6 +66,8 @@ fn an_unknown_setting_names_the_nearest_known_one() {
 fn a_wrong_value_is_named_in_one_line() {
     let cases = [
         ("", "`server_name`"),
+        ("server_name = 'a'\ndata_dir = '~/wade'", "`data_dir`"),
+        ("server_name = 'a'\nturn = { uris = ['t.test:3478'], shared_secret = 's' }", "`turn:`"),
         ("server_name = 'not a name'", "`server_name`"),
         ("server_name = 'a'\nclient.listen = 8008", "`client.listen`"),
         ("server_name = 'a'\nregistration.mode = 'ajar'", "`closed`, `token`, `open`"),
@@ -130,4 +133,15 @@ fn an_age_that_can_be_misread_is_refused_with_the_spellings_that_cannot() {
     for (age, seconds) in [("6min", 360), ("6months", 6 * 2_630_016), ("1d 12h", 129_600)] {
         assert_eq!(crate::duration::parse(age), Ok(Duration::from_secs(seconds)));
     }
+}
+
+#[test]
+fn a_version_may_be_a_number_and_an_address_may_be_localhost() {
+    let settings = read(
+        "server_name = 'a'\nclient.listen = 'localhost:8108'\nrooms.default_version = 11",
+        &[],
+    )
+    .unwrap();
+    assert_eq!(settings.client_listen.to_string(), "127.0.0.1:8108");
+    assert_eq!(settings.default_room_version, RoomVersion::V11);
 }
