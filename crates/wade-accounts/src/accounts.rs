@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use http::StatusCode;
 use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
+use tokio::sync::broadcast;
 use wade_appservices::Appservices;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
@@ -33,6 +34,7 @@ pub struct Accounts {
     store: Store,
     passwords: Arc<Passwords>,
     appservices: Appservices,
+    newcomers: broadcast::Sender<OwnedUserId>,
 }
 
 impl Accounts {
@@ -43,7 +45,19 @@ impl Accounts {
         appservices: Appservices,
         pepper: String,
     ) -> Self {
-        Self { server_name, store, appservices, passwords: Passwords::new(pepper).into() }
+        let newcomers = broadcast::Sender::new(1024);
+        Self {
+            server_name,
+            store,
+            appservices,
+            passwords: Passwords::new(pepper).into(),
+            newcomers,
+        }
+    }
+
+    /// The accounts that are made from now on, in whichever way, but for those with a bridge's names.
+    pub fn newcomers(&self) -> broadcast::Receiver<OwnedUserId> {
+        self.newcomers.subscribe()
     }
 
     /// The user ID that `username` would get, if it is valid, free and not reserved.
@@ -127,6 +141,9 @@ impl Accounts {
         match self.store.commit(batch).await {
             Ok(_) => {
                 tracing::info!(%user, ?role, "registered");
+                if !self.appservices.have_user(user) {
+                    self.newcomers.send(user.to_owned()).ok();
+                }
                 Ok(())
             }
             Err(wade_store::Error::Conflict) => Err(user_in_use()),

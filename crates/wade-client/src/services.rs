@@ -31,7 +31,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{
         Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
-        UpgradesElsewhere, search::Searches,
+        UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
     },
     settings::{Settings, WebClients},
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
@@ -164,6 +164,15 @@ impl Services {
             remote.clone(),
             lookups.clone(),
             state_wait,
+        );
+        let first_rooms = FirstRooms {
+            chosen: settings.first_rooms.clone(),
+            aliases: aliases.clone(),
+            memberships: memberships.clone(),
+        };
+        wade_tasks::spawn_worker(
+            "joining first rooms",
+            first_rooms.join_each(accounts.newcomers()),
         );
         let entrance = Entrance {
             accounts: accounts.clone(),

@@ -16,6 +16,8 @@ pub struct Settings {
     pub servers: Arc<ServerAcl>,
     /// Whether the room directory may be read without logging in.
     pub has_public_directory: bool,
+    /// Those that each new user joins.
+    pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
     pub public_url: Option<String>,
     /// For clients that ask for a refresh token.

@@ -55,6 +55,7 @@ impl Api {
             server_name,
             servers: Default::default(),
             has_public_directory: false,
+            first_rooms: Vec::new(),
             public_url: None,
             access_token_lifetime: Duration::from_hours(1),
             turn: None,

@@ -99,6 +99,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         server_name: settings.server_name,
         servers,
         has_public_directory: settings.has_public_directory,
+        first_rooms: settings.first_rooms,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
         livekit_service_url: settings.livekit_service_url,

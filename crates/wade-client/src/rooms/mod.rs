@@ -6,6 +6,7 @@ pub(crate) mod create;
 pub(crate) mod dates;
 pub(crate) mod delayed;
 mod excerpts;
+pub(crate) mod first_rooms;
 pub(crate) mod history;
 mod interim;
 mod invites;

@@ -63,6 +63,7 @@ pub(crate) struct Settings {
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
     pub has_public_directory: bool,
+    pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
@@ -149,6 +150,7 @@ impl Settings {
         let servers = servers::read(&mut source, server_name.as_deref())?;
         let federation = Federation::read(&mut source, servers, rate_limits)?;
         let has_public_directory = source.take("rooms.public_directory")?.unwrap_or(false);
+        let first_rooms = source.take("registration.join_rooms")?.unwrap_or_default();
         let has_acme = source.take("acme.enabled")?.unwrap_or(false);
         let acme_directory: Option<String> = source.take("acme.directory")?;
         let acme_contact = source.take("acme.contact")?;
@@ -232,6 +234,7 @@ impl Settings {
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             has_public_directory,
+            first_rooms,
             partial_state_wait: Duration::from_secs(wait_s.into()),
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),

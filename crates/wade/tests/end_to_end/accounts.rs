@@ -280,3 +280,19 @@ async fn a_registration_token_can_be_given_on_the_fallback_page() {
     assert!(page(Method::POST, token).await.contains("onAuthDone"));
     assert!(finish().await.text("user_id").starts_with("@ada:"));
 }
+
+#[tokio::test]
+async fn a_new_user_joins_the_operators_rooms_though_one_of_them_is_gone() {
+    let world = World::new();
+    let (hub, mut home) = (world.wade().await, Server::new(&world));
+    let ada = hub.user("ada").await;
+    let room = ada.create_room(json!({ "preset": "public_chat", "room_alias_name": "hall" })).await;
+    home.set("registration.join_rooms", ["gone", "hall"].map(|it| format!("#{it}:{}", hub.name())))
+        .start()
+        .await;
+
+    let bob = home.user("bob").await;
+
+    crate::joining::has_membership(&ada, &room, &bob, "join").await;
+    home.logs("could not join a room").await;
+}
