@@ -56,6 +56,7 @@ mod outlived_heads;
 mod outsiders;
 mod own_leaves;
 mod partial;
+mod precheck;
 mod random;
 mod redacted_levels;
 mod redactions;
