@@ -52,6 +52,27 @@ A second reading found four excuses that covered more than the design's limits. 
 | a destroyed parent | The oracle used its true state. So servers that all agreed failed `converge`, for not knowing that an invented parent was an old one. | A second history, in which such a parent adds nothing, will do as well. Servers must still agree. |
 | text beside its redaction | Paging forwards can itself fetch the redaction, after the page with the text. | The pages are read again. |
 
+## A sweep of 4,780 seeds
+
+Seeds from 2000000 were played on four builds in turn, each with the fixes so far, and 28 failed. The aim was 20,000.
+
+| seeds | cause | outcome |
+|---|---|---|
+| 2001134, 2002249 | A message went to a server whose known members had left. | mended |
+| 2001367 | A user read past a kick that partial state had rejected. | mended |
+| 2004371 | After a rejoin, a witness that was just back from an outage listed a server whose ban we held. It was sent our message. | limit P4, though we could know better |
+| 2001045 | Messages that were shown early stayed unreadable after a rejoin. | mended |
+| 2000585 | After a second restore, a sync repeated events. | mended |
+| 2001500, 2001890 | A cross-check passed over a false state, or took an author's word behind its own invented parent. | mended |
+| 2000807 | Order at the greatest depth, with a clock set back. | narrowed, and a known issue |
+| 2000834, 2003208, 2003465 | The check demanded too much. | the check was replaced |
+| 2002699, 2002739, 2003886 | A witness can only add to a supplied state, and each server fills one from its own. | known issues |
+| 2000748, 2003444, 2003587 | The only copy was in estimated history, which was not served. | probably mended |
+| 2001817, 2001850, 2003489, 2003492, 2003807, 2004059, 2004627 | The state differs from all that the oracle allows, six times behind an invented parent. | not traced to the end |
+| 2000763, 2001200, 2003689 | A hostile server's own message was shown; a message was not held; forged levels counted after a join through a liar. | not traced to the end |
+
+A seed goes another way on the next build, so "mended" means that its story is a test.
+
 ## What a seed costs
 
 About 3 s of CPU on a busy machine: a third until the faults end, a quarter for the silent hour, and the rest for the audit and its second hour. The profile is flat. `malloc` and the switching of threads have about 15% each,
