@@ -31,10 +31,10 @@ use crate::{
     rate_limit::Limiters,
     rooms::{
         Aliases, Invites, Memberships, Notices, Scheduler, StateWait, Successors,
-        UpgradesElsewhere, search::Searches,
+        UpgradesElsewhere, first_rooms::FirstRooms, search::Searches,
     },
     settings::{Settings, WebClients},
-    sync::{EncryptionSync, SentMembersCache, Sources, sliding},
+    sync::{EncryptionSync, LazyDevices, SentMembersCache, Sources, sliding},
 };
 
 wade_http::services! {
@@ -59,6 +59,7 @@ wade_http::services! {
         identity_resets: IdentityResets,
         one_time_keys: OneTimeKeys,
         filters: Filters,
+        lazy_devices: LazyDevices,
         limiters: Arc<Limiters>,
         indexer: Indexer,
         invites: Invites,
@@ -165,6 +166,15 @@ impl Services {
             lookups.clone(),
             state_wait,
         );
+        let first_rooms = FirstRooms {
+            chosen: settings.first_rooms.clone(),
+            aliases: aliases.clone(),
+            memberships: memberships.clone(),
+        };
+        wade_tasks::spawn_worker(
+            "joining first rooms",
+            first_rooms.join_each(accounts.newcomers()),
+        );
         let entrance = Entrance {
             accounts: accounts.clone(),
             limiters: limiters.clone(),
@@ -265,6 +275,7 @@ impl Services {
             remote,
             rooms,
             searches: Searches::new(&store),
+            lazy_devices: LazyDevices::default(),
             sent_members: SentMembersCache::default(),
             settings,
             sliding_connections: sliding::Connections::default(),

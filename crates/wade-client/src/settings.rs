@@ -16,6 +16,8 @@ pub struct Settings {
     pub servers: Arc<ServerAcl>,
     /// Whether the room directory may be read without logging in.
     pub has_public_directory: bool,
+    /// Those that each new user joins.
+    pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
     pub public_url: Option<String>,
     /// For clients that ask for a refresh token.
@@ -39,6 +41,8 @@ pub struct Settings {
     pub default_room_version: RoomVersion,
     /// How long a request that needs full state waits for it before it is refused.
     pub partial_state_wait: Duration,
+    /// A browser may be refused a list of more members than this.
+    pub max_members_for_browsers: u32,
     pub presence: PresenceMode,
     pub rate_limits: RateLimits,
 }

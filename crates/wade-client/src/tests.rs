@@ -55,6 +55,7 @@ impl Api {
             server_name,
             servers: Default::default(),
             has_public_directory: false,
+            first_rooms: Vec::new(),
             public_url: None,
             access_token_lifetime: Duration::from_hours(1),
             turn: None,
@@ -68,6 +69,7 @@ impl Api {
             password_pepper: String::new(),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
+            max_members_for_browsers: u32::MAX,
             presence: PresenceMode::On,
             rate_limits: RateLimits::Off,
         };

@@ -99,6 +99,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         server_name: settings.server_name,
         servers,
         has_public_directory: settings.has_public_directory,
+        first_rooms: settings.first_rooms,
         access_token_lifetime: settings.access_token_lifetime,
         turn: settings.turn,
         livekit_service_url: settings.livekit_service_url,
@@ -112,6 +113,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         password_pepper: password_pepper(storage)?,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
+        max_members_for_browsers: settings.max_members_for_browsers,
         presence: settings.presence,
         rate_limits: settings.rate_limits,
     };

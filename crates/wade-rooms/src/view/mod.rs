@@ -20,6 +20,7 @@ mod outsiders;
 mod overlooked;
 mod peer_state;
 mod policy;
+pub(crate) mod precheck;
 mod readers;
 mod redaction;
 mod removal;

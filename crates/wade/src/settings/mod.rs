@@ -62,7 +62,9 @@ pub(crate) struct Settings {
     pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
+    pub max_members_for_browsers: u32,
     pub has_public_directory: bool,
+    pub first_rooms: Vec<ruma::OwnedRoomAliasId>,
     pub presence: PresenceMode,
     pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
@@ -149,6 +151,7 @@ impl Settings {
         let servers = servers::read(&mut source, server_name.as_deref())?;
         let federation = Federation::read(&mut source, servers, rate_limits)?;
         let has_public_directory = source.take("rooms.public_directory")?.unwrap_or(false);
+        let first_rooms = source.take("registration.join_rooms")?.unwrap_or_default();
         let has_acme = source.take("acme.enabled")?.unwrap_or(false);
         let acme_directory: Option<String> = source.take("acme.directory")?;
         let acme_contact = source.take("acme.contact")?;
@@ -173,6 +176,8 @@ impl Settings {
         }
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
+        let max_members_for_browsers =
+            source.take("rooms.max_members_for_browsers")?.unwrap_or(20_000);
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
         let presence = source.take("presence.enabled")?.unwrap_or(false);
         let push_allow_ips: Vec<IpRange> = source.take("push.allow_ips")?.unwrap_or_default();
@@ -189,6 +194,15 @@ impl Settings {
         ensure!(
             turn_uris.is_empty() == turn_secret.is_none(),
             "set both `turn.uris` and `turn.shared_secret`, or neither"
+        );
+        if let Some(uri) = turn_uris.iter().find(|uri| {
+            !matches!(uri.split_once(':'), Some(("turn" | "turns" | "stun" | "stuns", _)))
+        }) {
+            bail!("wrong value for `turn.uris`: `{uri}` does not begin with `turn:` or `turns:`");
+        }
+        ensure!(
+            !data_dir.starts_with("~") || source.resolve(data_dir.clone()).exists(),
+            "wrong value for `data_dir`: write the home folder out, in place of `~`"
         );
         let federation = federation
             .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
@@ -223,7 +237,9 @@ impl Settings {
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             has_public_directory,
+            first_rooms,
             partial_state_wait: Duration::from_secs(wait_s.into()),
+            max_members_for_browsers,
             presence: if presence { PresenceMode::On } else { PresenceMode::Off },
             push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
             rate_limits,

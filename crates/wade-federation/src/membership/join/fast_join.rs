@@ -1,6 +1,6 @@
 //! The joiner's side of a [fast](wade_protocol::fast_join) `make_join`.
 
-use std::{pin::pin, time::Duration};
+use std::{iter, pin::pin, time::Duration};
 
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
 use tokio::{task::JoinHandle, time::timeout};
@@ -26,6 +26,11 @@ const GREETED: usize = 3;
 /// How long a request for a resident's keys waits for its `make_join`. At 80 ms a round trip the
 /// keys are still here before the offer, for which the resident must fetch ours.
 const PROMPT_ANSWER: Duration = Duration::from_millis(60);
+
+/// The moment that a join returns, the resync, the first screen and the user's first message all have
+/// requests for the resident. In a room of many servers that is also when they come for our key.
+const CONNECTIONS_AHEAD: usize = 5;
+const MANY_SERVERS: usize = 16;
 
 /// What has been started on a Wade resident's word, before it has taken the join.
 pub(super) struct Prefetch {
@@ -84,6 +89,16 @@ impl Remote {
         // If we are in the room already, everybody pushes to us.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
             return None;
+        }
+        if signers.len() + speakers.len() >= MANY_SERVERS {
+            let usual = &self.peer_clients.transport;
+            // The urgent one is for the delegation of the first message.
+            for transport in
+                iter::repeat_n(usual.clone(), CONNECTIONS_AHEAD).chain([usual.urgent()])
+            {
+                let resident = join.server.clone();
+                spawn(async move { transport.connect_ahead(&resident).await });
+            }
         }
         let needs = signers.iter().take(MAX_LISTED);
         let needs =
