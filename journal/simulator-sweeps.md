@@ -60,7 +60,7 @@ Seeds from 2000000 were played on four builds in turn, each with the fixes so fa
 |---|---|---|
 | 2001134, 2002249 | A message went to a server whose known members had left. | mended |
 | 2001367 | A user read past a kick that partial state had rejected. | mended |
-| 2004371 | After a rejoin, a witness that was just back from an outage listed a server whose ban we held. It was sent our message. | limit P4, though we could know better |
+| 2004371 | After a rejoin, a witness that was just back from an outage listed a server whose ban we held. It was sent our message. | mended |
 | 2001045 | Messages that were shown early stayed unreadable after a rejoin. | mended |
 | 2000585 | After a second restore, a sync repeated events. | mended |
 | 2001500, 2001890 | A cross-check passed over a false state, or took an author's word behind its own invented parent. | mended |

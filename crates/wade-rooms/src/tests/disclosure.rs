@@ -293,6 +293,26 @@ fn a_banned_server_cannot_have_itself_or_another_listed_in_a_public_room() {
     }
 }
 
+/// The witness has just come back from an outage, and has not heard of the ban.
+#[test]
+fn after_a_rejoin_a_stale_list_does_not_bring_back_a_server_that_we_saw_removed() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    leaves(&mut server, &mut model, ADA);
+    chatter(&mut model);
+    let heads = model.heads();
+    returns(&mut server, &mut model, &heads);
+
+    let list = [owned_server_name!("rogue"), owned_server_name!("hidden")];
+    server.engine.add_listed_servers(server_name!("hub"), &list).unwrap();
+
+    let destinations = server.engine.status().destinations;
+    assert_eq!(list.map(|it| destinations.contains(&it)), [false, true]);
+}
+
 #[test]
 fn a_witness_that_the_resident_hid_is_listed_by_another_or_at_the_end_of_the_resync() {
     for is_listed in [true, false] {

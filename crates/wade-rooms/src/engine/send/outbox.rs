@@ -14,7 +14,7 @@ use wade_store::{
 };
 
 use crate::{
-    Destinations, Result,
+    Destinations, Removal, Result,
     cache::ReadCache,
     engine::{
         Engine,
@@ -144,7 +144,10 @@ impl Engine {
             && (known.entries == 0 || known.joined > 0);
         if self.join.is_partial() && is_member {
             for server in servers {
-                if !self.outbox.destinations.contains(server) {
+                // The witness may be behind us. A server that has truly come back is added at full state.
+                if !self.outbox.destinations.contains(server)
+                    && Removal::read(self.cache(), server)?.is_none()
+                {
                     self.entitle(server, Span { start: self.outbox.floor(), end: None });
                     // It may have joined since our users began to speak.
                     self.record_entry(server);
