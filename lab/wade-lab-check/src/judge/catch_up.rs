@@ -57,6 +57,20 @@ pub(super) fn judge(
     Ok(all.into_iter().max_by(|one, other| one.level_ms.total_cmp(&other.level_ms)))
 }
 
+/// For each server that has been away: from its return until its user had sent, been heard, and read
+/// a message made since. If that never came about, until the end.
+pub(crate) fn return_times(case: &Case, sightings: &Sightings) -> Vec<Duration> {
+    let time = |(server, away): (&str, Range<Time>)| {
+        let theirs = case.messages().filter(|(_, it)| it.origin != server && it.due >= away.end);
+        let read = theirs.filter_map(|(ix, _)| sightings.first(server, ix)).min();
+        let own = case.messages().filter(|(_, it)| it.origin == server && it.source.1 >= away.end);
+        let heard = own
+            .filter_map(|(ix, it)| Some(sightings.first_elsewhere(server, ix)?.max(it.source.1)));
+        read.zip(heard.min()).map_or(case.end, |(read, heard)| read.max(heard)).since(away.end)
+    };
+    absences(case).into_iter().filter(|_| case.history.run.aims.catch_up).map(time).collect()
+}
+
 /// For each real server, from the start of its first outage to the end of its last.
 fn absences<'h>(case: &Case<'h>) -> BTreeMap<&'h str, Range<Time>> {
     let mut absences = BTreeMap::new();

@@ -26,6 +26,7 @@ mod waits;
 
 pub(crate) use self::{
     case::{Case, Made},
+    catch_up::return_times,
     findings::some_of,
     join::Arrival,
     service::Service,

@@ -76,6 +76,11 @@ impl Sightings {
         self.all(server, event).next()
     }
 
+    pub(super) fn first_elsewhere(&self, server: &str, event: Ix) -> Option<Time> {
+        let others = self.0.iter().filter(|(name, _)| *name != server);
+        others.filter_map(|(_, seen)| seen.all(event).next()).min()
+    }
+
     pub(super) fn all(&self, server: &str, event: Ix) -> impl Iterator<Item = Time> {
         self.0.get(server).into_iter().flat_map(move |seen| seen.all(event))
     }

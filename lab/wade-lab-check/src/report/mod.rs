@@ -29,7 +29,7 @@ use crate::{
     history::{ServerKind, Stage, Time},
     judge::{
         Arrival, Case, CatchUp, Findings, Fork, Judgement, Overload, Overturned, Promise, Service,
-        Speech,
+        Speech, return_times,
     },
     oracle::{Confirmation, Ix},
 };
@@ -78,6 +78,7 @@ pub struct Report {
     pub faults_injected: usize,
     pub speak_ms: Option<Spread>,
     pub converse_ms: Option<Spread>,
+    pub return_ms: Option<Spread>,
     pub full_state_s: Option<Spread>,
     pub send_ms: Option<Spread>,
     /// Sends that never got an event ID, and so are not in `send_ms`.
@@ -114,6 +115,7 @@ pub(crate) struct Measurements<'h> {
     journeys: Vec<Journey>,
     speak: Samples,
     converse: Samples,
+    returns: Samples,
     full_state: Samples,
     send: Samples,
     sends_failed: usize,
@@ -147,6 +149,7 @@ impl<'h> Measurements<'h> {
         Self {
             converse: arrivals.iter().filter_map(to_converse).collect(),
             speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
+            returns: return_times(case, sightings).into_iter().collect(),
             full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
             send: sends.iter().flatten().copied().collect(),
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
@@ -200,6 +203,7 @@ impl Report {
             faults_injected: history.faults.iter().filter(|fault| fault.evidence.is_some()).count(),
             speak_ms: measured.speak.spread(MILLISECOND),
             converse_ms: measured.converse.spread(MILLISECOND),
+            return_ms: measured.returns.spread(MILLISECOND),
             full_state_s: measured.full_state.spread(SECOND),
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
@@ -280,6 +284,7 @@ impl Report {
         let headlines = [
             spread("Time to speak", self.speak_ms, MILLISECOND),
             spread("Time to converse", self.converse_ms, MILLISECOND),
+            spread("Time to return", self.return_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),

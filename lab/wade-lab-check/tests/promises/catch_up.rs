@@ -23,6 +23,15 @@ fn a_server_is_level_once_it_has_shown_the_last_message_that_was_late() {
 }
 
 #[test]
+fn a_return_lasts_until_the_user_has_both_been_heard_and_read_a_new_message() {
+    for (speaks_at, took) in [(15_200, 1100.0), (16_500, 1550.0)] {
+        let mut story = away([16_000, 16_100, 17_100, 19_600]);
+        story.say("back", HUB, speaks_at, &[FAR]);
+        assert_eq!(story.judge().return_ms.unwrap().max, took);
+    }
+}
+
+#[test]
 fn a_server_that_gets_level_only_when_the_load_has_ended_is_caught() {
     away([16_000, 19_000, 19_600, 19_700]).assert_breaks(Promise::Join, "hub was never level");
 }
