@@ -9,6 +9,7 @@ mod join;
 mod knock;
 mod leave;
 mod lost;
+mod lost_settings;
 mod membership_at_peer;
 mod omitted;
 mod state_sieve;
@@ -62,8 +63,12 @@ pub struct Remote {
     unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
     denied: Recent<(OwnedRoomId, OwnedEventId)>,
+    /// The events of a frontier that were in no server's page.
+    left_out: Recent<(OwnedRoomId, OwnedEventId)>,
     /// The participations for whose first scroll the resident has been asked for its heads.
     asked_for_heads: Recent<(OwnedRoomId, u32)>,
+    /// The residents that know of no earlier server with our name.
+    know_only_us: Recent<OwnedServerName>,
     rejoin_after: Duration,
 }
 
@@ -95,6 +100,8 @@ impl Remote {
             unfillable,
             asked_for_heads: Recent::new(),
             denied: Recent::new(),
+            left_out: Recent::new(),
+            know_only_us: Recent::new(),
             rejoin_after,
         }
     }

@@ -8,9 +8,9 @@ use std::{
 use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
-use wade_graph::{FullState, HistoryVisibility, Pdu, RoomState, Verified};
+use wade_graph::{Body, FullState, HistoryVisibility, Pdu, RoomState, Verified};
 use wade_keys::{
-    Route,
+    KeyNeed, Route,
     verify::{parse, usable},
 };
 use wade_limits::sizes;
@@ -34,6 +34,12 @@ impl PeerClient {
     async fn sift_history(&self, page: Vec<Box<RawValue>>) -> Result<Vec<Verified>> {
         let (room, verifier) = (&self.room, &self.clients.verifier);
         let mut verified = verifier.sift(&self.way_in(), room, page.clone()).await?;
+        // A scroll passes what is left out here, so a key that is only late is waited for.
+        let missing = self.missing_keys(&page, &verified).await;
+        if !missing.is_empty() {
+            self.clients.keys.await_sources(missing, &self.server).await;
+            verified = verifier.sift(&self.way_in().without_waiting(), room, page.clone()).await?;
+        }
         let unproven = verified.iter().filter(|event| !event.is_proven());
         let unproven = HashSet::<_>::from_iter(unproven.map(|event| event.id().to_owned()));
         if unproven.is_empty() {
@@ -49,6 +55,20 @@ impl PeerClient {
         verified.retain(|event| proven.iter().all(|better| better.id() != event.id()));
         verified.extend(proven);
         Ok(verified)
+    }
+
+    /// The keys that we lack for the events of `page` that are neither held nor `verified`.
+    async fn missing_keys(&self, page: &[Box<RawValue>], verified: &[Verified]) -> Vec<KeyNeed> {
+        if verified.len() == page.len() {
+            return Vec::new();
+        }
+        let (view, verifier, way) = (self.room.view(), &self.clients.verifier, self.way_in());
+        let needs = move |json: Box<RawValue>| {
+            let event = parse(view.version(), view.id(), &json).ok()?;
+            view.find(event.id()).ok()?.is_none().then(|| Vec::from_iter(KeyNeed::of(&event)))
+        };
+        let needs = verifier.map(page.to_vec(), needs).await.into_iter().flatten().flatten();
+        needs.filter(|need| !verifier.has_key(&way, need)).collect()
     }
 
     /// Has the room store a page of the events `from` and their ancestors.
@@ -95,10 +115,12 @@ impl PeerClient {
         let link = move |json: Box<_>| {
             let event = usable(parse(version, &id, &json))?;
             let link = (event.id().to_owned(), event.prev_events().to_vec());
-            Some((link, is_wanted(event.claimed()).then_some(json)))
+            let is_bare = event.body() == Body::Redacted && event.claimed().state_key().is_none();
+            let bare = is_bare.then(|| event.id().to_owned());
+            Some((link, bare, is_wanted(event.claimed()).then_some(json)))
         };
-        let (links, wanted): (Vec<_>, Vec<_>) =
-            verifier.map(events, link).await.into_iter().flatten().unzip();
+        let (links, bare, wanted): (Vec<_>, Vec<_>, Vec<_>) =
+            verifier.map(events, link).await.into_iter().flatten().collect();
         let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
         let verified = source.sift_history(wanted.into_iter().flatten().collect()).await?;
         let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
@@ -110,7 +132,8 @@ impl PeerClient {
         join_all(news.map(|copy| self.recover_content_later(copy))).await;
         source.hold(verified).await?;
         let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
-        Ok(History { events: ids, disowned, unusable, ..History::default() })
+        let withheld = room.read(|view| held_whole(view, bare.into_iter().flatten())).await?;
+        Ok(History { events: ids, disowned, withheld, unusable, ..History::default() })
     }
 
     /// The server's word on the state before `event`, if that closes history to later members.
@@ -151,6 +174,13 @@ fn unusable_ancestors(
         }
     }
     Ok(found)
+}
+
+fn held_whole(
+    view: &View,
+    events: impl Iterator<Item = OwnedEventId>,
+) -> wade_rooms::Result<Vec<OwnedEventId>> {
+    events.filter_map(|id| view.has_intact(&id).map(|is| is.then_some(id)).transpose()).collect()
 }
 
 /// Those of `events` that are held without proof, and that the state at our join does not rest on.

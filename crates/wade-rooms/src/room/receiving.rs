@@ -5,7 +5,7 @@ use wade_graph::{EventIndex, Listed, Verified};
 
 use super::Room;
 use crate::{
-    Arrival, Authenticity, Backfilled, History, KeySearch, LostParents, Result,
+    Arrival, Authenticity, Backfilled, Giver, History, KeySearch, LostParents, Result,
     engine::{Demand, Engine},
     writer::Urgency,
 };
@@ -137,14 +137,18 @@ impl Room {
         &self,
         participation: u32,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        let history = self.writer.call(move |engine| engine.stored_history(participation)).await?;
+        let mut history =
+            self.writer.call(move |engine| engine.stored_history(participation)).await?;
+        let page = history.events.clone();
+        let was_attended = self.read(move |view| view.was_attended(participation, &page)).await?;
+        history.giver = Giver::Store { was_attended };
         let outcome = self.backfill(participation, history.clone()).await?;
         Ok((outcome.added > 0).then_some(history.events))
     }
 
-    /// Lets pages have all the rows before `participation`, since no server gives what may belong among them.
-    pub async fn settle_history(&self, participation: u32) -> Result<()> {
-        self.writer.call(move |engine| engine.settle(participation)).await
+    /// Lets a scroll that has asked once have all the rows before `participation`, since no server gives what may belong among them.
+    pub async fn pass_unsettled_history(&self, participation: u32) -> Result<()> {
+        self.writer.call(move |engine| engine.pass_unsettled(participation)).await
     }
 
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.
