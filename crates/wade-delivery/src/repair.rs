@@ -11,6 +11,7 @@
 mod catch_up;
 mod driver;
 mod forgeries;
+mod greetings;
 mod machine;
 mod merge;
 mod old_branches;
@@ -134,6 +135,7 @@ impl PullBacklog for Repair {
 }
 
 async fn supervise(rooms: Rooms, shared: Arc<Shared>, mut claims: mpsc::Receiver<(Room, Claim)>) {
+    spawn(greetings::greet_peers(rooms.all(), shared.clone()));
     let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<Claim>>::new();
     let mut driver_of = |room: Room| {
         let entry = drivers.entry(room.id().to_owned());

@@ -1,13 +1,14 @@
 //! What there is to say about each room.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, events::StateEventType};
 use serde::Serialize;
 use serde_json::Value;
 use wade_federation::Reports;
 use wade_graph::Prefix;
-use wade_rooms::{Result, Room, View};
+use wade_rooms::{Lag, Result, Room, View};
+use wade_store::rooms::SpoolKey;
 
 use super::resync::Resync;
 
@@ -22,6 +23,8 @@ pub(super) struct RoomLine {
     is_partial: bool,
     /// It has lost events, and signs none until it has them again.
     is_catching_up: bool,
+    /// How far back the backlog that it is taking in still reaches.
+    backlog_s: Option<u64>,
     /// While it is partial, those that have arrived so far.
     members: u32,
     local_members: u32,
@@ -54,21 +57,22 @@ pub(super) fn describe(rooms: &[Room], reports: &Reports) -> Result<Vec<RoomLine
         let view = room.view();
         let needs_attention =
             view.status().state.is_partial() || view.status().catching_up.is_some();
-        Ok((Reverse((needs_attention, members(&view)?)), view))
+        Ok((Reverse((needs_attention, members(&view)?)), view, room.lag().clone()))
     };
     let mut ranked = rooms.iter().map(rank).collect::<Result<Vec<_>>>()?;
-    ranked.sort_by(|(a, one), (b, other)| (a, one.id()).cmp(&(b, other.id())));
-    ranked.iter().take(LISTED).map(|(_, view)| RoomLine::of(view, reports)).collect()
+    ranked.sort_by(|(a, one, _), (b, other, _)| (a, one.id()).cmp(&(b, other.id())));
+    ranked.iter().take(LISTED).map(|(_, view, lag)| RoomLine::of(view, lag, reports)).collect()
 }
 
 impl RoomLine {
-    fn of(view: &View, reports: &Reports) -> Result<Self> {
+    fn of(view: &View, lag: &Lag, reports: &Reports) -> Result<Self> {
         let status = view.status();
         Ok(Self {
             room_id: view.id().to_owned(),
             name: name(view)?,
             is_partial: status.state.is_partial(),
             is_catching_up: status.catching_up.is_some(),
+            backlog_s: backlog(view, lag)?.map(|left| left.as_secs()),
             members: members(view)?,
             local_members: status.local_members,
             servers: status.destinations.servers().count() + usize::from(status.local_members > 0),
@@ -98,6 +102,12 @@ impl Corrections {
         }
         Ok(Self { withdrawn, forged: view.status().forgeries.len(), latest })
     }
+}
+
+fn backlog(view: &View, lag: &Lag) -> Result<Option<Duration>> {
+    let spooled = view.store().spooled(view.number(), SpoolKey::default(), u64::MAX, 1)?;
+    let has_one = lag.lasts_until().is_some() || !spooled.is_empty();
+    has_one.then(|| view.age_of_oldest_head()).transpose()
 }
 
 fn members(view: &View) -> Result<u32> {

@@ -5,9 +5,10 @@ use std::{
     iter,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
-use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, api::Direction};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
@@ -84,6 +85,15 @@ impl View {
     pub fn head_ids(&self, limit: usize) -> Result<Vec<OwnedEventId>> {
         let heads = self.hashes(self.status.heads.iter().copied().take(limit))?;
         Ok(heads.iter().map(|hash| hash.event_id()).collect())
+    }
+
+    /// By the time that it claims. While a backlog is taken in order, this is how much of it is left.
+    pub fn age_of_oldest_head(&self) -> Result<Duration> {
+        let (now, mut age) = (MilliSecondsSinceUnixEpoch::now().get(), 0);
+        for &head in &self.status.heads {
+            age = age.max(now.saturating_sub(self.event(head)?.origin_server_ts().get()).into());
+        }
+        Ok(Duration::from_millis(age))
     }
 
     /// The heads, counted or not, if their states differ or they are a crowd.

@@ -192,3 +192,44 @@ async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_lo
         ada.event(room, &escape(event.id().as_str())).await.ok();
     }
 }
+
+/// A room whose last event is an hour old, with the pen that wrote it.
+async fn left_an_hour_ago(scene: &Scene) -> Pen {
+    let Scene { server, ada, room, peers: [peer, _], .. } = scene;
+    let pen = Pen::of(peer, server, ada, room).await;
+    let then = MilliSecondsSinceUnixEpoch::now().get() - UInt::from(3_600_000_u32);
+    let old = pen.clone().at_depth(20).dated(MilliSecondsSinceUnixEpoch(then));
+    push(peer, server, &[pdu(&old.message("Good night", &ada.say(room, "Hi").await))]).await.ok();
+    pen
+}
+
+#[tokio::test]
+async fn a_server_that_starts_after_an_hour_sends_a_plain_peer_an_empty_transaction() {
+    let mut scene = Scene::new(1024).await;
+    left_an_hour_ago(&scene).await;
+    scene.server.stop().await;
+    scene.peers[0].fail_on(r#""pdus":[]"#, 503);
+
+    scene.server.start().await;
+
+    scene.peers[0].refuses_a_transaction().await;
+}
+
+#[tokio::test]
+async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() {
+    let scene = Scene::new(1024).await;
+    let (pen, operator) = (left_an_hour_ago(&scene).await, scene.server.admin("operator").await);
+    let backlog = async || {
+        operator.get("/_wade/admin/v1/status").await.ok()["rooms"][0]["backlog_s"].as_u64()
+    };
+    assert_eq!(backlog().await, None);
+
+    let missed = format!("${}", "A".repeat(43));
+    let live = |depth| pdu(&pen.clone().at_depth(depth).message("Good morning", &missed));
+    for first in (1000..1500).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(live));
+        push(&scene.peers[0], &scene.server, &pdus).await.ok();
+    }
+
+    assert!(backlog().await >= Some(3600));
+}
