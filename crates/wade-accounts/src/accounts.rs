@@ -8,7 +8,10 @@ use wade_appservices::Appservices;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
 
-use crate::{passwords::Passwords, tokens::hash};
+use crate::{
+    passwords::Passwords,
+    tokens::{hash, now},
+};
 
 /// The sender of server notices, whose name nobody may take.
 pub const NOTICES_LOCALPART: &str = "_server";
@@ -20,7 +23,7 @@ pub enum Role {
 }
 
 /// The password that a user has shown that they know, by its hash.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PasswordProof(String);
 
 /// Cheap to clone.
@@ -94,7 +97,7 @@ impl Accounts {
     ) -> Result<()> {
         let account = Account { password_hash: None, is_admin: false, is_deactivated: false };
         link.add_account(user_id, account, displayname.as_deref().unwrap_or(user_id.localpart()));
-        self.commit_new_account(link).await
+        self.commit_new_account(link, user_id, Role::User).await
     }
 
     pub async fn is_admin_token_spent(&self, token: &str) -> Result<bool> {
@@ -116,12 +119,16 @@ impl Accounts {
         let account =
             Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
         batch.add_account(user_id, account, user_id.localpart());
-        self.commit_new_account(batch).await
+        self.commit_new_account(batch, user_id, role).await
     }
 
-    async fn commit_new_account(&self, batch: Batch) -> Result<()> {
+    async fn commit_new_account(&self, mut batch: Batch, user: &UserId, role: Role) -> Result<()> {
+        batch.set_created(user, now());
         match self.store.commit(batch).await {
-            Ok(_) => Ok(()),
+            Ok(_) => {
+                tracing::info!(%user, ?role, "registered");
+                Ok(())
+            }
             Err(wade_store::Error::Conflict) => Err(user_in_use()),
             Err(error) => Err(error.into()),
         }
@@ -139,7 +146,16 @@ impl Accounts {
 
     /// [`Self::identify`] for a login with a password. An imported account may have capitals in its
     /// ID, and is meant if `name` is spelled exactly so, or if no other account has such a name.
+    /// An email address stands for its owner.
     pub async fn identify_with_password(&self, name: &str) -> Result<Option<OwnedUserId>> {
+        if name.contains('@') && !name.starts_with('@') {
+            let address = name.trim().to_lowercase();
+            if let Some(owner) =
+                self.store.read(move |store| store.owner_of_email(&address)).await?
+            {
+                return Ok(Some(owner));
+            }
+        }
         let Some(lowercase) = self.identify(name) else { return Ok(None) };
         let id = lowercase.clone();
         let namesakes = self.store.read(move |store| store.namesakes(&id)).await?;
@@ -157,13 +173,24 @@ impl Accounts {
         Ok(hash.filter(|_| matches).map(PasswordProof))
     }
 
-    /// Refuses an account into which nobody may log in any more.
+    /// Refuses an account into which nobody may log in.
     pub async fn require_active(&self, user_id: &UserId) -> Result<()> {
-        self.find_active(user_id).await.map(drop)
+        self.find_active(user_id).await?;
+        self.require_unlocked(user_id).await
+    }
+
+    pub async fn require_unlocked(&self, user_id: &UserId) -> Result<()> {
+        let user_id = user_id.to_owned();
+        refuse_if_locked(self.store.read(move |store| store.is_locked(&user_id)).await?)
     }
 
     pub async fn has_password(&self, user_id: &UserId) -> Result<bool> {
         Ok(self.find(user_id).await?.is_some_and(|account| account.password_hash.is_some()))
+    }
+
+    /// For a user who proves themselves in another way.
+    pub async fn current_password(&self, user_id: &UserId) -> Result<Option<PasswordProof>> {
+        Ok(self.find(user_id).await?.and_then(|account| account.password_hash).map(PasswordProof))
     }
 
     /// Whether the password has not been changed since `proof` was made.
@@ -223,6 +250,19 @@ impl Accounts {
         let user_id = user_id.to_owned();
         Ok(self.store.read(move |store| store.account(&user_id)).await?)
     }
+}
+
+/// The client keeps its session, which works again once the lock is lifted.
+pub(crate) fn refuse_if_locked(is_locked: bool) -> Result<()> {
+    if is_locked {
+        let refusal = MatrixError::new(
+            StatusCode::UNAUTHORIZED,
+            ErrorCode::UserLocked,
+            "Your account is locked",
+        );
+        return Err(refusal.with_field("soft_logout", true));
+    }
+    Ok(())
 }
 
 fn user_in_use() -> MatrixError {
