@@ -66,6 +66,10 @@ Without the first two it held 516 MiB when the state began to come, and 827 MiB 
 by about 4 MiB a second during the refusal: those were pending events, at 5 KiB each, behind a graph that hardly moved. It had 5,500 sockets, so idle outgoing connections are now parked
 without hyper's buffers. That has not been measured by itself.
 
+With the memo kept and [more given from the spool](the-spool.md#what-failed), one newcomer (seed 53001) had each event that we sampled in its graph within 0.3 s, for the minute that we watched.
+Twice it shared its cores with a compiler, and did not recover. Once it had 46,000 units pending and 516 MiB after two minutes. Once, also paused for 15 s, it was still fetching
+the events beside its join after 70 s. To stop giving it events would bound that, but then nothing would be shown past a lost parent either.
+
 ## A slower machine
 
 A trial build also kept the unread counts at a gap notice, and the memo after a resolution that ran out. With it, seeds 55001 to 55003 ran on a machine of 32 cores where 736b8f4 took 122 s for `one-core-join`, twice its usual time. Data was on disk.

@@ -123,3 +123,5 @@ a fifth of all sends, and our guess is that their retries then keep it down. To 
 
 On five cores (seed 76002) 12 to 15% of all CPU went in reading the standings of new events back from SQLite. A room that is behind makes large commits, which are flushed at once,
 and each event is then looked up by its ten children. So 2 MiB of such short records are now cached on SQLite too.
+
+One cost still grows with the lag. Servers that are all short of CPU trace each other's events for pulls, which took 23% of their CPU in a starved `away-mixed-120`. In a starved raid, tracing took over half.

@@ -65,6 +65,12 @@ These were changed together, and not measured apart.
 - A server remembers where each other server's latest event is in its log. So it can tell one that has restarted that a gap of any length has nothing of its own.
   In `away-mixed-120` sends were free after 1.5 s, where they had waited 17 s. A plain peer cannot tell, so among those they wait until the room is level, for 30 s at most.
 
+## Telling the peers
+
+Synapse waits ten minutes or more before it tries a server again, unless it gets a signed request from it. So at a start each server of a room with a head over a minute old is sent
+an empty transaction, 25 a second. That needs no record of when we stopped, and costs a silent room one needless request for each peer. It has not been tried against Synapse,
+and nobody is greeted after a pause or a partition.
+
 ## What it costs
 
 Without link-time optimization, with data on disk and a modelled `fsync` of 1 ms. Up to five runs shared three cores, on a machine that the test suites kept full, so the times are upper bounds.

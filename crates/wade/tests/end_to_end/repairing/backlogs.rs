@@ -193,13 +193,14 @@ async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_lo
     }
 }
 
-/// A room whose last event is an hour old, with the pen that wrote it.
-async fn left_an_hour_ago(scene: &Scene) -> Pen {
+/// A room whose last event is an hour old, with the pen of the peer that wrote it. That peer is owed nothing.
+async fn left_an_hour_ago(scene: &Scene) -> Pen<'_> {
     let Scene { server, ada, room, peers: [peer, _], .. } = scene;
     let pen = Pen::of(peer, server, ada, room).await;
     let then = MilliSecondsSinceUnixEpoch::now().get() - UInt::from(3_600_000_u32);
     let old = pen.clone().at_depth(20).dated(MilliSecondsSinceUnixEpoch(then));
-    push(peer, server, &[pdu(&old.message("Good night", &ada.say(room, "Hi").await))]).await.ok();
+    let join = &ada.state(room).await[&("m.room.member".into(), peer.user().to_string())];
+    push(peer, server, &[pdu(&old.message("Good night", join))]).await.ok();
     pen
 }
 
@@ -208,7 +209,8 @@ async fn a_server_that_starts_after_an_hour_sends_a_plain_peer_an_empty_transact
     let mut scene = Scene::new(1024).await;
     left_an_hour_ago(&scene).await;
     scene.server.stop().await;
-    scene.peers[0].fail_on(r#""pdus":[]"#, 503);
+    // One that has EDUs begins with those.
+    scene.peers[0].fail_on(r#"{"origin":"#, 503);
 
     scene.server.start().await;
 
@@ -218,7 +220,8 @@ async fn a_server_that_starts_after_an_hour_sends_a_plain_peer_an_empty_transact
 #[tokio::test]
 async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() {
     let scene = Scene::new(1024).await;
-    let (pen, operator) = (left_an_hour_ago(&scene).await, scene.server.admin("operator").await);
+    let pen = left_an_hour_ago(&scene).await;
+    let operator = scene.server.client().with_token(&scene.server.operator_token());
     let backlog = async || {
         operator.get("/_wade/admin/v1/status").await.ok()["rooms"][0]["backlog_s"].as_u64()
     };
