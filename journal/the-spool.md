@@ -88,5 +88,17 @@ Every run kept every promise that it tried.
 An event of the shortest gap costs 1.35 times one of the longest on average, and 1.58 times between the extreme runs. The start and its 200 connections are spread over fewer events.
 The answer that took 3.8 s was not traced.
 
+After the last changes above, on five cores of a full machine:
+
+| | seeds | level after, s | µs for each event | peak MiB | slowest answer, s |
+|---|---|---|---|---|---|
+| `away-plain-120`, cut to 30 s | 62034 to 62036 | 7.2, 8.6, 11 | 608, 689, 646 | 169, 164, 172 | 0.3, 0.8, **2.3** |
+| `away-plain-120` | 62121 to 62123 | 16, 37, 55 | 304, 436, 461 | 185, 183, 178 | 0.9, 0.9, 1.3 |
+| `away-plain-360` | 62361 to 62363 | 63, 73, 58 | 437, 496, 445 | 191, 191, 193 | 1.5, 1.6, 1.9 |
+| `away-mixed-120` | 62221 to 62223 | 32, 25, 24 | 674, 586, 651 | 188, 183, 180 | 1.2, 1.3, 1.0 |
+
+Each kept every promise that it tried, and the ratio is now 1.41 on average. The three mixed seeds were first run at once, beside the tests of floods. The servers that we looked at had 0.3 cores each,
+and no run was level after three minutes, so we stopped them and ran each alone.
+
 The floor is an event that is pulled in order, at about 150 µs on quiet cores. Here it is also written to the spool and parsed a second time. In the run of 8.8 s above,
 the spool was emptied at 4,500 events a second and 300 µs each, a client's sync included, and the first five seconds went in waiting for the origins to try again.

@@ -1,7 +1,10 @@
 //! A backlog that is pushed out of order waits on disk, and is taken in order.
 
+use std::time::Duration;
+
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use serde_json::json;
+use tokio::time::timeout;
 use wade_graph::Verified;
 use wade_limits::members;
 use wade_protocol::heads;
@@ -214,7 +217,8 @@ async fn a_server_that_starts_after_an_hour_sends_a_plain_peer_an_empty_transact
 
     scene.server.start().await;
 
-    scene.peers[0].refuses_a_transaction().await;
+    // Another transaction follows after half a minute in any case.
+    timeout(Duration::from_secs(15), scene.peers[0].refuses_a_transaction()).await.unwrap();
 }
 
 #[tokio::test]
