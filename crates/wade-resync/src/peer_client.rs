@@ -7,11 +7,13 @@ mod credence;
 mod handover;
 mod heads;
 mod history;
+mod loading;
 mod lost_events;
 mod outliers;
 mod overload;
 mod pace;
 mod question;
+mod senders;
 mod sighting;
 mod snapshot;
 mod stages;
@@ -103,6 +105,7 @@ impl PeerClients {
     }
 }
 
+#[derive(Clone)]
 pub struct PeerClient {
     clients: PeerClients,
     pub room: Room,
