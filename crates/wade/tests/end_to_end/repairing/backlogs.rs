@@ -1,7 +1,10 @@
 //! A backlog that is pushed out of order waits on disk, and is taken in order.
 
+use std::time::Duration;
+
 use ruma::{MilliSecondsSinceUnixEpoch, UInt};
 use serde_json::json;
+use tokio::time::timeout;
 use wade_graph::Verified;
 use wade_limits::members;
 use wade_protocol::heads;
@@ -191,4 +194,49 @@ async fn a_server_that_has_filled_its_share_of_the_spool_is_refused_alone_and_lo
     for event in [acknowledged, beside] {
         ada.event(room, &escape(event.id().as_str())).await.ok();
     }
+}
+
+/// A room whose last event is an hour old, with the pen of the peer that wrote it. That peer is owed nothing.
+async fn left_an_hour_ago(scene: &Scene) -> Pen<'_> {
+    let Scene { server, ada, room, peers: [peer, _], .. } = scene;
+    let pen = Pen::of(peer, server, ada, room).await;
+    let then = MilliSecondsSinceUnixEpoch::now().get() - UInt::from(3_600_000_u32);
+    let old = pen.clone().at_depth(20).dated(MilliSecondsSinceUnixEpoch(then));
+    let join = &ada.state(room).await[&("m.room.member".into(), peer.user().to_string())];
+    push(peer, server, &[pdu(&old.message("Good night", join))]).await.ok();
+    pen
+}
+
+#[tokio::test]
+async fn a_server_that_starts_after_an_hour_sends_a_plain_peer_an_empty_transaction() {
+    let mut scene = Scene::new(1024).await;
+    left_an_hour_ago(&scene).await;
+    scene.server.stop().await;
+    // One that has EDUs begins with those.
+    scene.peers[0].fail_on(r#"{"origin":"#, 503);
+
+    scene.server.start().await;
+
+    // Another transaction follows after half a minute in any case.
+    timeout(Duration::from_secs(15), scene.peers[0].refuses_a_transaction()).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_status_says_how_far_behind_a_room_is_only_while_it_has_a_backlog() {
+    let scene = Scene::new(1024).await;
+    let pen = left_an_hour_ago(&scene).await;
+    let operator = scene.server.client().with_token(&scene.server.operator_token());
+    let backlog = async || {
+        operator.get("/_wade/admin/v1/status").await.ok()["rooms"][0]["backlog_s"].as_u64()
+    };
+    assert_eq!(backlog().await, None);
+
+    let missed = format!("${}", "A".repeat(43));
+    let live = |depth| pdu(&pen.clone().at_depth(depth).message("Good morning", &missed));
+    for first in (1000..1500).step_by(50) {
+        let pdus = Vec::from_iter((first..first + 50).map(live));
+        push(&scene.peers[0], &scene.server, &pdus).await.ok();
+    }
+
+    assert!(backlog().await >= Some(3600));
 }
