@@ -345,13 +345,14 @@ async fn run_for(time: Duration) {
 async fn fall_behind_once_proven(store: Store, rooms: Rooms) {
     store.proven_loss().await;
     let is_shared = |room: &Room| room.status().destinations.servers().next().is_some();
-    let begin = async |room: Room| {
-        // Only a store that fails can refuse it, and then the room signs nothing either.
-        while room.begin_catching_up().await.is_err() {
-            time::sleep(DISK_RETRY).await;
-        }
-    };
-    future::join_all(rooms.all().into_iter().filter(is_shared).map(begin)).await;
+    future::join_all(rooms.all().into_iter().filter(is_shared).map(fall_behind)).await;
+}
+
+async fn fall_behind(room: Room) {
+    // Only a store that fails can refuse it, and then the room signs nothing either.
+    while room.begin_catching_up().await.is_err() {
+        time::sleep(DISK_RETRY).await;
+    }
 }
 
 /// Whether the latest of our lost events that has come back is in the graph, if any has.
