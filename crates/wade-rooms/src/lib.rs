@@ -43,6 +43,7 @@ mod latest_rows;
 mod losers;
 mod notifier;
 mod open_room;
+mod prechecked;
 mod read_ahead;
 mod redactions;
 mod restrictions;
@@ -87,6 +88,7 @@ pub use self::{
     import::{Import, Imported},
     join_boundary::JoinBoundary,
     lag::Lag,
+    prechecked::Prechecked,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     room_locks::RoomLocks,
     rooms::Rooms,
@@ -101,7 +103,6 @@ pub use self::{
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
         LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll, Shown, StateAccess,
-        StateIds, View,
-        precheck::{Precheck, Prechecked},
+        StateIds, View, precheck::Precheck,
     },
 };

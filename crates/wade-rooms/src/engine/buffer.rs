@@ -26,7 +26,7 @@ use super::{
 use crate::{
     Error, Result,
     cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, vouched_field},
-    view::precheck::AllowedMember,
+    prechecked::AllowedMember,
 };
 
 const RECENT_SENDERS: usize = 4096;

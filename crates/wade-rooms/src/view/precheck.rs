@@ -8,35 +8,12 @@ use std::{
     sync::Arc,
 };
 
-use ruma::OwnedEventId;
 use wade_graph::{AuthEvents, Body, Event, EventHash, EventIndex, Membership, PackedPdu, Verified};
 
-use crate::{Result, View};
+use crate::{Prechecked, Result, View, prechecked::AllowedMember};
 
 /// A chunk has each event straight after those that it cites.
 const RECENT: usize = 8;
-
-/// An event on its way to [`crate::Room::store_listed`].
-pub struct Prechecked(pub(crate) Result<AllowedMember, Verified>);
-
-impl Prechecked {
-    /// Leaves all checks to the writer.
-    pub fn skipped(event: Verified) -> Self {
-        Self(Err(event))
-    }
-
-    pub fn is_packed(&self) -> bool {
-        self.0.is_ok()
-    }
-}
-
-/// A proven and intact member event that its auth events allow, unless one of those is rejected.
-pub(crate) struct AllowedMember {
-    pub(crate) id: OwnedEventId,
-    pub(crate) hash: EventHash,
-    pub(crate) membership: Membership,
-    pub(crate) packed: PackedPdu,
-}
 
 pub struct Precheck<'a> {
     view: &'a View,

@@ -8,7 +8,7 @@ use wade_graph::{Body, Edits, Entry, EventHash, EventIndex, Listed, Pdu, Prefix,
 use crate::{
     Error, Prechecked, Result,
     engine::{Demand, Engine},
-    view::precheck::AllowedMember,
+    prechecked::AllowedMember,
 };
 
 /// The members of one subtree that have been listed so far, less those that we reject.
