@@ -125,3 +125,9 @@ On five cores (seed 76002) 12 to 15% of all CPU went in reading the standings of
 and each event is then looked up by its ten children. So 2 MiB of such short records are now cached on SQLite too.
 
 One cost still grows with the lag. Servers that are all short of CPU trace each other's events for pulls, which took 23% of their CPU in a starved `away-mixed-120`. In a starved raid, tracing took over half.
+
+## The full-size storm
+
+On 32 cores one clump of ten newcomers no longer collapses, but two of them were heard after over 3 s. There the lab plays 17,000 handshakes on the servers' own cores, and there are only six founders to delegate to.
+So one machine cannot say whether that is the server or the lab, nor whether fifty newcomers, whose resyncs overlap at two residents, stay under 512 MiB. That takes 70 servers with two cores each and the stand-ins: twenty machines of eight cores.
+The seed, chosen beforehand, is 61001. The next two follow only if all fifty speak in time.
