@@ -208,7 +208,16 @@ Any event that is not so plain is parsed again and goes the usual way, so no chu
 | commits | 5.1 | 4.7 |
 | these together | 36.3 | about 21 |
 
-These are one profile each, at loads of about 70 and 140 on 32 cores. TLS handshakes, which did not change, cost twice as much in the second. So storing events as they came saves at least 6 s by itself.
+These are one profile each, at loads of about 70 and 140 on 32 cores. TLS handshakes, which did not change, cost twice as much in the second.
+
+**On a quiet machine the whole gain is much smaller than these profiles suggest.** `lone-join`, seed 1, by turns on 32 idle cores, without LTO:
+
+| | full state, s | its CPU, s | memory, MiB | time to converse, s |
+|---|---|---|---|---|
+| before (`939e23d`) | 23.9, 26.0, 25.6 | 39.4, 44.2, 42.3 | 286, 289, 282 | 2.73, 2.62, 4.10 |
+| lanes, packed members and the shorter yield (`ed33a9f`) | 19.6, 21.7, 21.1 | 33.4, 37.2, 36.8 | 279, 277, 280 | 4.76, 2.57, 2.41 |
+
+The resident's peak rose from 291 to 313 MiB. We did not check whether that processor has AVX-512 IFMA, so these runs may not have used the lanes. The changes were not timed singly.
 
 - **The allocator did not get cheaper**: 3.6 s and then 3.3. We had blamed frees by other threads, but at such a load no cache stays warm.
 - **Batches four times as long saved little in commits.**
