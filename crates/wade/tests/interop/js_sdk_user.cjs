@@ -118,7 +118,15 @@ const commands = {
   // Opens the timeline around an event, scrolls a little in both directions, and gives its messages.
   async follow_link({ room, event }) {
     const timeline = await client.getEventTimeline(client.getRoom(room).getUnfilteredTimelineSet(), event);
-    for (const backwards of [true, false]) await client.paginateEventTimeline(timeline, { backwards, limit: 25 });
+    const count = () => timeline.getEvents().length;
+    for (const backwards of [true, false]) {
+      // A page may be short, but an empty one ends the scroll.
+      const wanted = count() + 15;
+      for (let before; count() !== before && count() < wanted; ) {
+        before = count();
+        await client.paginateEventTimeline(timeline, { backwards, limit: 25 });
+      }
+    }
     return timeline.getEvents().flatMap((shown) => shown.getContent().body ?? []);
   },
 

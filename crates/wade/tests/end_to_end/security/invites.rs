@@ -10,7 +10,7 @@ use ruma::{
 use serde_json::{Value, json, value::to_raw_value};
 use wade_limits::strangers;
 
-use super::attacker::{event, invented_id, names};
+use super::attacker::{Member, event, invented_id, names};
 use crate::{
     harness::{Answer, Puppet, Server, Victim, World},
     joining::push,
@@ -43,10 +43,12 @@ async fn invites_full_of_tiny_objects_do_not_swell_a_first_sync() {
     let victim = Victim::new().await;
     let (Victim { server, world, .. }, junk) = (&victim, tiny_objects());
     let carol = server.user("carol").await;
+    // Strangers may send her only thirty between them.
+    let members = [Member::join(&victim).await.server, Member::join(&victim).await.server];
     let attack = async {
-        for outsider in names(world, 5).await {
+        for inviter in names(world, 3).await.iter().chain(&members) {
             for _ in 0..10 {
-                invite(&outsider, server, &carol.id, &junk, 6).await.ok();
+                invite(inviter, server, &carol.id, &junk, 6).await.ok();
             }
         }
         carol.sync(None).await
