@@ -444,6 +444,10 @@ impl Engine {
                 self.pending.wait(event.id(), parent);
                 self.pending.mark_cited(parent);
             }
+            // Our users wait for their last event, and the server that has given it back did not write it.
+            let last = self.catching_up.and_then(|it| it.latest_found);
+            let is_our_last = last.is_some_and(|(_, hash)| hash == event.hash());
+            let origin = if is_our_last { &self.identity.server_name } else { origin };
             self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
             self.wait_for_state(event);
         } else {
