@@ -27,6 +27,9 @@ use super::{Charges, NEAR};
 
 /// A few hundredths of a second of the writer's time, for which our users' sends may have to wait.
 const PAGE: usize = 256;
+/// A page of the largest events ends sooner, since reading one takes several times its size.
+const PAGE_BYTES: usize = 4 << 20;
+const READ_AT_ONCE: usize = 32;
 
 /// While the room stands still, it is given this many events that are not near, and then twice as many
 /// after each pause, up to a page. That soon outruns the busiest room's live events.
@@ -106,6 +109,7 @@ enum Portion {
 struct Offered {
     taken: usize,
     refused: usize,
+    is_page_full: bool,
 }
 
 impl Feeder {
@@ -195,8 +199,8 @@ impl Feeder {
             if pending_at_refusal.is_some_and(|then| pending < then / 2) {
                 break;
             }
-            let Offered { taken, mut refused } = self.offer(Portion::WithinReach).await;
-            let is_page_full = taken + refused == PAGE;
+            let Offered { taken, mut refused, is_page_full } =
+                self.offer(Portion::WithinReach).await;
             if taken >= FIRST_BEYOND_REACH {
                 (beyond_reach, due) = (FIRST_BEYOND_REACH, Instant::now() + TIME_TO_SEARCH);
                 // Otherwise they lack what nobody is pushing, and the search for that must not be put off.
@@ -250,12 +254,17 @@ impl Feeder {
                 Portion::Oldest(count) => (u64::MAX, count),
             };
             let read = |from, last, limit| view.store().spooled(view.number(), from, last, limit);
-            let page = read(from, last_place, limit)?;
             let after = |it: &Spooled| SpoolKey { number: it.key.number + 1, ..it.key };
-            let next = page.last().map_or(from, after);
+            let (mut page, mut next, mut has_more) = (Vec::new(), from, true);
+            while has_more && page.len() < limit && !is_full(&page) {
+                let some = read(next, last_place, READ_AT_ONCE.min(limit - page.len()))?;
+                (next, has_more) = (some.last().map_or(next, after), some.len() == READ_AT_ONCE);
+                page.extend(some);
+            }
             Ok((page, read(next, u64::MAX, 1)?.first().map(|it| it.key)))
         };
         let (page, next) = self.room.read(read).await?;
+        let is_page_full = is_full(&page);
         let mut refused = BTreeSet::from_iter(page.iter().map(|it| it.key));
         let taken = self.room.receive_spooled(page).await?;
         for Spooled { key, event, origin } in &taken {
@@ -265,6 +274,10 @@ impl Feeder {
         // Those that were taken may have made room for the rest, which later events would only wait for.
         let again = refused.first().copied().filter(|_| !taken.is_empty());
         self.cursor.lock().after_last_page = again.or(next);
-        Ok(Offered { taken: taken.len(), refused: refused.len() })
+        Ok(Offered { taken: taken.len(), refused: refused.len(), is_page_full })
     }
+}
+
+fn is_full(page: &[Spooled]) -> bool {
+    page.len() == PAGE || page.iter().map(|it| it.event.size()).sum::<usize>() >= PAGE_BYTES
 }
