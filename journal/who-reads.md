@@ -48,6 +48,7 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
   so the message now waits. A server that is still in gets it from whoever cites it next, or by gossip, and from us when the room turns full.
 - **"A provisional state is good enough for our own users" leaked.** A forged ban of a moderator had her true kick of our user rejected, and the user read on (seed 2001367). Servers were already held to such removals, and users now are too,
   for the messages that come after one. Whoever can make that removal could as well forge one that partial state obeys, so it is no new way to stall a timeline.
+  The same goes for a kick that is accepted behind a second user's join, which was added on our current state and so never learns of it (seed 185).
 - **A message that was shown early in a participation that has ended is not read without its state.** In a deep room backfill only estimates that, so 103 messages stayed unreadable after a rejoin (seed 2001045). Such a message now gets a row of history like any other.
 - **A message whose auth event is lost can never have a state.** To give nothing would keep it on one server for good. It is given redacted.
 - **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch may be passed over.

@@ -18,7 +18,8 @@ pub(crate) struct Restrictions {
     pub(crate) stricter_settings: imbl::OrdSet<EventIndex>,
     /// Those that are pending or shelved.
     pub(crate) waiting: Unsettled,
-    /// Those that only partial state has rejected, which a forgery may have brought about.
+    /// Those that only partial state has rejected, which a forgery may have brought about. Our users'
+    /// removals that it may have passed by a bridge are here too.
     pub(crate) rejected: Unsettled,
 }
 

@@ -790,6 +790,26 @@ fn a_message_that_was_shown_early_before_a_rejoin_is_read_as_history_though_its_
     assert_eq!(seen_by_ada(&server).iter().filter(|&id| *id == early).count(), 1);
 }
 
+/// Bob's join is added on our current state, which still has Ada joined.
+#[test]
+fn a_user_reads_no_message_after_a_kick_that_came_behind_a_second_users_join() {
+    const BOB: &str = "@bob:newcomer";
+    let (mut model, mut server) = joined_partially(room());
+    model.add(member(FOUNDER, ADA, "leave"));
+    model.add(message(FOUNDER, "She has gone"));
+    let join = model.add(member(BOB, BOB, "join"));
+    server.push(&model, &join);
+    assert!(server.engine.count_join(&join, server_name!("linked")).unwrap());
+    server.run();
+    server.fetch_all(&model);
+
+    let secret = model.add(message(FOUNDER, "A secret"));
+    server.push(&model, &secret);
+    server.fetch_all(&model);
+
+    assert_eq!([ADA, BOB].map(|it| may_read(&server, it, &secret)), [false, true]);
+}
+
 /// Forged levels have the kick rejected. Full state accepts it if its sender is truly a moderator.
 #[test]
 fn a_message_after_a_kick_that_partial_state_rejects_is_kept_from_its_target_until_full_state() {

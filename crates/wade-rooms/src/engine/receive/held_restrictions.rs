@@ -1,6 +1,6 @@
 //! Keeping the list of [restrictions](crate::restrictions) as events come and get their verdicts.
 
-use ruma::events::StateEventType;
+use ruma::{UserId, events::StateEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu};
 use wade_store::{Batch, StreamPosition, rooms::Verdict};
@@ -132,6 +132,11 @@ impl Engine {
     /// `event` has been added to the graph.
     pub(super) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
+        // A removal of our user may be behind a bridge, whose provisional state it then does not reach.
+        let is_ours = |user: &UserId| user.server_name() == self.identity.server_name;
+        let may_be_passed = self.join.is_partial()
+            && event.target().is_some_and(|it| is_ours(it) && it != event.sender())
+            && self.last_bridge().is_some();
         let (is_final, held) =
             (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
         // Until a costly fork is resolved, the current state may lack even an accepted one.
@@ -142,7 +147,11 @@ impl Engine {
         }
         if verdict == Verdict::Accepted {
             held.note_stored(event);
-        } else if !is_final && !held.list.rejected.contains(restriction) {
+        }
+        if (verdict == Verdict::Rejected || may_be_passed)
+            && !is_final
+            && !held.list.rejected.contains(restriction)
+        {
             let Record::V1 { rejected, .. } = &mut *held.saved;
             rejected.push(event.index);
             held.list.rejected.insert(restriction, event);
