@@ -131,3 +131,20 @@ One cost still grows with the lag. Servers that are all short of CPU trace each 
 On 32 cores one clump of ten newcomers no longer collapses, but two of them were heard after over 3 s. There the lab plays 17,000 handshakes on the servers' own cores, and there are only six founders to delegate to.
 So one machine cannot say whether that is the server or the lab, nor whether fifty newcomers, whose resyncs overlap at two residents, stay under 512 MiB. That takes 70 servers with two cores each and the stand-ins: twenty machines of eight cores.
 The seed, chosen beforehand, is 61001. The next two follow only if all fifty speak in time.
+
+It ran once, at `953d20dd` without link-time optimization. The seed put all five clumps within 15 s, and 30 of the joins at one resident.
+
+| | median | worst |
+|---|---|---|
+| the join returns | 1.5 s | 2.7 s |
+| heard | 4.2 s; 39 of 50 took over 3 s | 5.9 s |
+| first screen | 10.6 s | 21.0 s |
+| full state | 176 s | 189 s |
+| memory | 312 MiB | 432 MiB |
+
+**Nobody was killed, and `join` is broken.** The other four promises held. The verdict came four minutes after the load's end. No machine was over 62% busy on average, so the lab's cores are no longer the likely cause.
+
+Full state now waits for the resident's uplink. The twenty newcomers of one resident were full after about 70 s. Those of the other got under three chunks a second each, with none waiting to be checked,
+while it sent 1,833 MB at its full 100 Mbit/s. The median newcomer sent 71 MB in all. A resident names as seeders only its last five askers, who in a clump have no more chunks than the next has, and the eighteen other founders serve none.
+That is our reading of the logs, and has not been tested. Why newcomers are heard late is not traced. The same full uplink carries the delegations and the first pages, and 34 newcomers logged that their resident was silent.
+The next things to try are chunks from servers that have the state already, and a share of the uplink that chunks cannot take.

@@ -15,8 +15,6 @@ const CLIPPY: &str = "clippy --locked --workspace --all-targets -- --deny warnin
 /// Attacks take turns, and would hold up the other tests' threads while they wait.
 const ATTACKS: &[&str] = &["security::"];
 const NO_ATTACKS: &[&str] = &["--skip", ATTACKS[0]];
-const FAILOVERS: &[&str] = &["postgres::failover::"];
-const UNTIMED: &[&str] = &["--skip", ATTACKS[0], "--skip", FAILOVERS[0]];
 /// About half of the attacks.
 const FLOODS: &[&str] = &["security::floods::", "security::unauthenticated::"];
 const OTHER_ATTACKS: &[&str] = &[ATTACKS[0], "--skip", FLOODS[0], "--skip", FLOODS[1]];
@@ -50,7 +48,7 @@ pub(crate) fn test() -> Result<()> {
     let first_round = side_by_side::run(vec![
         Stage { name: "unit-tests", share: 5, commands: small },
         Stage { name: "simulator", share: 10, commands: suites.commands(|name| name == SEEDS)? },
-        with_servers("sqlite", 7, on_sqlite()?, UNTIMED)?,
+        with_servers("sqlite", 7, on_sqlite()?, NO_ATTACKS)?,
         with_servers("postgres", 10, on_postgres()?, NO_ATTACKS)?,
     ]);
     // These hold honest users' waits to seconds, so they need cores to spare.
@@ -61,9 +59,7 @@ pub(crate) fn test() -> Result<()> {
         with_servers("postgres-attacks", 3, on_postgres()?, OTHER_ATTACKS)?,
         with_servers("interop", 4, vec![interop::tests()?, known_issues::tests()?], &[])?,
     ]);
-    // Each must take under 5 s, most of which is the lease.
-    let failovers = side_by_side::run(vec![with_servers("failovers", 1, on_sqlite()?, FAILOVERS)?]);
-    first_round.and(second_round).and(failovers)?;
+    first_round.and(second_round)?;
     run(&mut lab::scenario("smoke")?)
 }
 

@@ -121,7 +121,7 @@ const commands = {
     const count = () => timeline.getEvents().length;
     for (const backwards of [true, false]) {
       // A page may be short, but an empty one ends the scroll.
-      const wanted = count() + 15;
+      const wanted = count() + 20;
       for (let before; count() !== before && count() < wanted; ) {
         before = count();
         await client.paginateEventTimeline(timeline, { backwards, limit: 25 });
