@@ -37,6 +37,9 @@ const SHORT_RECORDS_BYTES: u64 = 2 << 20;
 /// that came together are shown together, and a state's nodes are written together.
 const READ_TOGETHER: u64 = 16;
 
+/// Larger events are rare, unless a member floods us with them. The room's own cache has those in use.
+const LARGEST_EVENT: usize = 16 << 10;
+
 /// About what an entry, or a row in it, costs beside its bytes.
 const OVERHEAD: usize = 64;
 
@@ -132,7 +135,10 @@ impl RowCache {
         let reserved = Vec::from_iter(runs.iter().cloned().flatten().filter_map(reserve));
         let read = BTreeMap::from_iter(read(runs)?);
         for (number, entry) in reserved {
-            _ = entry.insert(read.get(&number).cloned().into_iter().collect());
+            let block = read.get(&number);
+            if block.is_none_or(|block| is_worth_keeping(table, block)) {
+                _ = entry.insert(block.cloned().into_iter().collect());
+            }
         }
         Ok(read)
     }
@@ -161,12 +167,18 @@ impl RowCache {
         for (table, room, number, block) in blocks {
             let key = Key::Block(table, room, number);
             self.0.remove(&key);
-            block.into_iter().for_each(|block| self.0.insert(key, [block].into()));
+            if let Some(block) = block.filter(|block| is_worth_keeping(table, block)) {
+                self.0.insert(key, [block].into());
+            }
         }
         for query in queries {
             self.0.remove(&Key::Query(query));
         }
     }
+}
+
+fn is_worth_keeping(table: Table, block: &[u8]) -> bool {
+    table != Table::Events || block.len() <= LARGEST_EVENT
 }
 
 #[derive(Clone)]
