@@ -282,3 +282,6 @@ ones. With 60 million messages the source's scattered reads take full state to 9
 Two things were added. Wade and plain servers are asked in separate lanes: one failed request to a Wade resident used to
 start a plain download, with no way back. And a ban list of thousands of entries now comes in the chunks, where it used to
 be in the answer to the join.
+
+A later comparison by turns, of `ff0458ab` with `c9299d87` on eight cores and new seeds, gave full state in 27.7 and 29.5 s against 23.2 and 23.5 s, for 45 and 47 s of CPU against 40 and 39 s.
+The worst server's memory rose from about 300 MiB to 325 and 356. A third pair ran on a busy host, and showed no gain.
