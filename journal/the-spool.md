@@ -102,3 +102,17 @@ and no run was level after three minutes, so we stopped them and ran each alone.
 
 The floor is an event that is pulled in order, at about 150 µs on quiet cores. Here it is also written to the spool and parsed a second time. In the run of 8.8 s above,
 the spool was emptied at 4,500 events a second and 300 µs each, a client's sync included, and the first five seconds went in waiting for the origins to try again.
+
+## A flood on PostgreSQL
+
+When 24 members pushed events of 63 kB into the spool, a server on PostgreSQL grew by more than the 200 MiB that the test allows. Each row is one or two runs of a debug build.
+
+| | growth, MiB | slowest honest send |
+|---|---|---|
+| at first | 208 | 0.3 s |
+| a page of the spool is bounded by bytes too, which was the wrong guess | 205 | 0.3 s |
+| the row cache keeps no event of over 16 KiB | 145, 146 | 5 and 6 s |
+| it keeps the latest 448 of them | 166 | 0.7 s |
+
+The row cache had a further copy of every stored event. But a miss reads sixteen neighbours, so keeping none stalls the writer. That the writer reads pending events from the store at all is probably
+the search for branches behind lost parents, which could use the copies in memory. The honest peer's memory grows too, so the flood is probably passed on once its parents are given up. Neither is traced.

@@ -63,18 +63,19 @@ pub(crate) fn test() -> Result<()> {
     run(&mut lab::scenario("smoke")?)
 }
 
-/// Each has cores of its own, since the lab holds waits to 3 s and cannot excuse a lack of cores.
+/// They take turns, since the lab holds waits to 3 s and cannot excuse a lack of cores.
 pub(crate) fn scenarios() -> Result<()> {
-    let stage = |name, share, scenarios: &[&str]| {
+    let stage = |name, scenarios: &[&str]| {
         let commands = scenarios.iter().copied().map(lab::scenario).collect::<Result<_>>()?;
-        anyhow::Ok(Stage { name, share, commands })
+        anyhow::Ok(Stage { name, share: 1, commands })
     };
-    let mut stages =
-        vec![stage("faults", 1, &["chaos-short", "fanout-gaps", "falls-behind", "wild-short"])?];
+    let faults = ["chaos-short", "fanout-gaps", "falls-behind", "wild-short"];
+    side_by_side::run(vec![stage("faults", &faults)?])?;
+    // Its 310 servers need the whole machine.
     if cores()?.len() >= MANY_CORES {
-        stages.push(stage("peak", 3, &["peak-300"])?);
+        side_by_side::run(vec![stage("peak", &["peak-300"])?])?;
     }
-    side_by_side::run(stages)
+    Ok(())
 }
 
 fn is_unit_test(suite: &str) -> bool {
