@@ -112,7 +112,9 @@ When 24 members pushed events of 63 kB into the spool, a server on PostgreSQL gr
 | at first | 208 | 0.3 s |
 | a page of the spool is bounded by bytes too, which was the wrong guess | 205 | 0.3 s |
 | the row cache keeps no event of over 16 KiB | 145, 146 | 5 and 6 s |
-| it keeps the latest 448 of them | 166 | 0.7 s |
+| it keeps the latest 128 of them | 177 | 6 s |
+| the latest 448 | 166 | 0.7 s |
+| the latest 576 | 178 | 0.7 s |
 
-The row cache had a further copy of every stored event. But a miss reads sixteen neighbours, so keeping none stalls the writer. That the writer reads pending events from the store at all is probably
+We chose 512, so the margins are thin. The row cache had a further copy of every stored event. But a miss reads sixteen neighbours, so keeping none stalls the writer. That the writer reads pending events from the store at all is probably
 the search for branches behind lost parents, which could use the copies in memory. The honest peer's memory grows too, so the flood is probably passed on once its parents are given up. Neither is traced.

@@ -39,9 +39,9 @@ const SHORT_RECORDS_BYTES: u64 = 2 << 20;
 const READ_TOGETHER: u64 = 16;
 
 /// Events of this size are rare, unless a member floods us with them. So only the latest are kept,
-/// which take 28 MiB at most.
+/// which take 32 MiB at most.
 const LARGE_EVENT: usize = 16 << 10;
-const LARGE_EVENTS_KEPT: usize = 448;
+const LARGE_EVENTS_KEPT: usize = 512;
 
 /// About what an entry, or a row in it, costs beside its bytes.
 const OVERHEAD: usize = 64;
