@@ -176,7 +176,7 @@ impl Driver {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
                     Ok(done) => {
-                        if let Done::StateRequest(_, state::Outcome::Denied | state::Outcome::Unusable) = done
+                        if matches!(done, Done::StateRequest(_, outcome) if outcome.is_denial())
                         {
                             self.list_witnesses().await;
                         }
@@ -500,7 +500,7 @@ impl Driver {
                 self.step_gaps(missing_events::Input::Ended(request, outcome));
             }
             Done::StateRequest(request, outcome) => {
-                if matches!(outcome, state::Outcome::Denied | state::Outcome::Unusable) {
+                if outcome.is_denial() {
                     let (room, event) = (self.room.clone(), request.event.clone());
                     self.tasks.spawn(change(async move { room.report_denied(event).await }));
                     self.review_if_due();

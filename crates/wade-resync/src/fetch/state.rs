@@ -79,12 +79,22 @@ pub(super) enum Outcome {
     Supplied,
     /// The server had a parent that others had denied, so the state may not be needed after all.
     GaveParents,
-    /// The server does not know the event, or the state before it.
+    /// The server does not know the event, or the state before it. Or it has rejected the event.
     Denied,
+    /// The same for an event that [our own state allows](wade_rooms::View::allows_across_a_gap), so that its
+    /// origin has no need to make up a state for it.
+    DeniedThoughAllowed,
     /// Its state has events that cannot be had or verified, which helps no more than a denial.
     Unusable,
     TimedOut,
     Failed,
+}
+
+impl Outcome {
+    /// Whether the server has answered, and cannot help.
+    pub(super) fn is_denial(self) -> bool {
+        matches!(self, Self::Denied | Self::DeniedThoughAllowed | Self::Unusable)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -380,13 +390,13 @@ impl StateSearches {
                 self.others_wait_until[lane as usize] = Some(now + AFTER_A_WASTED_DOWNLOAD);
             }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
-            Outcome::GaveParents | Outcome::Denied => {}
+            Outcome::GaveParents | Outcome::Denied | Outcome::DeniedThoughAllowed => {}
         }
         if lane == Lane::Wade && outcome != Outcome::GaveParents {
             self.last_wade_failure = Some(now);
         }
         // Any one server may have the first state, so the pause is for each and not between two.
-        let is_cheap = matches!(outcome, Outcome::Denied | Outcome::Failed);
+        let is_cheap = matches!(outcome, Outcome::Denied | Outcome::DeniedThoughAllowed | Outcome::Failed);
         let in_lane =
             sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
         let servers = if self.awaits_first_state && is_cheap { in_lane.clone().count() } else { 1 };

@@ -45,7 +45,7 @@ impl StateRequest {
         {
             learned = Ok(Outcome::Supplied);
         }
-        learned.unwrap_or_else(|failure| {
+        let outcome = learned.unwrap_or_else(|failure| {
             let event = &self.request.event;
             tracing::warn!(%event, "the state before it is still unknown: {failure}");
             self.reports.failed(self.room.id(), &failure);
@@ -56,7 +56,16 @@ impl StateRequest {
                 _ if failure.denial() == Some(StatusCode::FORBIDDEN) => Outcome::Denied,
                 _ => Outcome::Failed,
             }
-        })
+        });
+        if outcome == Outcome::Denied && self.is_allowed().await.is_ok_and(|is_allowed| is_allowed) {
+            return Outcome::DeniedThoughAllowed;
+        }
+        outcome
+    }
+
+    async fn is_allowed(&self) -> wade_rooms::Result<bool> {
+        let event = self.request.event.clone();
+        self.room.read(move |view| view.allows_across_a_gap(&event)).await
     }
 
     /// Nobody gives a state to a server whose last user is out. So the kick or ban of one of our

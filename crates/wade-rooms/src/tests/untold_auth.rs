@@ -177,6 +177,23 @@ fn news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_
     }
 }
 
+#[test]
+fn a_forger_is_not_heard_on_the_state_before_its_old_event_though_it_could_now_send_that() {
+    let mut model = room();
+    let forgery = forgery_after(&mut model, 0);
+    model.add(member(MALLORY, MALLORY, "join"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.add(message(MALLORY, "Lost"));
+    let news = model.add(model.levels(MALLORY, json!({MALLORY: 50, PUPPET: 1})));
+
+    server.store_outliers(&model, [forgery[0].clone(), news.clone()]);
+
+    assert!(server.view().allows_across_a_gap(&news).unwrap());
+    assert!(!server.view().allows_across_a_gap(&forgery[0]).unwrap());
+}
+
 /// The auth events with which Mallory builds on her `forgery`.
 fn resting_on(model: &Model, forgery: &OwnedEventId) -> Vec<OwnedEventId> {
     let cited = model[forgery].event.auth_events().iter().chain([forgery]);

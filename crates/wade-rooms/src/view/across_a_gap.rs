@@ -4,7 +4,7 @@
 //! tell us the state before it. So that state is never taken as it is told. What it adds is replayed
 //! onto our own state, and what it omits removes nothing.
 
-use ruma::{ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
+use ruma::{EventId, ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
 use wade_graph::{
     AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, filled, resolve,
     without_forbidden,
@@ -105,6 +105,17 @@ impl View {
         }
         let changes = told.diff(scratch, believed, Prefix::ALL)?;
         Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()))
+    }
+
+    /// Whether `event` seems to follow our join, and our present state allows it. A word on the state before
+    /// it is then held to our own, and makes nothing valid that its sender could not send openly.
+    pub fn allows_across_a_gap(&self, event: &EventId) -> Result<bool> {
+        let Some(event) = self.find(event)? else { return Ok(false) };
+        let (present, none) = (self.status.state, AuthEvents::default());
+        let Ok(slots) = event.auth_slots(self.version()) else { return Ok(false) };
+        Ok(!present.is_partial()
+            && !self.is_at_join(&event)?
+            && AuthEvents::select(self, present, &slots, &none)?.check(self.version(), &event).is_ok())
     }
 
     /// The power levels in `told`, if a parent of `event` has them, and we have those of some parent

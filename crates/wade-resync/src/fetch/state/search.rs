@@ -35,6 +35,8 @@ pub(super) struct Search {
     failures: usize,
     first_denied: Option<Instant>,
     deniers: BTreeSet<OwnedServerName>,
+    /// Whether our own state allowed the event when its state was last denied.
+    is_allowed: bool,
     /// The witnesses that have had their turn ahead of the members.
     witnesses_asked: Vec<OwnedServerName>,
 }
@@ -56,8 +58,8 @@ struct Attempts {
 
 impl Search {
     pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
-        let (attempts, deniers, witnesses_asked) = Default::default();
-        Self { began, origin, attempts, failures: 0, first_denied: None, deniers, witnesses_asked }
+        let (attempts, failures, first_denied, deniers, is_allowed, witnesses_asked) = Default::default();
+        Self { began, origin, attempts, failures, first_denied, deniers, is_allowed, witnesses_asked }
     }
 
     /// The witnesses that are yet to be asked before any mere member is (ruling 17).
@@ -167,13 +169,14 @@ impl Search {
     }
 
     /// An event's origin could make up a state to suit it, so its word is taken only when nobody
-    /// else can be asked, and never against a denial. There are two exceptions. Our user chose the
-    /// servers of the join's `via`, and a witness may be the only one old enough to know.
+    /// else can be asked, and never against a denial. There are three exceptions. Our user chose the
+    /// servers of the join's `via`. A witness may be the only one old enough to know. And an event that
+    /// our own state allows gains nothing by such a state, while its origin may be the last to know it.
     fn may_ask_origin(&self, lane: Lane, sources: &Sources) -> bool {
         sources.members().iter().all(|server| *server == self.origin)
             || sources.is_via(&self.origin) && (lane == Lane::Wade || self.failures > 0)
             || self.failures >= ROUND
-                && (self.deniers.is_empty() || sources.is_witness(&self.origin))
+                && (self.deniers.is_empty() || self.is_allowed || sources.is_witness(&self.origin))
     }
 
     /// Whether it is still worth waiting for one of the servers that are `preferred`.
@@ -215,14 +218,16 @@ impl Search {
         self.failures += 1;
         let attempts = &mut self.attempts[lane as usize];
         match outcome {
-            Outcome::Denied | Outcome::Unusable => {
-                self.first_denied.get_or_insert(now);
-                self.deniers.extend((self.deniers.len() < DENIALS).then_some(server));
-            }
+            Outcome::Denied => self.is_allowed = false,
+            Outcome::DeniedThoughAllowed => self.is_allowed = true,
             Outcome::TimedOut => attempts.timeouts += 1,
             // It has helped in another way, and has not been asked for the state yet.
             Outcome::GaveParents => attempts.tried.retain(|tried| *tried != server),
-            Outcome::Supplied | Outcome::Failed => {}
+            Outcome::Supplied | Outcome::Unusable | Outcome::Failed => {}
+        }
+        if outcome.is_denial() {
+            self.first_denied.get_or_insert(now);
+            self.deniers.extend((self.deniers.len() < DENIALS).then_some(server));
         }
     }
 

@@ -581,6 +581,17 @@ fn a_boundary_event_that_only_its_sender_knows_is_set_aside_without_asking_the_s
 }
 
 #[test]
+fn the_sender_of_an_event_that_our_state_allows_is_asked_once_all_others_have_denied_its_state() {
+    let mut story = Story::with_the_first_state();
+    story.boundary_event("cut-off", "origin");
+
+    let effects = story.frustrate(DENYING / 2, Outcome::DeniedThoughAllowed);
+
+    let turn_of = |server| effects.iter().position(|it| *it == ask("cut-off", server)).unwrap();
+    assert!(["resident", "via", "a", "b"].iter().all(|other| turn_of(other) < turn_of("origin")));
+}
+
+#[test]
 fn a_boundary_events_sender_is_believed_when_there_is_nobody_else() {
     let mut alone = Story::new(sources(&[], &["origin"]));
     alone.boundary_event("boundary", "origin");

@@ -70,6 +70,33 @@ async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes
 }
 
 #[tokio::test]
+async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_allows() {
+    let world = World::new();
+    let (listed, routes) = telling_a_state();
+    let (hub, bystander, author) =
+        tokio::join!(world.wade(), world.wade(), Puppet::serving(&world, routes));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), bystander.user("bob"));
+    bob.join(&room, hub.name()).await;
+    let levels = ada.content(&room, "m.room.power_levels").await.ok();
+    promote(&ada, &room, author.user().as_str()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    listed.send_replace(ada.state(&room).await.into_values().collect());
+    ada.set_state(&room, "m.room.power_levels", levels).await;
+    converge(&bob, &ada, &room).await;
+    let topic = pen.event("m.room.topic", Some(""), json!({ "topic": "Mine" }), &invented_id());
+    let (pen, user) = (pen.citing_join_rules(&ada).await, author.user().to_string());
+    let name = json!({ "membership": "join", "displayname": "Mal" });
+    let renaming = pen.event("m.room.member", Some(&user), name, &invented_id());
+
+    push(&author, &hub, &[pdu(&topic), pdu(&renaming)]).await.ok();
+
+    let answer = async || is_guessed(&author, &hub, &room, renaming.id().as_str()).await;
+    assert!(eventually("it takes the author's word", answer).await);
+    assert!(ada.state(&room).await.values().any(|id| id == renaming.id()));
+    assert_eq!(is_guessed(&author, &hub, &room, topic.id().as_str()).await, None);
+}
+
+#[tokio::test]
 async fn a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness_denies() {
     let world = World::new();
     let (mut hub, (witness, _gate), (rogue, rogues_gate), newcomer) = tokio::join!(
