@@ -11,10 +11,12 @@
 //! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
 //!   states compared again, with that peer.
 //!
-//! What no witness can settle is settled [`by_history`], if the room is small.
+//! What no witness can settle is settled [`by_history`], if the room is small. If nobody can confirm
+//! the state at our join, servers that joined later are heard [on the present one](by_present).
 
 pub(crate) mod at_join;
 pub(crate) mod by_history;
+mod by_present;
 mod comparison;
 pub mod digests;
 mod driver;

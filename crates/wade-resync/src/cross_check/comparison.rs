@@ -24,7 +24,7 @@ use crate::{
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
 const TIMEOUT: Duration = Duration::from_mins(15);
 /// Synapse builds each answer whole before it sends any of it.
-const FIRST_BYTE: Duration = Duration::from_secs(90);
+pub(super) const FIRST_BYTE: Duration = Duration::from_secs(90);
 
 /// How many long answers a server may give that prove nothing.
 const MAX_FRUITLESS: usize = 4;
@@ -38,6 +38,8 @@ pub(super) struct Findings {
     pub(super) corrected: usize,
     /// Whether a difference remains that the server cannot prove.
     pub(super) is_unresolved: bool,
+    /// Whether it does not know one of the states.
+    pub(super) has_denied: bool,
 }
 
 /// Whether a whole list of the room's state is a short answer.
@@ -221,6 +223,7 @@ impl Hearing {
         }
         let Some(theirs) = self.ask(supplied).await? else {
             // One that joined after us knows none of them.
+            self.findings.has_denied = true;
             self.fruitless += usize::from(!self.is_small);
             return Ok(());
         };

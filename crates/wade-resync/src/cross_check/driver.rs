@@ -1,7 +1,7 @@
 //! Connects one room's machine to the room, the clock and the network.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     pin::pin,
     sync::{
         Arc,
@@ -24,7 +24,7 @@ use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
-    MAX_DISPUTES, by_history,
+    MAX_DISPUTES, by_history, by_present,
     comparison::{Findings, Hearing, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
@@ -77,6 +77,9 @@ pub(super) struct Driver {
     roll_call: RollCall,
     forgeries: Forgeries,
     out_since: Option<Instant>,
+    /// The servers that could not tell a supplied state, each with the states for which it has been
+    /// [heard on the present one](by_present) instead.
+    later_servers: HashMap<OwnedServerName, Vec<EventIndex>>,
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     disputes: mpsc::Receiver<OwnedServerName>,
@@ -96,7 +99,7 @@ impl Driver {
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
-        let (machine, roll_call, forgeries, out_since) = Default::default();
+        let (machine, roll_call, forgeries, out_since, later_servers) = Default::default();
         let mut driver = Self {
             us,
             room,
@@ -105,6 +108,7 @@ impl Driver {
             roll_call,
             forgeries,
             out_since,
+            later_servers,
             news,
             is_hurried,
             disputes,
@@ -237,6 +241,9 @@ impl Driver {
             Effect::Hear(witness, events) => {
                 let findings = self.hear(&witness, &events, candidates).await;
                 self.machine.heard(&witness, &events, &findings.answered);
+                if findings.has_denied {
+                    self.later_servers.entry(witness.server.clone()).or_default();
+                }
                 if findings.corrected > 0 {
                     self.machine.corrected(&witness, &events);
                 }
@@ -254,7 +261,10 @@ impl Driver {
                 }
                 return Ok(());
             }
-            Effect::SettleByHistory => return self.settle_by_history(candidates).await,
+            Effect::SettleByHistory => {
+                self.settle_by_history(candidates).await?;
+                return self.settle_by_present(candidates).await;
+            }
             Effect::MarkChecked(events) => {
                 let count = events.len();
                 self.room.mark_checked(events).await?;
@@ -274,6 +284,29 @@ impl Driver {
     async fn settle_by_history(&self, candidates: &[Candidate]) -> Result<()> {
         let servers = candidates.iter().map(|candidate| &candidate.server);
         by_history::derive_supplied_states(&self.peer_clients, &self.room, servers).await
+    }
+
+    /// Hears one more of the servers that have failed to tell the state at our join, the most powerful first.
+    async fn settle_by_present(&mut self, candidates: &[Candidate]) -> Result<()> {
+        let (mut unproven, unchecked) = (self.machine.unproven(candidates), self.room.status().unchecked);
+        unproven.retain(|event| unchecked.contains_key(event));
+        let events = self.room.read(move |view| view.behind_state_at_join(&unproven)).await?;
+        for Candidate { server, .. } in candidates {
+            if events.iter().all(|event| unchecked[event] == *server)
+                || self.later_servers.get(server).is_none_or(|heard_for| *heard_for == events)
+            {
+                continue;
+            }
+            let source = self.peer_clients.source(&self.room, server.clone());
+            match by_present::hear(&source, &events).await {
+                Ok(()) => {
+                    self.later_servers.insert(server.clone(), events);
+                    break;
+                }
+                Err(failure) => tracing::debug!(room = %self.room.id(), "no present state: {failure}"),
+            }
+        }
+        Ok(())
     }
 
     fn hearing(&self, witness: &Candidate) -> Hearing {

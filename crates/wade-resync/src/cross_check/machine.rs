@@ -161,6 +161,12 @@ impl Machine {
         open.map(|(&event, _)| event).collect()
     }
 
+    /// The supplied states on which nobody but their source has been heard.
+    pub(super) fn unproven(&self, candidates: &[Candidate]) -> Vec<EventIndex> {
+        let open = self.cases.iter().filter(|(_, case)| !case.is_proven(candidates));
+        open.map(|(&event, _)| event).collect()
+    }
+
     /// The hearing of a witness that has yet to have its say, and has not failed lately.
     pub(super) fn next_witness(&self, candidates: &[Candidate]) -> Option<Effect> {
         for witness in candidates {

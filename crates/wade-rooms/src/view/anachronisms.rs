@@ -48,7 +48,7 @@ impl View {
     }
 
     /// The depth and time of such an event are only claims, and must not cost that state an entry.
-    fn may_lead_to_state_at_join(&self, event: &Event) -> Result<bool> {
+    pub(super) fn may_lead_to_state_at_join(&self, event: &Event) -> Result<bool> {
         let start = LogIndex::start_of(self.status.log_end.participation());
         let row = self.meta(event.index)?.log_index;
         if row.is_some_and(|row| row.participation() < start.participation()) {

@@ -11,6 +11,7 @@ mod excerpts;
 mod heads;
 mod history;
 mod join_state;
+mod later_states;
 mod latest_rows;
 mod lost_settings;
 mod made_up;

@@ -462,6 +462,45 @@ fn agree_to_anything(gate: &Gate) {
     gate.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
 }
 
+/// The room is too deep for its history to be fetched, and the hub answers nothing after the joins.
+#[tokio::test]
+async fn a_server_that_joined_later_shows_what_the_resident_left_out_if_nobody_else_can() {
+    for speaks in [Speaks::Wade, Speaks::PlainMatrix] {
+        let world = World::new();
+        let ((mut hub, liar), (later, _gate), newcomer, puppet) = tokio::join!(
+            world.gated(Speaks::PlainMatrix),
+            world.gated(speaks),
+            world.wade(),
+            Puppet::new(&world)
+        );
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&hub), newcomer.user("bob"), later.user("cleo"));
+        let spammer = "@spammer:example.org";
+        ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": spammer })).await.ok();
+        let ban = state_ids(&ada, &room, &[("m.room.member", spammer)]).await.remove(0);
+        let pen = Pen::of(&puppet, &hub, &ada, &room).await.at_depth(5000);
+        let deep = pen.message("Much later", &ada.say(&room, "Hello").await);
+        push(&puppet, &hub, &[pdu(&deep)]).await.ok();
+        ada.sees(&room, deep.id().as_str()).await;
+        ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": puppet.user() })).await.ok();
+        let (parent, hidden) = (ada.say(&room, "Nothing to see").await, ban.clone());
+        liar.falsify(&format!("event_id=%24{}", &parent[1..]), move |answer| {
+            answer["pdu_ids"].as_array_mut().unwrap().retain(|id| *id != hidden);
+        });
+        bob.join(&room, hub.name()).await;
+        assert!(!bob.state(&room).await.values().any(|id| *id == ban));
+
+        ada.say(&room, "Welcome").await;
+        cleo.join(&room, hub.name()).await;
+        converge(&cleo, &ada, &room).await;
+        hub.kill();
+        bob.sees(&room, &cleo.say(&room, "Anybody here?").await).await;
+
+        converge(&bob, &cleo, &room).await;
+        assert!(bob.state(&room).await.values().any(|id| *id == ban));
+    }
+}
+
 /// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second supplied
 /// state. Returns how often her plain server was asked for a state in checking them.
 async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {

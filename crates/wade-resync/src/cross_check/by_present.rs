@@ -1,0 +1,39 @@
+//! Hearing a server that joined after us, where nobody else can confirm the state at our join.
+//!
+//! It cannot tell that state, but it can tell the one at our head. Whatever old event it has there and we
+//! lack was left out of one of our supplied states. That counts as its word on the state at our join, with
+//! the same trust as if it had listed that, so a liar gains nothing by this way.
+
+use wade_graph::{EventIndex, Graph};
+use wade_rooms::View;
+
+use super::comparison::FIRST_BYTE;
+use crate::{
+    failure::{Failure, Result},
+    peer_client::PeerClient,
+};
+
+/// Corrects the states that were `supplied` before these events by the present state of `source`.
+pub(super) async fn hear(source: &PeerClient, supplied: &[EventIndex]) -> Result<()> {
+    let (room, witness) = (&source.room, &source.server);
+    let head = |view: &View| view.status().heads.last().map(|&it| view.event(it)).transpose();
+    let Some(head) = room.read(head).await? else { return Ok(()) };
+    let ids = source.state_ids(head.id(), FIRST_BYTE).await?;
+    let theirs = source.assemble(head.id(), &ids, FIRST_BYTE).await?;
+    let theirs = theirs.map_err(|why| Failure::bad_answer(witness, why))?;
+
+    room.until(|status| status.is_steady).await;
+    let supplied = supplied.to_vec();
+    let words = move |view: &View| view.omitted_from(&supplied, head.index, theirs);
+    for (event, word) in room.read(words).await? {
+        if !source.may_tell_state(event.id()).await? {
+            continue;
+        }
+        let (comparison, _) = source.compare_state(&event, word.into(), FIRST_BYTE).await?;
+        if let corrected @ 1.. = comparison.corrected {
+            let (room, event) = (room.id(), event.id());
+            tracing::warn!(%room, %witness, %event, corrected, "a later server has corrected the state that a peer supplied");
+        }
+    }
+    Ok(())
+}
