@@ -505,7 +505,12 @@ impl Driver {
                     self.tasks.spawn(change(async move { room.report_denied(event).await }));
                     self.review_if_due();
                 }
+                let event = request.event.clone();
                 self.step_states(state::Input::Ended(request, outcome));
+                if self.states.is_widely_denied(&event, &self.sources) {
+                    let room = self.room.clone();
+                    self.tasks.spawn(change(async move { room.look_behind(event).await }));
+                }
             }
             Done::Called(input) => self.step_states(input),
             Done::Inquired(inquiry) => self.inquiry = Some(inquiry),

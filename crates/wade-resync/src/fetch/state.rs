@@ -164,6 +164,11 @@ impl StateSearches {
         self.awaits_first_state
     }
 
+    /// Whether the state before `event` has been denied so widely that it is worth seeking further back too.
+    pub(super) fn is_widely_denied(&self, event: &EventId, sources: &Sources) -> bool {
+        self.searches.get(event).is_some_and(|search| search.is_widely_denied(sources))
+    }
+
     pub(super) fn step(
         &mut self,
         now: Instant,

@@ -88,6 +88,12 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
+    /// Says that the peers deny the state before `event`. If the verdict on an unconfirmed auth event depends
+    /// on that, its parents are followed while they go on being asked.
+    pub async fn look_behind(&self, event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.look_behind_denied(&event)).await
+    }
+
     /// The events about which the witnesses are to be asked, now that these parents are `lost`.
     pub async fn cut_off_by(&self, lost: LostParents) -> Result<Vec<OwnedEventId>> {
         self.writer.call(move |engine| engine.cut_off_by(lost)).await

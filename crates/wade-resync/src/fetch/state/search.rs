@@ -236,10 +236,20 @@ impl Search {
         self.failures > 1 && now >= self.began + FAILING
     }
 
-    pub(super) fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {
+    fn has_enough_deniers(&self, sources: &Sources) -> bool {
         let others = sources.members().iter().filter(|server| **server != self.origin);
-        let are_enough = self.deniers.len() >= others.take(DENIALS).count();
-        let timeout = if are_enough { DENYING } else { LONE_DENYING };
+        self.deniers.len() >= others.take(DENIALS).count()
+    }
+
+    /// Whether the witnesses in reach have had their turn, and enough servers have denied the state.
+    pub(super) fn is_widely_denied(&self, sources: &Sources) -> bool {
+        self.has_been_denied()
+            && self.has_enough_deniers(sources)
+            && self.witnesses_to_come(sources).next().is_none()
+    }
+
+    pub(super) fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {
+        let timeout = if self.has_enough_deniers(sources) { DENYING } else { LONE_DENYING };
         self.first_denied.is_some_and(|first| now >= first + timeout)
     }
 }

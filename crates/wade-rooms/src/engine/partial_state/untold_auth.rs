@@ -4,12 +4,12 @@
 //! lost. So we follow its parents, as a server that joined earlier has. If they lead to a state, that
 //! decides. If they lead to a lost event, it stands on its auth events, as it does everywhere else.
 //!
-//! The way may be of any length, and each state that is asked for in vain costs a minute. So the peers
+//! The way may be of any length, and each state that is asked for in vain costs a round of requests. So the peers
 //! are asked only 1, 2, 4, 8 and so on generations back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruma::ServerName;
+use ruma::{EventId, ServerName};
 use wade_graph::{Event, EventIndex, Graph, State};
 
 use crate::{Arrival, Result, engine::Engine};
@@ -22,6 +22,14 @@ const MAX_TRACED: usize = 256;
 const DISOWNED_FIELD: &str = "disowned auth events";
 
 impl Engine {
+    /// See [`crate::Room::look_behind`].
+    pub(crate) fn look_behind_denied(&mut self, id: &EventId) -> Result<()> {
+        match self.buffer.find(id)?.filter(|_| !self.join.is_partial()) {
+            Some(index) => self.look_behind(&*self.buffer.event(index)?),
+            None => Ok(()),
+        }
+    }
+
     /// For each time that the peers have failed to tell the state before the pending `event`.
     pub(super) fn look_behind(&mut self, event: &Event) -> Result<()> {
         let Some(origin) = self.pending.get(event.id()).map(|it| it.origin.clone()) else {

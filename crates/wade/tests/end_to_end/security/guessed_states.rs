@@ -1,9 +1,10 @@
 //! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
-use axum::{Json, Router, http::Uri, routing::get};
+use axum::{Json, Router, extract::Path, http::Uri, routing::get};
 use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
 use serde_json::json;
 use tokio::sync::watch;
+use wade_graph::Verified;
 use wade_protocol::{
     digest::EncodedDigest,
     states::{Landmark, Request},
@@ -11,7 +12,7 @@ use wade_protocol::{
 
 use super::{attacker::invented_id, planted_keys::invented_for};
 use crate::{
-    harness::{Puppet, Server, Speaks, World, eventually},
+    harness::{Puppet, Server, Speaks, World, escape, eventually},
     joining::{Pen, converge, pdu, promote, public_room, push},
 };
 
@@ -94,6 +95,48 @@ async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_
     assert!(eventually("it takes the author's word", answer).await);
     assert!(ada.state(&room).await.values().any(|id| id == renaming.id()));
     assert_eq!(is_guessed(&author, &hub, &room, topic.id().as_str()).await, None);
+}
+
+#[tokio::test]
+async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_denials_of_states() {
+    let world = World::new();
+    let (served, events) = watch::channel(Vec::<Verified>::new());
+    let event = async move |Path(id): Path<String>| {
+        let pdus = Vec::from_iter(events.borrow().iter().filter(|it| it.id() == id).map(pdu));
+        Json(json!({ "origin": "example.org", "origin_server_ts": 1, "pdus": pdus }))
+    };
+    let routes = Router::new().route("/_matrix/federation/v1/event/{id}", get(event));
+    let (hub, newcomer, author) =
+        tokio::join!(world.wade(), world.wade(), Puppet::serving(&world, routes));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let demoted = ada.content(&room, "m.room.power_levels").await.ok();
+    promote(&ada, &room, author.user().as_str()).await;
+    let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+    levels["events"]["m.room.power_levels"] = 50.into();
+    ada.set_state(&room, "m.room.power_levels", levels.clone()).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    let mut parent = ada.set_state(&room, "m.room.power_levels", demoted).await;
+    for depth in 15..23 {
+        let said = pen.clone().at_depth(depth).message("Unsent", &parent);
+        parent = said.id().to_string();
+        served.send_modify(|all| all.push(said));
+    }
+    let forgery = pen.clone().at_depth(23).event("m.room.power_levels", Some(""), levels, &parent);
+    served.send_modify(|all| all.push(forgery.clone()));
+    for _ in 0..20 {
+        ada.say(&room, "And so on").await;
+    }
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    let news = pen.under_levels(&forgery).message("Obey", &bob.say(&room, "Hello").await);
+    push(&author, &newcomer, &[pdu(&news)]).await.ok();
+
+    newcomer.logs(&format!("added an event to the graph id={}", forgery.id())).await;
+    let id = escape(news.id().as_str());
+    let is_gone = async || (bob.event(&room, &id).await.status == 404).then_some(());
+    eventually("it is withdrawn", is_gone).await;
+    assert!(!newcomer.log().contains("nobody knows the state"));
 }
 
 #[tokio::test]
