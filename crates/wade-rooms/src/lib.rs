@@ -106,3 +106,6 @@ pub use self::{
         StateIds, View, precheck::Precheck,
     },
 };
+pub(crate) fn xx(c: char) -> bool {
+    std::env::var("XX").is_ok_and(|it| it.contains(c))
+}

@@ -288,7 +288,8 @@ impl Driver {
 
     /// Hears one more of the servers that have failed to tell the state at our join, the most powerful first.
     async fn settle_by_present(&mut self, candidates: &[Candidate]) -> Result<()> {
-        let (mut unproven, unchecked) = (self.machine.unproven(candidates), self.room.status().unchecked);
+        let (mut unproven, unchecked) =
+            (self.machine.unproven(candidates), self.room.status().unchecked);
         unproven.retain(|event| unchecked.contains_key(event));
         let events = self.room.read(move |view| view.behind_state_at_join(&unproven)).await?;
         for Candidate { server, .. } in candidates {
@@ -303,7 +304,9 @@ impl Driver {
                     self.later_servers.insert(server.clone(), events);
                     break;
                 }
-                Err(failure) => tracing::debug!(room = %self.room.id(), "no present state: {failure}"),
+                Err(failure) => {
+                    tracing::debug!(room = %self.room.id(), "no present state: {failure}")
+                }
             }
         }
         Ok(())

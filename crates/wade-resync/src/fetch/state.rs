@@ -401,7 +401,8 @@ impl StateSearches {
             self.last_wade_failure = Some(now);
         }
         // Any one server may have the first state, so the pause is for each and not between two.
-        let is_cheap = matches!(outcome, Outcome::Denied | Outcome::DeniedThoughAllowed | Outcome::Failed);
+        let is_cheap =
+            matches!(outcome, Outcome::Denied | Outcome::DeniedThoughAllowed | Outcome::Failed);
         let in_lane =
             sources.members().iter().filter(|it| (self.speaks_wade)(it) == (lane == Lane::Wade));
         let servers = if self.awaits_first_state && is_cheap { in_lane.clone().count() } else { 1 };

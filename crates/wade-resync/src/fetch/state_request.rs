@@ -57,7 +57,8 @@ impl StateRequest {
                 _ => Outcome::Failed,
             }
         });
-        if outcome == Outcome::Denied && self.is_allowed().await.is_ok_and(|is_allowed| is_allowed) {
+        if outcome == Outcome::Denied && self.is_allowed().await.is_ok_and(|is_allowed| is_allowed)
+        {
             return Outcome::DeniedThoughAllowed;
         }
         outcome

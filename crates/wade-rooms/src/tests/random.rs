@@ -62,7 +62,7 @@ pub(super) fn pick_parents(
     (parents, preferred)
 }
 
-fn any_draft(model: &Model, rng: &mut StdRng) -> Draft {
+pub(super) fn any_draft(model: &Model, rng: &mut StdRng) -> Draft {
     let [user, other] = [0; 2].map(|_| *USERS.choose(rng).unwrap());
     let moderator = *USERS[..5].choose(rng).unwrap();
     let word = rng.random::<u32>().to_string();

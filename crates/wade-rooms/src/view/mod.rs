@@ -4,6 +4,7 @@ mod across_a_gap;
 mod anachronisms;
 mod ancestry;
 mod chains;
+mod claimed_forks;
 mod disclosure;
 mod doubtful_words;
 mod erased;
@@ -30,6 +31,7 @@ mod since_a_loss;
 mod standing;
 mod supplied;
 mod tips;
+mod undone;
 mod unproven;
 mod visibility;
 

@@ -169,11 +169,8 @@ impl View {
         let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
         let mut edits = reconcile(scratch, self.version(), kept, theirs, trust)?;
         if trust == Trust::Stranger {
-            let mut regained = Edits::new();
+            let regained = self.regained(ours, &at, &edits)?;
             for entry in Vec::from_iter(edits.values().flatten().copied()) {
-                if self.was_lost_to(ours, &at, entry)? {
-                    regained.insert(entry.slot, Some(entry));
-                }
                 // Or it could backdate a ban that came later.
                 let event = self.event(entry.event)?;
                 let is_in_graph = self.meta(entry.event)?.log_index.is_some();

@@ -58,8 +58,18 @@ struct Attempts {
 
 impl Search {
     pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
-        let (attempts, failures, first_denied, deniers, is_allowed, witnesses_asked) = Default::default();
-        Self { began, origin, attempts, failures, first_denied, deniers, is_allowed, witnesses_asked }
+        let (attempts, failures, first_denied, deniers, is_allowed, witnesses_asked) =
+            Default::default();
+        Self {
+            began,
+            origin,
+            attempts,
+            failures,
+            first_denied,
+            deniers,
+            is_allowed,
+            witnesses_asked,
+        }
     }
 
     /// The witnesses that are yet to be asked before any mere member is (ruling 17).

@@ -98,7 +98,8 @@ async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_
 }
 
 #[tokio::test]
-async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_denials_of_states() {
+async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_denials_of_states()
+{
     let world = World::new();
     let (served, events) = watch::channel(Vec::<Verified>::new());
     let event = async move |Path(id): Path<String>| {

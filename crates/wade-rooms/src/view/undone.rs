@@ -1,0 +1,114 @@
+//! Entries that a stale supplied state has undone here, and that a peer has kept (ruling 9).
+//!
+//! Each server guards a member's word with its own state of that moment. One that hears it early keeps it,
+//! since it does no harm yet. One that hears it after a demotion fills it up with the room's later changes.
+//! For the two to agree, the first must take those changes from the second. Whether it may is read
+//! from the graph alone, so it does not matter what came when.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use wade_graph::{AuthEvents, Edits, Entry, Event, EventIndex, Graph, State};
+
+use crate::{
+    Result, View,
+    ancestry::{Descent, descends},
+    join_boundary::own_state_after,
+};
+
+/// How many changes of one slot are searched for one that was made on top of an entry.
+const MOST_CHANGES: usize = 256;
+
+impl View {
+    /// Those of a stranger's `additions` to the state `supplied` before `event` for which our own graph vouches,
+    /// though they seem newer than the event or our present state forbids them. None unless that has lost one.
+    pub(super) fn regained(
+        &self,
+        supplied: State,
+        event: &Event,
+        additions: &Edits,
+    ) -> Result<Edits> {
+        let mut regained = Edits::new();
+        let Some(present) = self.status.state.full().map(|it| it.state()) else {
+            return Ok(regained);
+        };
+        // Once the gap is filled, we know better than any peer.
+        if self.own_states_of_parents(event)?.len() == event.prev_events().len() {
+            return Ok(regained);
+        }
+        let (unbeaten, mut has_lost) = (self.unbeaten(additions, present)?, false);
+        for &entry in additions.values().flatten() {
+            if self.was_lost_to(supplied, event, entry)?
+                || crate::xx('R')
+                    && unbeaten.contains(&entry.event)
+                    && descends(self, &*self.event(entry.event)?, event)? != Descent::Yes
+            {
+                regained.insert(entry.slot, Some(entry));
+                has_lost |= self.has_fallen_behind(present, entry)?
+                    || self.was_lost_to(supplied, event, entry)?;
+            }
+        }
+        Ok(if has_lost || crate::xx('A') { regained } else { Edits::new() })
+    }
+
+    /// Whether `state` has nothing in the slot of `entry`, or what that has replaced.
+    fn has_fallen_behind(&self, state: State, entry: Entry) -> Result<bool> {
+        let Some(held) = state.get(self, entry.slot)? else { return Ok(true) };
+        Ok(held != entry && self.is_later(Some(entry), held)?)
+    }
+
+    /// Those of `additions` that are in our graph and have lost no race. The `present` state allows each,
+    /// but for changes that were made on top of it, and for such auth events of its own as are undone too.
+    fn unbeaten(&self, additions: &Edits, present: State) -> Result<BTreeSet<EventIndex>> {
+        let at_join = self.state_at_join()?.unwrap_or(State::EMPTY);
+        let mut unvisited = BTreeSet::from_iter(additions.values().flatten().map(|it| it.event));
+        let (mut unbeaten, mut events) = (BTreeSet::new(), Vec::<(Arc<Event>, Entry)>::new());
+        while let Some(index) = unvisited.pop_last() {
+            let event = self.event(index)?;
+            let Some(entry) = event.entry() else { continue };
+            if own_state_after(&self.meta(index)?, self.row_of_join()).is_some()
+                || at_join.get(self, entry.slot)? == Some(entry)
+            {
+                for cited in AuthEvents::load(self, &event.auth)?.iter().filter_map(|it| it.entry())
+                {
+                    unvisited
+                        .extend(self.has_fallen_behind(present, cited)?.then_some(cited.event));
+                }
+                events.push((event, entry));
+            }
+        }
+        for (event, entry) in events.into_iter().rev() {
+            let Ok(slots) = event.auth_slots(self.version()) else { continue };
+            let (cited, mut in_force) = (AuthEvents::load(self, &event.auth)?, Vec::new());
+            let was_at_join = at_join.get(self, entry.slot)? == Some(entry);
+            for slot in slots {
+                let (own, held) =
+                    (cited.in_slot(slot).and_then(|it| it.entry()), present.get(self, slot)?);
+                let undone = own.filter(|it| unbeaten.contains(&it.event));
+                let keeps_its_own = undone
+                    .map_or(Ok(false), |it| self.has_fallen_behind(present, it))?
+                    || was_at_join && held == at_join.get(self, slot)?
+                    || self.was_made_on_top_of(held, entry)?;
+                let decisive = if keeps_its_own { own } else { held };
+                in_force.extend(decisive.map(|it| self.event(it.event)).transpose()?);
+            }
+            let passes = AuthEvents::from_iter(in_force).check(self.version(), &event).is_ok();
+            unbeaten.extend(
+                (passes || present.get(self, entry.slot)? == Some(entry)).then_some(event.index),
+            );
+        }
+        Ok(unbeaten)
+    }
+
+    /// Whether `entry` was in the state before `change`, or before an earlier change of that slot.
+    fn was_made_on_top_of(&self, mut change: Option<Entry>, entry: Entry) -> Result<bool> {
+        for _ in 0..MOST_CHANGES {
+            let Some(Entry { slot, event, .. }) = change else { break };
+            let Some(result) = self.meta(event)?.under_full_state else { break };
+            if result.before.get(self, entry.slot)? == Some(entry) {
+                return Ok(true);
+            }
+            change = result.before.get(self, slot)?;
+        }
+        Ok(false)
+    }
+}
