@@ -17,15 +17,21 @@ use crate::{
 };
 
 pub(crate) fn run(arguments: &Arguments) -> Result<ExitCode> {
-    let (seeds, tally) = (Mutex::new(arguments.seeds.clone()), Mutex::new(Tally::new()));
-    let next = || seeds.lock().next();
+    let runs_of = |seed| arguments.schedules.clone().map(move |schedule| (seed, schedule));
+    let runs = arguments.seeds.clone().flat_map(runs_of);
+    let (remaining, tally) = (Mutex::new(runs.clone()), Mutex::new(Tally::new()));
+    let next = || remaining.lock().next();
     let work = |core| -> Result<()> {
         // A baton passes fastest on one core. Servers then also count the same cores everywhere.
         let mut only = CpuSet::new();
         only.set(core);
         sched_setaffinity(None, &only)?;
-        while let Some(seed) = next() {
-            let Outcome { failure, trace, tally: counts } = play(seed, arguments)?;
+        while let Some((seed, schedule)) = next() {
+            let Outcome { failure, trace, tally: counts } = play(seed, schedule, arguments)?;
+            let seed = match schedule {
+                0 => seed.to_string(),
+                _ => format!("{seed} --schedules {schedule}"),
+            };
             if arguments.traces {
                 println!("seed {seed} has trace {trace:016x}");
             }
@@ -42,7 +48,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<ExitCode> {
     let mut cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
     // So that short batches side by side do not all crowd on the first cores.
     rand::seq::SliceRandom::shuffle(&mut cores[..], &mut rand::rng());
-    cores.truncate(arguments.seeds.clone().take(cores.len()).count());
+    cores.truncate(runs.take(cores.len()).count());
     thread::scope(|scope| {
         let workers: Vec<_> = cores.iter().map(|&core| scope.spawn(move || work(core))).collect();
         workers.into_iter().try_for_each(|worker| worker.join().expect("it does not panic"))
@@ -57,11 +63,11 @@ pub(crate) fn run(arguments: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn play(seed: u64, arguments: &Arguments) -> Result<Outcome> {
+fn play(seed: u64, schedule: u64, arguments: &Arguments) -> Result<Outcome> {
     let folder = tempfile::tempdir()?;
     let mut command = Command::new(env::current_exe()?);
     command.env_clear().arg(seed.to_string()).arg("--play-in").arg(folder.path());
-    command.args(["--twists", &arguments.twists]);
+    command.args(["--twists", &arguments.twists, "--schedules", &schedule.to_string()]);
     command.args(arguments.log.iter().flat_map(|levels| ["--log", levels]));
     let sabotage = arguments.sabotage.and_then(|sabotage| sabotage.to_possible_value());
     command.args(sabotage.iter().flat_map(|sabotage| ["--sabotage", sabotage.get_name()]));

@@ -42,11 +42,14 @@ const CPU_SECONDS_PER_SEED: u64 = 240;
 #[derive(Parser)]
 struct Arguments {
     /// One seed, or a range such as 0..100000.
-    #[arg(env = "WADE_SEEDS", default_value = "0..300", value_parser = seeds)]
+    #[arg(env = "WADE_SEEDS", default_value = "0..300", value_parser = numbers)]
     seeds: Range<u64>,
     /// The twists of each seed: `any` draws them from the seed. Or `none`, or a list such as `forgery,liar`.
     #[arg(long, default_value = "any")]
     twists: String,
+    /// Play each seed's plot with other timings and keys: one number, or a range such as 0..100.
+    #[arg(long, default_value = "0", value_parser = numbers)]
+    schedules: Range<u64>,
     /// Tell the story, with the servers' logs: `info`, `debug`, `info,wade_http=debug`.
     #[arg(long, value_name = "LEVELS")]
     log: Option<String>,
@@ -61,10 +64,10 @@ struct Arguments {
     play_in: Option<PathBuf>,
 }
 
-fn seeds(text: &str) -> Result<Range<u64>> {
+fn numbers(text: &str) -> Result<Range<u64>> {
     Ok(match text.split_once("..") {
         Some((start, end)) => start.parse()?..end.parse()?,
-        None => text.parse().map(|seed| seed..seed + 1)?,
+        None => text.parse().map(|only| only..only + 1)?,
     })
 }
 
@@ -81,7 +84,7 @@ fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCod
     let twists = twists.of_seed(arguments.seeds.start);
     let limit = Some(CPU_SECONDS_PER_SEED);
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit })?;
-    kernel::start(arguments.seeds.start);
+    kernel::start(arguments.seeds.start ^ arguments.schedules.start.reverse_bits());
     log::start(arguments.log.as_deref().map(str::parse).transpose()?);
     panic::set_hook(Box::new(|panic| {
         // A crashed server's threads wind down, and may find their runtime gone.

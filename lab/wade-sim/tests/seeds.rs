@@ -78,7 +78,7 @@ fn a_known_failure_excuses_nothing_else() {
 #[test]
 fn a_seed_goes_the_same_way_every_time_whether_or_not_it_is_watched() {
     let traces = |extra: &[&str]| {
-        let (report, _) = simulate(&[&["0..6", "--traces"], extra].concat());
+        let (report, _) = simulate(&[&["0..6", "--schedules", "0..2", "--traces"], extra].concat());
         let traces = report.lines().filter_map(|line| line.split_once(" has trace "));
         let mut traces =
             Vec::from_iter(traces.map(|(seed, trace)| [trace, seed].map(String::from)));
@@ -87,7 +87,7 @@ fn a_seed_goes_the_same_way_every_time_whether_or_not_it_is_watched() {
         traces
     };
     let first = traces(&[]);
-    assert_eq!(first.len(), 6, "each seed has a trace of its own");
+    assert_eq!(first.len(), 12, "each seed and schedule has a trace of its own");
     assert_eq!(first, traces(&["--log", "debug"]));
 }
 
