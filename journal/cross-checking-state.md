@@ -237,6 +237,22 @@ list is on disk, and it makes no difference how late that happens. One descendan
 A hearing also ends after four denials, and a stranger's after four whole lists that correct nothing. A witness that differs at the
 descendant can still have us ask about each state once, since one of them is then wrong or it is lying.
 
+## A lie that has lost can still be built on
+
+"Agreeing on a later state vouches for all that matters" was wrong. It vouches for what descends from that later event. In seed 214 of the simulator a liar left a member out of the state before an old message,
+and her join came back in the first merge, at which three witnesses agreed with us. A branch from that same message then arrived from across a partition, with her invite of another user. We rejected it for good.
+Wade servers find such a difference by their digests, but this one had no extensions. The seed had failed before and seemed mended, only because each build plays a seed differently.
+
+| option | cost | |
+|---|---|---|
+| Compare every state that is in use | dozens of lists for each join | Not built: against ruling 24. |
+| Compare a state by itself once a branch bypasses the common descendant | the same, since in a large room some server always lags | Not built. It alone would miss nothing. |
+| Compare every state behind an event that is rejected | the same, for each join that meets a forger | Not built. |
+| **Compare a state by itself once it may wrongly lack an entry that matters** | none while nothing is rejected, soft-failed or lost in resolution | Built, in `suspect_states.rs`. |
+
+An entry matters if a rejected event cites it, if it makes an event soft-fail, or if the current state loses it. A state may wrongly lack it if it has the same stale entry or none, and the entry is not both deeper
+and later than its event. So a forger who cites an old join raises no suspicion. An honest state does only if the entry crossed its event. Each state is suspected once at most, whatever a member sends.
+
 ## Whether it still stands
 
 Yes. Only the state at the join now waits for every witness. A later one is used on the first answer and checked

@@ -29,6 +29,9 @@ pub(crate) const RECENT_ENDS: usize = 64;
 /// Events, each with the server that supplied the state before it.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
 
+/// The events whose supplied states may wrongly lack an entry that has come to matter.
+pub(crate) type Suspects = Arc<BTreeSet<EventIndex>>;
+
 /// The stored events that are [taken to be forged](crate::Room::authenticate).
 pub type Forgeries = Arc<BTreeSet<EventIndex>>;
 
@@ -85,6 +88,8 @@ pub struct Status {
     pub removed: Arc<BTreeSet<OwnedServerName>>,
     /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
+    /// No descendant can stand for these in that comparison.
+    pub suspects: Suspects,
     pub guesses: crate::Guesses,
     /// The events that the state [does without](crate::Room::forgo).
     pub forgone: Arc<BTreeSet<EventHash>>,

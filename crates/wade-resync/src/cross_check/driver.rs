@@ -135,6 +135,7 @@ impl Driver {
             // A forgery may have beaten what the witnesses showed us, so all are heard again.
             self.machine.observe(Instant::now(), &Unchecked::default());
         }
+        self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
@@ -257,7 +258,7 @@ impl Driver {
             Effect::SettleByHistory => return self.settle_by_history(candidates).await,
             Effect::MarkChecked(events) => {
                 let count = events.len();
-                self.room.mark_checked(events).await?;
+                self.room.mark_checked(events, self.machine.suspects()).await?;
                 tracing::info!(room = %self.room.id(), states = count, "checked the state with other servers");
                 return Ok(());
             }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -103,6 +104,7 @@ struct Disputes {
 #[derive(Default)]
 pub(super) struct Machine {
     cases: BTreeMap<EventIndex, Case>,
+    suspects: Arc<BTreeSet<EventIndex>>,
     /// By [`Trust`].
     disputes: [Disputes; 2],
     is_hurried: bool,
@@ -131,6 +133,16 @@ impl Machine {
                 is_pausing: false,
             });
         }
+    }
+
+    /// Takes the states that must be compared by themselves. What was heard of one until then counts for nothing.
+    pub(super) fn observe_suspects(&mut self, suspects: &Arc<BTreeSet<EventIndex>>) {
+        let known = std::mem::replace(&mut self.suspects, suspects.clone());
+        self.cases.retain(|event, _| known.contains(event) || !suspects.contains(event));
+    }
+
+    pub(super) fn suspects(&self) -> Arc<BTreeSet<EventIndex>> {
+        self.suspects.clone()
     }
 
     pub(super) fn dispute(&mut self, peer: Candidate) {

@@ -188,6 +188,20 @@ fn a_state_that_comes_during_a_round_does_not_end_the_pauses_of_an_earlier_one()
 }
 
 #[test]
+fn a_witness_is_heard_again_on_a_state_that_has_become_suspect_but_only_once() {
+    let (witness, event) = ([wade("mod", Vouched)], [EventIndex(0)]);
+    let mut room = Room::new(&["hub"], witness.to_vec());
+    room.machine.observe(room.now, &room.unchecked);
+
+    for is_news in [true, false] {
+        room.machine.heard(&witness[0], &event, &event);
+        room.machine.observe_suspects(&std::sync::Arc::new(event.into()));
+        room.machine.observe(room.now, &room.unchecked);
+        assert_eq!(room.machine.awaits_a_witness(&witness), is_news);
+    }
+}
+
+#[test]
 fn accomplices_who_fill_the_panel_keep_no_witness_or_sender_from_being_heard() {
     let panel = [wade("ally", Vouched), wade("crony", Vouched), wade("shill", Sender)];
     let honest = [plain("mod", Vouched), plain("talker", Sender)];

@@ -331,6 +331,7 @@ impl Engine {
         if !self.reauth.has_work() && self.merges.is_idle(&Payer::Reauthorization) {
             self.log.revise_if_due();
         }
+        self.suspect_states_behind_losses()?;
         self.stop_awaiting_witnesses_if_checked();
         self.save_parts();
         let mark = self.mark();
@@ -376,6 +377,7 @@ impl Engine {
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
+            suspects: Arc::clone(&self.supplied.suspects),
             guesses: self.supplied.guesses.clone(),
             forgone: Arc::clone(&self.supplied.forgone),
             has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),

@@ -12,6 +12,7 @@ use crate::{
     Error, Lacking, LogIndex, Prechecked, Result, StateIds, View,
     engine::{Engine, MemberBatch},
     full_state::full,
+    status::Suspects,
     view::Reconciled,
 };
 
@@ -186,10 +187,9 @@ impl Room {
         Ok(())
     }
 
-    /// Takes `supplied` off [`crate::Status::unchecked`].
-    pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
-        self.update(move |engine| supplied.into_iter().for_each(|event| engine.mark_checked(event)))
-            .await
+    /// Takes `supplied` off [`crate::Status::unchecked`], but for those that are suspect and not among `suspects`.
+    pub async fn mark_checked(&self, supplied: Vec<EventIndex>, suspects: Suspects) -> Result<()> {
+        self.update(move |engine| engine.end_check(supplied, &suspects)).await
     }
 
     /// Ends [`crate::Status::awaits_witnesses`].

@@ -74,6 +74,7 @@ mod stand_ins;
 mod state_epoch;
 mod state_unavailable;
 mod stories;
+mod suspect_states;
 mod synapse;
 mod tips;
 mod told_gaps;

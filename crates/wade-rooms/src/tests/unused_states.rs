@@ -19,7 +19,10 @@ pub(super) fn a_join_beside_branches(count: usize) -> (Server, Model, Vec<OwnedE
     a_join_beside_branches_in(room(), count)
 }
 
-fn a_join_beside_branches_in(mut model: Model, count: usize) -> (Server, Model, Vec<OwnedEventId>) {
+pub(super) fn a_join_beside_branches_in(
+    mut model: Model,
+    count: usize,
+) -> (Server, Model, Vec<OwnedEventId>) {
     for number in 0..SMALL_STATE {
         model.add(draft(FOUNDER, "org.example.tool", Some(&number.to_string()), json!({})));
     }

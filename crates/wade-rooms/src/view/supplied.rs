@@ -83,7 +83,7 @@ impl View {
 
     /// The first event that clients are shown which descends from as many of `supplied` as any does.
     /// Failing that it is the oldest of them, alone. So is one whose state rejects an old event, since no
-    /// later state shows whether a message was accepted. `None` only if there are none.
+    /// later state shows whether a message was accepted, and one that is suspect. `None` only if there are none.
     pub fn common_descendant(&self, supplied: &[EventIndex]) -> Result<Option<CommonDescendant>> {
         let supplied = self.oldest_first(supplied.iter().copied())?;
         let Some(oldest) = supplied.first() else { return Ok(None) };
@@ -91,7 +91,9 @@ impl View {
             Ok(Some(CommonDescendant { event: event.clone(), supplied: vec![event.clone()] }))
         };
         for event in &supplied {
-            if is_old_and_rejected(&self.meta(event.index)?) {
+            if self.status.suspects.contains(&event.index)
+                || is_old_and_rejected(&self.meta(event.index)?)
+            {
                 return alone(event);
             }
         }

@@ -16,6 +16,7 @@ mod sealing;
 mod state_at_join;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
+mod suspect_states;
 pub(super) mod unchecked_auth;
 pub(super) mod unconfirmed_auth;
 pub(crate) mod unproven;

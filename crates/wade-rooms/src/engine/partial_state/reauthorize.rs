@@ -309,6 +309,7 @@ impl Engine {
             }
         };
         self.check_states_used_by(&event)?;
+        self.suspect_states_behind_verdict(&event, evaded)?;
         self.fill_children_of(&event)?;
         if self.has_assumed_state(row.event) {
             self.close_boundary_event(row.event, event.id());

@@ -24,6 +24,7 @@ use crate::{
         receive::authorize::AuthMode,
         saved::{Part, Saved},
     },
+    status::Suspects,
 };
 
 pub(crate) const SUPPLIED_FIELD: &str = "supplied states";
@@ -40,6 +41,7 @@ pub(crate) struct SuppliedStates {
     awaits_witnesses: Saved<bool>,
     /// Those that are [not checked until they are used](super::unused_states), each with its source.
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
+    pub(crate) suspects: Saved<Suspects>,
     /// Whether one has been corrected since the last re-authorization ended.
     was_corrected: Saved<bool>,
     /// Those that an earlier participation only assumed, and that no peer has supplied yet.
@@ -65,6 +67,7 @@ impl SuppliedStates {
             unchecked: Saved::load(cache, "unchecked states")?,
             awaits_witnesses: Saved::load(cache, "awaits witnesses")?,
             unused: Saved::load(cache, "unused supplied states")?,
+            suspects: Saved::load(cache, "suspect states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
             has_grounds: Saved::load(cache, "supplied states have grounds")?,
@@ -99,6 +102,7 @@ impl SuppliedStates {
         self.at.remove(&event);
         self.children.retain(|&(_, child)| child != event);
         self.unused.remove(&event);
+        Arc::make_mut(&mut self.suspects).remove(&event);
         Arc::make_mut(&mut self.unchecked).remove(&event);
     }
 
@@ -163,6 +167,16 @@ impl SuppliedStates {
     pub(super) fn mark_all_used(&mut self) {
         Arc::make_mut(&mut self.unchecked).append(&mut self.unused);
     }
+
+    pub(super) fn in_use_and_unsuspected(&self) -> impl Iterator<Item = EventIndex> {
+        self.at.difference(&self.suspects).copied().filter(|&event| !self.is_unused(event))
+    }
+
+    /// See [`super::suspect_states`]. The source of a state that has been checked is no longer known.
+    pub(super) fn suspect(&mut self, event: EventIndex, us: &ServerName) {
+        Arc::make_mut(&mut self.suspects).insert(event);
+        Arc::make_mut(&mut self.unchecked).entry(event).or_insert_with(|| us.to_owned());
+    }
 }
 
 impl Part for SuppliedStates {
@@ -172,6 +186,7 @@ impl Part for SuppliedStates {
         self.unchecked.save(cache, batch);
         self.awaits_witnesses.save(cache, batch);
         self.unused.save(cache, batch);
+        self.suspects.save(cache, batch);
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
         self.has_grounds.save(cache, batch);
@@ -333,6 +348,15 @@ impl Engine {
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
         Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
+    }
+
+    /// Marks those of `checked` that have not become suspect since the check, which knew of these `suspects`.
+    pub(crate) fn end_check(&mut self, checked: Vec<EventIndex>, suspects: &Suspects) {
+        for event in checked {
+            if suspects.contains(&event) || !self.supplied.suspects.contains(&event) {
+                self.mark_checked(event);
+            }
+        }
     }
 
     pub(crate) fn stop_awaiting_witnesses(&mut self) {

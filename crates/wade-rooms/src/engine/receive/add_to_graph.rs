@@ -54,6 +54,7 @@ impl Engine {
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         let verdict = auth_result.verdict;
         let soft_fails = verdict == Verdict::Accepted && self.soft_fails(event, auth_result)?;
+        let forbidden_by = soft_fails.then(|| self.current.state());
         if verdict == Verdict::Accepted
             && !soft_fails
             && !below_join
@@ -151,6 +152,7 @@ impl Engine {
         }
         if mode == AuthMode::Full {
             self.check_states_used_by(event)?;
+            self.suspect_states_behind_verdict(event, forbidden_by)?;
             self.drop_losers_of_races_with(event)?;
             self.note_parent_of_outsider(event);
             self.check_bridges_from(event)?;

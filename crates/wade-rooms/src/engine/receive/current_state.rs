@@ -30,6 +30,8 @@ const FLOOD: u32 = 16;
 pub(crate) struct CurrentState {
     saved: Saved<Resolved>,
     background: BackgroundMerge,
+    /// The full state up to which [lost entries](Engine::suspect_states_behind_losses) have been sought.
+    pub(crate) searched_for_losses: Option<State>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,10 +42,9 @@ struct Resolved {
 
 impl CurrentState {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self {
-            saved: Saved::load(cache, "current state")?,
-            background: BackgroundMerge::default(),
-        })
+        let saved = Saved::<Resolved>::load(cache, "current state")?;
+        let searched_for_losses = Some(saved.state).filter(|&state| state != State::EMPTY);
+        Ok(Self { saved, background: BackgroundMerge::default(), searched_for_losses })
     }
 
     pub(crate) fn state(&self) -> State {
