@@ -32,8 +32,8 @@ fn a_lie_that_has_lost(memberships: &[(&str, &str)]) -> (Server, Model, OwnedEve
     server.supply_state_as(&model, &old, &lie);
     let merge = model.add(message(FOUNDER, "merged"));
     server.push(&model, &merge);
-    server.assert_agrees(&model);
     let status = server.engine.status();
+    assert_eq!(server.whole(&model, status.state.known()), model.current());
     assert!(status.suspects.is_empty());
     server.engine.end_check(status.unchecked.keys().copied().collect(), &status.suspects);
     server.run();
