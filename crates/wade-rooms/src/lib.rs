@@ -106,6 +106,3 @@ pub use self::{
         StateIds, View, precheck::Precheck,
     },
 };
-pub(crate) fn xx(c: char) -> bool {
-    std::env::var("XX").is_ok_and(|it| it.contains(c))
-}

@@ -83,9 +83,6 @@ fn shrunk(seed: u64, test: &impl Fn(&Case)) -> Option<String> {
     };
     let mut left_out = BTreeSet::new();
     let (steps, mut smallest) = failure(&left_out)?;
-    if crate::xx('q') {
-        return Some(smallest.lines().next().unwrap()[..12].to_owned());
-    }
     // Leaving out an early step can make a later one needless, hence the second round.
     for step in (0..steps).rev().chain((0..steps).rev()) {
         if left_out.insert(step) {

@@ -46,7 +46,17 @@ fn servers_that_take_a_stale_state_at_different_moments_agree_once_they_have_hea
         }
         go_on(case, &mut model, &mut heads, 5);
         let withheld = model.add_after(message(MALLORY, "Withheld"), &heads, &[]);
-        let bait = model.add_after(message(MALLORY, "Hello"), std::slice::from_ref(&withheld), &[]);
+        let mut parents = vec![withheld.clone()];
+        if case.seed % 2 == 1 {
+            // Its other parent ends a side branch, which the room merges later.
+            let mut side = heads.clone();
+            go_on(case, &mut model, &mut side, 6);
+            parents.push(side[side.len() - 1].clone());
+            go_on(case, &mut model, &mut heads, 12);
+            side.retain(|it| !heads.contains(it));
+            heads.extend(side);
+        }
+        let bait = model.add_after(message(MALLORY, "Hello"), &parents, &[]);
         go_on(case, &mut model, &mut heads, 20);
         heads.push(bait.clone());
         go_on(case, &mut model, &mut heads, 10);
@@ -64,18 +74,13 @@ fn servers_that_take_a_stale_state_at_different_moments_agree_once_they_have_hea
             }
             server
         });
-        let first = servers.each_ref().map(|it| model.numbers(&state_before(it, &model, &bait)));
         for (hearer, teller) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].repeat(2) {
             let word = state_before(&servers[teller], &model, &bait);
             servers[hearer].compare(&model, Trust::Stranger, |_| word.clone());
         }
 
-        let last = servers.each_ref().map(|it| model.numbers(&state_before(it, &model, &bait)));
         let states =
             servers.map(|it| model.numbers(&it.whole(&model, it.engine.status().state.known())));
-        assert!(
-            states.iter().all(|it| *it == states[0]),
-            "{states:?}\nfirst {first:?}\nlast {last:?}"
-        );
+        assert!(states.iter().all(|it| *it == states[0]), "{states:?}");
     });
 }

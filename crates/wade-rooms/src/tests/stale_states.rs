@@ -129,6 +129,30 @@ fn a_ban_comes_back_that_a_stale_state_from_before_its_targets_join_has_undone()
     }
 }
 
+/// Cy's join would not pass on the branch of the known parent, on which the room is closed.
+#[test]
+fn a_known_parent_on_a_branch_that_has_lost_takes_nothing_out_of_a_guarded_state() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+        let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": it}));
+        let fork = scene.model.heads();
+        scene.hears(member("@cy:near", "@cy:near", "join"));
+        let closing = scene.model.add_after(rule("invite"), &fork, &[]);
+        let reopening = scene.model.add_after(rule("public"), std::slice::from_ref(&closing), &[]);
+        [&closing, &reopening].iter().for_each(|id| scene.server.push(&scene.model, id));
+        scene.hears(rule("knock"));
+        let truth = scene.state();
+        let Scene { server, model } = &mut scene;
+        let withheld = model.add_after(message(MALLORY, "Withheld"), &fork, &[]);
+        let bait = model.add_after(message(MALLORY, "Hello"), &[withheld, closing], &[]);
+        server.push(model, &bait);
+
+        assert!(server.is_told_state(model, &bait, &model[&bait].before, "rogue"));
+
+        assert!(scene.state() == truth, "{version:?}");
+    }
+}
+
 #[test]
 fn a_true_fork_behind_a_gap_undoes_the_ban_as_it_does_everywhere() {
     for version in RECENT_VERSIONS {

@@ -64,16 +64,7 @@ impl View {
         }
         // What a guess has put into a parent's state does not bind a witness.
         let after = if is_witness { known_state_after } else { own_state_after };
-        let parents = self.states_of_parents(event, after)?;
-        if (crate::xx('W') || crate::xx('K') && !parents.is_empty())
-            && !is_at_join
-            && source != Some(&self.status.us)
-            && let Some(fork) = self.state_of_claimed_fork(scratch, parents.clone(), theirs)?
-        {
-            let changes = told.diff(scratch, fork, Prefix::ALL)?;
-            return Ok(Some(changes.iter().map(|change| (change.slot, change.new)).collect()));
-        }
-        let theirs = match &parents[..] {
+        let theirs = match &self.states_of_parents(event, after)?[..] {
             [] => theirs,
             parents => {
                 let known = resolve(scratch, version, parents)?.write(scratch)?;
@@ -103,13 +94,7 @@ impl View {
             // Our state says nothing of what was allowed before our join.
             return Ok(None);
         }
-        let mut believed = if is_harmless {
-            theirs
-        } else if crate::xx('M') {
-            self.made_harmless(scratch, theirs, ours, safe)?
-        } else {
-            safe
-        };
+        let mut believed = if is_harmless { theirs } else { safe };
         if let Some(source) = source.filter(|_| is_witness)
             && let Some(levels) = self.winner_among_redacted_levels(event, told, source)?
         {

@@ -4,7 +4,6 @@ mod across_a_gap;
 mod anachronisms;
 mod ancestry;
 mod chains;
-mod claimed_forks;
 mod disclosure;
 mod doubtful_words;
 mod erased;

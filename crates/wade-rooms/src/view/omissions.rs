@@ -6,15 +6,13 @@
 use std::sync::Arc;
 
 use ruma::events::StateEventType::RoomPowerLevels;
-use wade_graph::{AuthEvents, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, resolve};
+use wade_graph::{AuthEvents, Edits, Entry, Event, Graph, Prefix, Slot, State, cites};
 
 use crate::{
     Result, View,
     join_boundary::{own_state_after, seems_newer},
     scratch::Scratch,
 };
-
-const MOST_ROUNDS: usize = 4;
 
 impl View {
     /// What `state`, before `event`, lacks though its power levels follow it, in the slots in which it differs from
@@ -61,25 +59,6 @@ impl View {
             levels = AuthEvents::load(self, &event.auth)?.in_slot(slot).cloned();
         }
         Ok(at_join.filter(|_| levels.is_some()).map(|state| (state, levels)))
-    }
-
-    /// `state`, with no more entries of `safe` than it takes for its resolution with `ours` to be that.
-    pub(super) fn made_harmless(
-        &self,
-        scratch: &mut Scratch<'_>,
-        mut state: State,
-        ours: State,
-        safe: State,
-    ) -> Result<State> {
-        for _ in 0..MOST_ROUNDS {
-            let merged = resolve(scratch, self.version(), &[ours, state])?.write(scratch)?;
-            let lost = merged.diff(scratch, safe, Prefix::ALL)?;
-            if lost.is_empty() {
-                return Ok(state);
-            }
-            state = state.edited(scratch, lost.iter().map(|it| (it.slot, it.new)).collect())?;
-        }
-        Ok(safe)
     }
 
     /// Whether our state had `entry` when we took `supplied` for the one before `event`, and has since

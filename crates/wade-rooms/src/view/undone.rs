@@ -11,7 +11,7 @@ use wade_graph::{AuthEvents, Edits, Entry, Event, EventIndex, Graph, State};
 
 use crate::{
     Result, View,
-    ancestry::{Descent, descends},
+    ancestry::{Descent, plausibly_descends},
     join_boundary::own_state_after,
 };
 
@@ -35,19 +35,22 @@ impl View {
         if self.own_states_of_parents(event)?.len() == event.prev_events().len() {
             return Ok(regained);
         }
-        let (unbeaten, mut has_lost) = (self.unbeaten(additions, present)?, false);
+        // No change since our join belongs in the state at our join.
+        let is_before_join = !self.behind_state_at_join(&[event.index])?.is_empty();
+        let unbeaten =
+            if is_before_join { BTreeSet::new() } else { self.unbeaten(additions, present)? };
+        let mut has_lost = false;
         for &entry in additions.values().flatten() {
-            if self.was_lost_to(supplied, event, entry)?
-                || crate::xx('R')
-                    && unbeaten.contains(&entry.event)
-                    && descends(self, &*self.event(entry.event)?, event)? != Descent::Yes
+            let was_lost = self.was_lost_to(supplied, event, entry)?;
+            if was_lost
+                || unbeaten.contains(&entry.event)
+                    && plausibly_descends(self, &*self.event(entry.event)?, event)? != Descent::Yes
             {
                 regained.insert(entry.slot, Some(entry));
-                has_lost |= self.has_fallen_behind(present, entry)?
-                    || self.was_lost_to(supplied, event, entry)?;
+                has_lost |= was_lost || self.has_fallen_behind(present, entry)?;
             }
         }
-        Ok(if has_lost || crate::xx('A') { regained } else { Edits::new() })
+        Ok(if has_lost { regained } else { Edits::new() })
     }
 
     /// Whether `state` has nothing in the slot of `entry`, or what that has replaced.

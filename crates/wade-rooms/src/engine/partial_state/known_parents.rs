@@ -6,7 +6,7 @@
 
 use ruma::events::StateEventType::RoomPowerLevels;
 use wade_graph::{
-    Event, EventHash, EventIndex, Graph, Prefix, Slot, State, filled, without_forbidden,
+    Edits, Event, EventHash, EventIndex, Graph, Prefix, Slot, State, filled, without_forbidden,
 };
 use wade_store::rooms::{AuthResult, LogIndex};
 
@@ -79,8 +79,9 @@ impl Engine {
     fn fill_from_parents(&mut self, child: EventIndex) -> Result<bool> {
         let meta = self.buffer.meta(child)?;
         let Some(supplied) = meta.supplied_state else { return Ok(false) };
-        let is_guess = meta.grounds.told.is_none();
+        let (is_guess, row) = (meta.grounds.told.is_none(), meta.log_index);
         let (event, mut states) = (self.buffer.event(child)?, Vec::new());
+        let mut has_late_parent = false;
         for parent in event.prev_events() {
             if let Some((parent, meta)) = self.buffer.find_meta(parent)?
                 && let Some(AuthResult { after, .. }) = meta.under_full_state
@@ -92,6 +93,7 @@ impl Engine {
                     || self.has_more_since_join(after, supplied)?)
             {
                 states.push(after);
+                has_late_parent |= row.is_some() && meta.log_index > row;
             }
         }
         if states.is_empty() || self.leads_to_state_at_join(self.log.participation(), child)? {
@@ -109,11 +111,43 @@ impl Engine {
                 let present = if self.join.is_partial() { supplied } else { self.current.state() };
                 let (graph, version) = (&mut self.buffer, self.version);
                 let known = without_forbidden(graph, version, known, present, supplied)?;
-                filled(graph, version, known, supplied)?
+                let state = filled(graph, version, known, supplied)?;
+                if has_late_parent {
+                    state
+                } else {
+                    self.with_guarded_entries(state, supplied, row)?
+                }
             }
         };
         let differs = state.digest(&self.buffer)? != supplied.digest(&self.buffer)?;
         Ok(differs && self.replace_supplied_state(child, supplied, state)?)
+    }
+
+    /// `state`, with those events of our graph that both `supplied` and our own state had when it was taken, at `row`.
+    /// They are not on the peer's word. They may be there to make that harmless, and need not pass on an old parent's branch.
+    fn with_guarded_entries(
+        &mut self,
+        state: State,
+        supplied: State,
+        row: Option<LogIndex>,
+    ) -> Result<State> {
+        let ours = match row {
+            Some(row) => self.buffer.log_row(row)?.and_then(|row| row.state.full()),
+            None => self.state().full(),
+        };
+        let Some(ours) = ours else { return Ok(state) };
+        let mut kept = Edits::new();
+        for entry in state.diff(&self.buffer, supplied, Prefix::ALL)?.iter().filter_map(|it| it.new)
+        {
+            let meta = self.buffer.meta(entry.event)?;
+            if ours.state().get(&self.buffer, entry.slot)? == Some(entry)
+                && own_state_after(&meta, self.row_of_join()).is_some()
+                && !meta.is_rejected()
+            {
+                kept.insert(entry.slot, Some(entry));
+            }
+        }
+        self.edit_state(state, kept)
     }
 
     /// What has expired is as good as older than our join.
