@@ -31,3 +31,16 @@ Its server is listed as a failure, which has the client ask again.
 A repeat of a to-device message is known by its ID, and names are free, so the list of strangers' IDs needs a bound (W120). Evicting the oldest of 4,096 delivered a message twice. Keeping any number for an hour
 only moved that, since Synapse backs off for up to a week. Now an ID stays for 30 days at least, and a further stranger is refused while the list is full. It loses nothing by that:
 a stranger sends keys for a room that we have yet to join, and is no stranger once we have.
+
+## Keys that a member invents
+
+One member could use up the kept keys of the whole server, and all of a room's memory for what witnesses say of dead servers (W183).
+
+| option | why not, or why |
+|---|---|
+| Forget the oldest testimony | A liar could flush an honest witness's word, and be believed while that witness is down. |
+| Move it to the disk | Names are free, so that only moves the bound, and every look-up could then block. |
+| **A share for each member, and a reserve for each room** | It is how every other quota works. Greedy members get half of a room's 64 MiB between them, and any other still has 1 MiB, which is some 300 dead servers. |
+
+The first two were not built. An objection that came over the bound used to erase a server's testimony. With shares, a second member could then have begun it afresh, so it is now kept without its keys.
+An attacker with 33 names that each bring events can still use up one room's memory, though no other room's.

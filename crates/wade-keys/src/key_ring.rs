@@ -130,7 +130,7 @@ impl KeyRing {
             Some((self.key_in(held, room, server, id, at, key_use)?, held.is_kept))
         })?;
         if !is_kept && asker == Asker::Rooms {
-            self.keep(server);
+            self.keep(room, server);
         }
         Some(found)
     }
@@ -206,8 +206,8 @@ impl KeyRing {
     }
 
     /// Saves the keys of a server that has entered one of our rooms. A stranger's are only cached.
-    pub fn keep(&self, server: &ServerName) {
-        self.0.ring.update_for(Asker::Rooms, server, |_| {});
+    pub fn keep(&self, room: &RoomId, server: &ServerName) {
+        self.0.ring.keep_for(room, server);
     }
 
     /// Whether both `server` and we have announced `extension`.

@@ -17,7 +17,8 @@ pub struct Witnesses {
     /// The resident, and the rest of the join's `via`.
     chosen: Vec<OwnedServerName>,
     moderators: Vec<OwnedServerName>,
-    bearer: Option<OwnedServerName>,
+    /// The server that has brought the events in question.
+    supplier: Option<OwnedServerName>,
 }
 
 impl Witnesses {
@@ -30,7 +31,7 @@ impl Witnesses {
         let mut is_new = |server: &OwnedServerName| seen.insert(server.clone());
         let chosen = via.into_iter().filter(&mut is_new).take(MAX_CHOSEN).collect();
         let moderators = moderators.into_iter().filter(is_new).take(MAX_MODERATORS).collect();
-        Self { room: room.to_owned(), chosen, moderators, bearer: None }
+        Self { room: room.to_owned(), chosen, moderators, supplier: None }
     }
 
     /// For a room that we are not in.
@@ -63,13 +64,16 @@ impl Witnesses {
     }
 
     pub(crate) fn carried_by(self, member: &ServerName) -> Self {
-        let is_of_use = self.all().next().is_some() && !self.includes(member);
-        Self { bearer: is_of_use.then(|| member.to_owned()), ..self }
+        Self { supplier: Some(member.to_owned()), ..self }
+    }
+
+    pub(crate) fn supplier(&self) -> &Option<OwnedServerName> {
+        &self.supplier
     }
 
     /// A member that is no witness, and that may hold what the witnesses have signed.
     pub(crate) fn bearer(&self) -> Option<&OwnedServerName> {
-        self.bearer.as_ref()
+        self.supplier.as_ref().filter(|it| self.all().next().is_some() && !self.includes(it))
     }
 
     /// The servers that would be witnesses if they were in the room. They are worth asking, since a

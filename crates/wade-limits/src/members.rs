@@ -95,13 +95,19 @@ pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING
 pub const KEPT_KEYS: Rate = Rate::each("kept_keys", 4096, Duration::from_hours(24));
 
 /// Bytes of memory for all the keys that are kept, by server. An honest server's are light, and
-/// those of some 40,000 fit.
+/// those of some 27,000 fit.
 pub const KEPT_KEY_BYTES: Quota =
-    Quota { name: "kept_key_bytes", each: usize::MAX, light: 8 * KIB, total: 96 * MIB };
+    Quota { name: "kept_key_bytes", each: usize::MAX, light: 8 * KIB, total: 64 * MIB };
+
+/// Further bytes for keys that a room uses once that rate or that total is spent, by room. So what one
+/// room's members name does not keep another room's keys from being kept.
+pub const KEPT_KEY_RESERVE: Quota =
+    Quota { name: "kept_key_reserve", each: 8 * MIB, light: MIB, total: 32 * MIB };
 
 /// Bytes of memory for what one room's witnesses have said of other servers' keys, which is kept for
-/// good. The witnesses of a room of 10,000 servers need a third of it.
-pub const TESTIMONY_BYTES: usize = 64 * MIB;
+/// good. It is by the member whose events we asked for. A join to a room of 10,000 servers needs a third.
+pub const TESTIMONY_BYTES: Quota =
+    Quota { name: "testimony_bytes", each: 32 * MIB, light: MIB, total: 64 * MIB };
 
 /// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
 pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);

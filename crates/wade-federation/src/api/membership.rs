@@ -234,7 +234,7 @@ impl Resident {
             event = event.countersign(&self.identity)?;
         }
         let event = room.admit(event.verify(&self.verifier, &way).await?).await?;
-        self.keys.keep(event.sender().server_name());
+        self.keys.keep(room.id(), event.sender().server_name());
         Ok((room, event))
     }
 }

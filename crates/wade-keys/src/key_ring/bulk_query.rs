@@ -115,14 +115,14 @@ impl KeyRing {
                 let ready = unconfirmed.0.extract_if(.., |server, accounts| {
                     accounts.len() > 1 || !unmet.contains(server)
                 });
-                self.believe(room, Accounts(ready.collect()));
+                self.believe(witnesses, Accounts(ready.collect()));
                 needs.retain(is_unmet);
             }
             self.query_more(&mut open, &needs, next, Wanted::AllKeys);
         }
         if needs.is_empty() {
             // Otherwise the search that follows asks every witness again.
-            spawn(self.clone().hear_out(room.clone(), open));
+            spawn(self.clone().hear_out(witnesses.clone(), open));
         }
         needs
     }

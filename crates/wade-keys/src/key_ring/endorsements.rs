@@ -57,7 +57,7 @@ impl KeyRing {
             // A server's word on its own keys is taken as an owner's, or not at all.
             accounts.add(witness, signed.filter(|it| it.server != *witness).cloned().collect());
         }
-        self.believe(room, accounts);
+        self.believe(witnesses, accounts);
     }
 
     /// Only a key that we have first-hand, and that has not been retired, will do.

@@ -78,6 +78,9 @@ pub(super) struct HeldKeys {
     /// Whether one of our rooms has use for these keys. Otherwise they are only cached.
     #[serde(skip)]
     pub(super) is_kept: bool,
+    /// The room in whose reserve they are kept, if there was no other space for them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) in_reserve_of: Option<OwnedRoomId>,
 }
 
 impl HeldKeys {
@@ -279,14 +282,14 @@ impl HeldKeys {
         }
     }
 
-    /// [`Self::hear`] when there is no room to remember anything. An account that contradicts a key
-    /// still counts, by voiding all that `room`'s witnesses have said.
-    pub(super) fn hear_objections(&mut self, room: &RoomId, accounts: &[Account]) {
-        let is_denied = |key| accounts.iter().any(|it| !it.keys.iter().any(|own| own.is(key)));
-        if self.testimony.get(room).is_some_and(|heard| heard.agreed().any(is_denied)) {
-            self.testimony.remove(room);
-            *self.disputed.entry(room.to_owned()).or_default() += 1;
-        }
+    /// [`Self::hear`] when there is no room for more keys. An account that contradicts one still
+    /// counts, as if it listed none. Nothing is forgotten, so no other key can take that one's place.
+    pub(super) fn hear_objections(&mut self, room: &RoomId, accounts: Vec<Account>) {
+        let Some(heard) = self.testimony.get(room) else { return };
+        let objects =
+            |it: &Account| heard.agreed().any(|key| !it.keys.iter().any(|own| own.is(key)));
+        let objections = accounts.into_iter().filter(objects);
+        self.hear(room, objections.map(|it| Account { keys: Vec::new(), ..it }).collect());
     }
 
     /// About how much memory each room's witnesses take with what they have said.

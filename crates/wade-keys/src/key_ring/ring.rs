@@ -3,7 +3,8 @@
 //! Those that our rooms have use for are *kept*, and copied to the store as they change. Anybody
 //! can make us fetch the keys of any name, so the rest are only cached, in a fixed amount of memory.
 //! A member can give our rooms use for any name too, so the kept ones grow at a fixed rate, up to a total.
-//! What witnesses say cannot be forgotten piecemeal, so each room has a fixed amount of memory for it.
+//! Beyond those, each room has a reserve of its own. What witnesses say cannot be forgotten, so each
+//! room has a fixed amount of memory for it, and each member a share of that.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -20,14 +21,15 @@ use tokio::{
     time,
 };
 use wade_limits::{
-    RateLimiter, RateLimits,
-    members::{KEPT_KEY_BYTES, KEPT_KEYS, TESTIMONY_BYTES},
+    RateLimiter, RateLimits, Usage,
+    members::{KEPT_KEY_BYTES, KEPT_KEY_RESERVE, KEPT_KEYS, TESTIMONY_BYTES},
     strangers::CACHED_KEY_BYTES,
 };
 use wade_store::{Batch, Error, Result, Store};
 use wade_tasks::Backoff;
 
 use super::{Announced, Asker, held::HeldKeys, testimony::Account};
+use crate::Witnesses;
 
 /// While the disk fails. A key's owner may be gone by the next start, and its events are still here.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -36,9 +38,9 @@ pub(super) struct Ring {
     servers: RwLock<Servers>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
     newly_kept: RateLimiter<()>,
-    /// The memory that each room's witnesses have taken. It never falls while we run, or a liar
-    /// could be heard just after an honest witness was not.
-    testimony_bytes: Mutex<HashMap<OwnedRoomId, usize>>,
+    /// The memory that each room's witnesses have taken, by the member for whose events they were asked.
+    /// It never falls while we run, or a liar could be heard just after an honest witness was not.
+    testimony_bytes: Mutex<HashMap<OwnedRoomId, Usage<Option<OwnedServerName>>>>,
     pub(super) contradicted: Notify,
     pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
@@ -53,7 +55,30 @@ struct Servers {
     /// Each time that a stranger's keys grew, and by how much, the oldest first.
     cached: VecDeque<(OwnedServerName, usize)>,
     cached_bytes: usize,
-    kept_bytes: usize,
+    kept_bytes: KeptBytes,
+}
+
+/// The weight of the kept keys, by the room in whose reserve they are, if any.
+#[derive(Default)]
+struct KeptBytes(HashMap<Option<OwnedRoomId>, usize>);
+
+impl KeptBytes {
+    fn beside(&mut self, held: &HeldKeys) -> &mut usize {
+        self.0.entry(held.in_reserve_of.clone()).or_default()
+    }
+
+    fn has_room_for(&mut self, held: &HeldKeys) -> bool {
+        let (weight, beside) = (held.weight(), *self.beside(held));
+        if held.in_reserve_of.is_none() {
+            return KEPT_KEY_BYTES.check(weight, beside + weight).is_ok();
+        }
+        let reserves = self.0.iter().filter(|(room, _)| room.is_some()).map(|(_, bytes)| bytes);
+        KEPT_KEY_RESERVE.check(beside + weight, reserves.sum::<usize>() + weight).is_ok()
+    }
+}
+
+fn no_testimony() -> Usage<Option<OwnedServerName>> {
+    Usage::new(TESTIMONY_BYTES)
 }
 
 impl Ring {
@@ -73,9 +98,10 @@ impl Ring {
         let announced = watch::Sender::new(announced.collect());
         let mut testimony_bytes = HashMap::new();
         for (room, bytes) in keys.values().flat_map(HeldKeys::testimony_weights) {
-            *testimony_bytes.entry(room.clone()).or_default() += bytes;
+            testimony_bytes.entry(room.clone()).or_insert_with(no_testimony).add(None, bytes);
         }
-        let kept_bytes = keys.values().map(HeldKeys::weight).sum();
+        let mut kept_bytes = KeptBytes::default();
+        keys.values().for_each(|held| *kept_bytes.beside(held) += held.weight());
         let servers = Servers { keys, kept_bytes, ..Servers::default() }.into();
         let (unsaved, contradicted) = Default::default();
         Ok(Arc::new(Self {
@@ -105,18 +131,24 @@ impl Ring {
         self.servers.read().keys.iter().flat_map(|(server, held)| pick(server, held)).collect()
     }
 
-    /// Takes in what some of `room`'s witnesses say of `server`.
-    pub(super) fn hear(self: &Arc<Self>, room: &RoomId, server: &ServerName, said: Vec<Account>) {
+    /// Takes in what some of the `witnesses` say of `server`.
+    pub(super) fn hear(
+        self: &Arc<Self>,
+        witnesses: &Witnesses,
+        server: &ServerName,
+        said: Vec<Account>,
+    ) {
+        let (room, supplier) = (&witnesses.room, witnesses.supplier());
         let mut all = self.testimony_bytes.lock();
-        let used = all.entry(room.to_owned()).or_default();
-        if *used < TESTIMONY_BYTES {
+        let used = all.entry(room.clone()).or_insert_with(no_testimony);
+        if used.check(supplier, 1).is_ok() {
             self.update(server, |held| {
                 let before = held.testimony_weight(room);
                 held.hear(room, said);
-                *used += held.testimony_weight(room).saturating_sub(before);
+                used.add(supplier.clone(), held.testimony_weight(room).saturating_sub(before));
             });
         } else if self.read(server, |held| Some(held.testimony_weight(room) > 0)) == Some(true) {
-            self.update(server, |held| held.hear_objections(room, &said));
+            self.update(server, |held| held.hear_objections(room, said));
         }
     }
 
@@ -147,6 +179,14 @@ impl Ring {
         });
     }
 
+    /// Keeps the keys of a server that `room` has use for, if need be in its reserve.
+    pub(super) fn keep_for(self: &Arc<Self>, room: &RoomId, server: &ServerName) {
+        self.update_for(Asker::Rooms, server, |_| {});
+        if self.read(server, |held| Some(held.is_kept)) == Some(false) {
+            self.update(server, |held| held.in_reserve_of = Some(room.to_owned()));
+        }
+    }
+
     /// Changes a server's keys. The change counts at once. If they are kept it is saved soon
     /// after, and a crash in between costs only another fetch.
     pub(super) fn update_or_cache(
@@ -161,13 +201,16 @@ impl Ring {
         let (kept_before, cached_before) =
             if was_kept { (weight_before, 0) } else { (0, weight_before) };
         let held = keys.entry(server.to_owned()).or_default();
+        *kept_bytes.beside(held) -= kept_before;
         change(held);
         // What outgrows the total is only cached. Any copy in the store stays as it was.
-        let (weight, others) = (held.weight(), *kept_bytes - kept_before);
-        held.is_kept &= weight <= kept_before
-            || held.must_be_kept()
-            || KEPT_KEY_BYTES.check(weight, others + weight).is_ok();
-        *kept_bytes = others + if held.is_kept { weight } else { 0 };
+        let weight = held.weight();
+        held.is_kept &=
+            weight <= kept_before || held.must_be_kept() || kept_bytes.has_room_for(held);
+        match held.is_kept {
+            true => *kept_bytes.beside(held) += weight,
+            false => held.in_reserve_of = None,
+        }
         if !held.disputed.is_empty() {
             self.contradicted.notify_one();
         }

@@ -13,7 +13,7 @@ use std::{
 use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
-use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use tokio::{
     sync::watch,
     time::{self, Instant},
@@ -100,7 +100,8 @@ impl Fruitless {
     }
 
     fn name(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) -> u64 {
-        self.hasher.hash_one((&need.server, &need.key_ids, witnesses, key_use))
+        let asked = (&witnesses.room, Vec::from_iter(witnesses.all()), witnesses.bearer());
+        self.hasher.hash_one((&need.server, &need.key_ids, asked, key_use))
     }
 }
 
@@ -176,18 +177,18 @@ impl KeyRing {
         tokio::join!(owners, self.keys_known_to(witness, needs));
     }
 
-    pub(super) fn believe(&self, room: &RoomId, accounts: Accounts) {
+    pub(super) fn believe(&self, witnesses: &Witnesses, accounts: Accounts) {
         for (server, accounts) in accounts.0 {
-            self.0.ring.hear(room, &server, accounts);
+            self.0.ring.hear(witnesses, &server, accounts);
         }
     }
 
     /// Takes in the answers that are still to come, any of which may contradict a key.
-    pub(super) async fn hear_out(self, room: OwnedRoomId, mut answers: Answers) {
+    pub(super) async fn hear_out(self, witnesses: Witnesses, mut answers: Answers) {
         while let Some(Ok((witness, documents))) = answers.join_next().await {
             let mut accounts = Accounts::default();
             accounts.add(&witness, documents);
-            self.believe(&room, accounts);
+            self.believe(&witnesses, accounts);
         }
     }
 }
@@ -238,7 +239,7 @@ impl Search {
                     deadline = deadline.min(Instant::now() + GRACE);
                 }
             }
-            self.keys.believe(room, accounts);
+            self.keys.believe(&self.witnesses, accounts);
             self.report();
         }
 
@@ -257,7 +258,7 @@ impl Search {
             join_all(slow.iter().map(KeyRequest::settled)).await;
         }
         self.report();
-        spawn(self.keys.clone().hear_out(room.clone(), answers));
+        spawn(self.keys.clone().hear_out(self.witnesses.clone(), answers));
     }
 
     fn unmet(&self) -> Vec<KeyNeed> {

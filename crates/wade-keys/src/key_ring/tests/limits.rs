@@ -7,7 +7,7 @@ use super::{
     Document, Key, KeyQuery, KeyRing, Validity, World, caller, identity, name, publish, queries,
     via,
 };
-use crate::key_ring::testimony::Account;
+use crate::{Witnesses, key_ring::testimony::Account};
 
 /// A document that is nearly as large as one may be and still be passed on.
 fn heavy(server: &str) -> Document {
@@ -55,13 +55,13 @@ async fn a_rooms_witnesses_take_bounded_memory_and_can_still_contradict_a_key() 
     let (room, keys) = (&moderator.room, heavy("invented").keys);
     let say = |ring: &KeyRing, room, witness, server: &str| {
         let account = Account { witness: name(witness), keys: keys.clone() };
-        ring.0.ring.hear(room, &name(server), vec![account]);
+        ring.0.ring.hear(&Witnesses::none(room), &name(server), vec![account]);
     };
 
     (0..10_000).for_each(|n| say(&ring, room, "moderator", &format!("invented{n}")));
 
     let weights = ring.0.ring.gather(|_, held| Some(held.testimony_weight(room)));
-    assert!(weights.iter().sum::<usize>() < TESTIMONY_BYTES + (32 << 10));
+    assert!(weights.iter().sum::<usize>() < TESTIMONY_BYTES.each + (32 << 10));
     assert!(weights.len() < 4000 && ring.knows(&dead));
     say(&ring, room, "honest", "dead");
     assert!(!ring.knows(&dead));
@@ -106,4 +106,58 @@ async fn the_keys_that_are_kept_have_a_total_and_heavy_ones_leave_room_for_hones
     let kept = ring.0.ring.gather(|_, held| held.is_kept.then(|| held.weight()));
     assert!(kept.iter().sum::<usize>() <= 96 << 20);
     assert_eq!(ring.0.ring.read(&alice.server_name, |held| Some(held.is_kept)), Some(true));
+}
+
+fn use_up_the_testimony(ring: &KeyRing, witnesses: &Witnesses) {
+    let keys = heavy("invented").keys;
+    for server in (0..5000).map(|n| name(&format!("invented{n}"))) {
+        let account = Account { witness: name("moderator"), keys: keys.clone() };
+        ring.0.ring.hear(witnesses, &server, vec![account]);
+    }
+}
+
+#[tokio::test]
+async fn a_room_learns_a_dead_servers_key_however_many_servers_one_member_has_invented() {
+    let (mut world, dead) = (World::new(), identity("dead", "1", 2));
+    world.witness("moderator", &[&dead]).await;
+    let (ring, witnesses) = (world.ring().await, via(&["moderator"]));
+
+    use_up_the_testimony(&ring, &witnesses.clone().carried_by(&name("eve")));
+
+    assert!(ring.proves_old(&dead, &witnesses.carried_by(&name("honest"))).await);
+}
+
+#[tokio::test]
+async fn a_liar_who_is_over_its_share_cannot_make_us_forget_an_honest_witness() {
+    let (mut world, dead) = (World::new(), identity("dead", "1", 2));
+    let forged = identity("dead", "1", 3);
+    world.witness("honest", &[&dead]).await;
+    world.witness("moderator", &[&forged]).await;
+    let (ring, liar) = (world.ring().await, |member| via(&["moderator"]).carried_by(&name(member)));
+    assert!(ring.proves_old(&dead, &via(&["honest"])).await);
+
+    use_up_the_testimony(&ring, &liar("eve"));
+    let objection = Account { witness: name("moderator"), keys: Vec::new() };
+    ring.0.ring.hear(&liar("eve"), &dead.server_name, vec![objection]);
+
+    assert!(!ring.proves_old(&forged, &liar("mallory")).await);
+}
+
+#[tokio::test]
+async fn the_servers_that_one_rooms_members_invent_leave_room_for_another_rooms_keys() {
+    let world = World::new();
+    let (ring, now) = (world.ring().await, Timestamp::now());
+    let document = publish(&identity("any", "1", 1), Vec::new(), &[].into(), now);
+    let document = Document::check(&document, now).unwrap();
+    let meet = |room, server: &str| {
+        ring.0.ring.update_or_cache(&name(server), |held| held.learn_from_owner(document.clone()));
+        ring.keep(room, &name(server));
+    };
+
+    (0..12_000).for_each(|n| meet(room_id!("!hostile:a"), &format!("invented{n}")));
+    meet(room_id!("!other:a"), "honest");
+
+    ring.0.ring.save().await.unwrap();
+    let restarted = world.ring().await;
+    assert!(restarted.has_met(&name("honest")) && !restarted.has_met(&name("invented11999")));
 }
