@@ -12,4 +12,9 @@ A member could add 1,000 MiB of invented ancestors to a room each hour (W123), e
 A server on a file system of 120 MiB was sent 160 MiB in one room. It stayed at 20 MiB free, another room went on, and it took the rest once the file system had grown. The build before filled it to the last byte.
 
 None of the others was built. The size is an estimate from samples, taken every 5 s, and only once the whole database is over one room's share.
-Several hostile rooms get a share each: ten leave a 41st of the disk. PostgreSQL does not tell how much of its disk is free, so the rule does not hold there.
+Several hostile rooms get a share each: ten leave a 41st of the disk.
+
+## PostgreSQL
+
+It does not tell how much of its disk is free, nor, to a user without privileges, where its files are. On the same machine we measure its usual folder.
+For another machine the operator must state the size. Any default would be a guess: too small a one stops every room of a large server at its upgrade, and too large a one protects nobody.

@@ -1,30 +1,75 @@
 //! Measuring the rooms against their [shares of the disk](wade_limits::disk).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use anyhow::{Result, bail};
 use wade_admin::{Monitor, free_bytes};
 use wade_limits::disk::Growth;
 use wade_store::Store;
 
+use crate::settings::Settings;
+
 /// Peers can add some tens of mebibytes in this time.
 const MEASURE_EVERY: Duration = Duration::from_secs(5);
+/// A large database on PostgreSQL is slow to measure, and gets a hundredth of the time, up to this pause.
+const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(20);
 
-/// For a database in the data folder.
-pub(crate) async fn measure(monitor: Arc<Monitor>) {
+/// Where Debian and Red Hat keep PostgreSQL's files, which may be on a disk of their own.
+const POSTGRESQL_FOLDERS: [&str; 2] = ["/var/lib/postgresql", "/var/lib/pgsql"];
+
+/// What bounds the database.
+pub(crate) enum Space {
+    FileSystemOf(PathBuf),
+    Bytes(u64),
+}
+
+impl Space {
+    pub(crate) fn of(settings: &Settings) -> Result<Self> {
+        let data_dir = settings.data_dir.clone();
+        Ok(match (settings.database_bytes, &settings.postgres) {
+            (Some(bytes), _) => Self::Bytes(bytes),
+            (None, None) => Self::FileSystemOf(data_dir),
+            (None, Some(address)) if address.is_on_this_machine() => {
+                let folder = POSTGRESQL_FOLDERS.iter().map(PathBuf::from).find(|it| it.exists());
+                Self::FileSystemOf(folder.unwrap_or(data_dir))
+            }
+            (None, Some(address)) => bail!(
+                "the disk of {address} cannot be measured from here; set `storage.space_mib` \
+                 to how large the database may become, so that no room can fill that disk"
+            ),
+        })
+    }
+
+    fn left_beside(&self, in_use: u64) -> Result<u64> {
+        Ok(match self {
+            Self::FileSystemOf(folder) => free_bytes(folder)?,
+            Self::Bytes(all) => all.saturating_sub(in_use),
+        })
+    }
+}
+
+pub(crate) async fn measure(space: Space, monitor: Arc<Monitor>) {
     let mut was_short = false;
     loop {
-        match share(&monitor, was_short).await {
+        let began = Instant::now();
+        match share(&space, &monitor, was_short).await {
             Ok(is_short) => was_short = is_short,
             Err(error) => tracing::warn!("the disk cannot be measured: {error}"),
         }
-        tokio::time::sleep(MEASURE_EVERY).await;
+        let pause = (100 * began.elapsed()).clamp(MEASURE_EVERY, MEASURE_AT_LEAST_EVERY);
+        tokio::time::sleep(pause).await;
     }
 }
 
 /// Whether space is short. The rooms are not read while the whole database is within one room's share.
-async fn share(monitor: &Monitor, was_short: bool) -> anyhow::Result<bool> {
-    let (rooms, free) = (monitor.rooms.clone(), free_bytes(&monitor.data_dir)?);
-    let is_short = Growth::of(monitor.store.read(Store::bytes_in_use).await?, free) != Growth::Free;
+async fn share(space: &Space, monitor: &Monitor, was_short: bool) -> Result<bool> {
+    let in_use = monitor.store.read(Store::bytes_in_use).await?;
+    let (rooms, free) = (monitor.rooms.clone(), space.left_beside(in_use)?);
+    let is_short = Growth::of(in_use, free) != Growth::Free;
     if is_short || was_short {
         monitor.store.read(move |store| rooms.share_disk(store, free)).await?;
     }

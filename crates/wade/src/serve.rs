@@ -27,6 +27,7 @@ use crate::{
 };
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
+    let space = disk::Space::of(&settings)?;
     let mut stop_signal = pin!(process::stop_signal()?);
     let hangups = process::hangups()?;
     process::raise_open_files_limit();
@@ -57,11 +58,8 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 
     let (peers_too, clients_too) =
         (settings.client_serves_federation, settings.federation.serve_clients);
-    let has_local_database = settings.postgres.is_none();
     let Assembled { client_api, federation_api, monitor } = assemble(settings, &home).await?;
-    if has_local_database {
-        wade_tasks::spawn_worker("measuring the disk", disk::measure(monitor.clone()));
-    }
+    wade_tasks::spawn_worker("measuring the disk", disk::measure(space, monitor.clone()));
     let both = one_port(client_api.clone(), federation_api.clone());
     let client_api = if peers_too { both.clone() } else { client_api };
     let federation_api = if clients_too { both } else { federation_api };

@@ -37,8 +37,7 @@ impl Address {
         let url = url.replace("sslmode=verify-full", "sslmode=require");
         let mut config: Config = url.parse().map_err(|error| super::dialect::describe(&error))?;
         if config.get_ssl_mode() == SslMode::Prefer {
-            let is_local = config.get_hosts().iter().all(is_local)
-                && config.get_hostaddrs().iter().all(IpAddr::is_loopback);
+            let is_local = is_on_this_machine(&config);
             config.ssl_mode(if is_local { SslMode::Disable } else { SslMode::Require });
         }
         if config.get_connect_timeout().is_none() {
@@ -72,10 +71,19 @@ impl Address {
         Ok(Self { config: Arc::new(config), tls: MakeRustlsConnect::new(tls) })
     }
 
+    pub fn is_on_this_machine(&self) -> bool {
+        is_on_this_machine(&self.config)
+    }
+
     /// What it takes to connect to a database that is not Wade's own.
     pub fn parts(&self) -> (&Config, MakeRustlsConnect) {
         (&self.config, self.tls.clone())
     }
+}
+
+fn is_on_this_machine(config: &Config) -> bool {
+    config.get_hosts().iter().all(is_local)
+        && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
 }
 
 fn is_local(host: &Host) -> bool {

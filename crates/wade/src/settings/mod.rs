@@ -71,6 +71,8 @@ pub(crate) struct Settings {
     pub memory_bytes: Option<u64>,
     /// `None` for SQLite in the data folder.
     pub postgres: Option<postgres::Address>,
+    /// How large the database may become, if the operator has said so.
+    pub database_bytes: Option<u64>,
     pub trusted_proxies: Vec<wade_net::IpNet>,
     pub metrics_listen: Option<SocketAddr>,
 }
@@ -185,6 +187,7 @@ impl Settings {
         let metrics_listen = source.take("metrics.listen")?;
         let storage_url: Option<String> = source.take("storage.url")?;
         let storage_ca: Vec<PathBuf> = source.take("storage.extra_ca")?.unwrap_or_default();
+        let database_mib: Option<NonZeroU32> = source.take("storage.space_mib")?;
         // Before asking what is missing, since it may only be misspelt.
         source.finish()?;
 
@@ -245,6 +248,7 @@ impl Settings {
             rate_limits,
             memory_bytes: memory_mib.map(|mib| u64::from(mib.get()) << 20),
             postgres,
+            database_bytes: database_mib.map(|mib| u64::from(mib.get()) << 20),
             trusted_proxies: match proxies {
                 Some(ranges) => ranges.into_iter().map(|range| range.0).collect(),
                 None => vec![

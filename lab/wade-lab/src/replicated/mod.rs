@@ -120,7 +120,7 @@ impl Replicated {
         });
         let limits = settings["limits"].as_table_mut().context("no table")?;
         limits.insert("trusted_proxies".into(), balancer.to_vec().into());
-        settings.extend(toml::toml! { storage = { url = url } });
+        settings.extend(toml::toml! { storage = { url = url, space_mib = 65536 } });
 
         let folder = template.data.join(name);
         fs::create_dir_all(&folder)?;

@@ -9,6 +9,7 @@ mod keys;
 mod old;
 mod order;
 mod power;
+mod shares;
 mod tokens;
 mod uploads;
 
