@@ -43,3 +43,16 @@ Yes. A transaction costs two commits, one to save it and one to remove it. These
 |---|---|---|---|
 | 1 | 18 ms | 1.8 s | 25 ms |
 | 20,001 | 18 ms | 2.0 s | 542 ms |
+
+## An internal error
+
+A bridge that throws on one event answers 500, and so does one whose database is away. Both take an empty transaction. Repeating for ever let any member stop a bridge (W189).
+
+| option | why not, or why |
+|---|---|
+| Treat 500 as 400 | An outage puts every event aside for up to an hour, and newer ones overtake them. |
+| Put an item aside after a minute of failures | A member stops the bridge with one event a minute, and a longer outage still changes the order. |
+| **Try the first failed item before each later one** | If it is taken there was an outage, and all keep their places. If only the later one is taken, the item is to blame. |
+
+The first two were not built. The pause grows by 20 ms with each failure in a row, so that an outage does not copy its whole backlog into memory. A hundred bad events in a row thus cost 100 s.
+One item can overtake the others if the bridge comes back between two requests, or if its outage begins right after a bad event.

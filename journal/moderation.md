@@ -54,3 +54,8 @@ The lists are applied where every request leaves and where every request is auth
 
 Synapse shows a latecomer an erased user's messages as empty husks. We leave them out, as an ignored user's are, since a search would otherwise still find a husk by its words, and a thread would count it.
 Other servers need the husks for the graph, and get them. The erased are kept in memory, since every event that leaves is tested.
+
+## Invites that a member pushes
+
+An invite to a room that we are in can come in a transaction, past the rate of `/invite`. Refusing it there does nothing, since it comes back as an ancestor, and rejecting it would split the state.
+So it counts, and the rate is applied where a user's rooms are listed, which both kinds of sync and the pushers share. It is by user, room and server, so a flood hides nobody else's invite.

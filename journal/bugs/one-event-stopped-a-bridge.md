@@ -10,5 +10,4 @@ Those that are refused alone stay saved, and are tried again each hour and at ea
 
 **The tests.** `an_event_that_it_cannot_parse_is_put_aside_and_holds_up_no_other`, `a_transaction_that_was_divided_does_not_come_whole_after_a_crash`, `nothing_loses_its_place_while_it_refuses_everything`.
 
-**The cost.** What is put aside comes out of order, and as it was then, even if it has been redacted since. A status of 500 is still repeated for ever:
-a bridge whose own database is away answers so too, and would have all its events put aside.
+**The cost.** What is put aside comes out of order, and as it was then, even if it has been redacted since. For a status of 500, see [the decision](../appservices.md#an-internal-error).

@@ -32,10 +32,21 @@ pub(crate) enum Failure {
     Network(#[from] wade_net::Error),
 }
 
+/// How a service has answered a body that it may never take.
+pub(crate) enum Rejection {
+    BadBody,
+    /// That may also mean that something is away which the service needs for every item.
+    InternalError,
+}
+
 impl Failure {
-    pub(crate) fn is_about_the_body(&self) -> bool {
-        let statuses = [StatusCode::BAD_REQUEST, StatusCode::PAYLOAD_TOO_LARGE];
-        matches!(self, Self::Refused(answer) if statuses.contains(&answer.status()))
+    pub(crate) fn rejection(&self) -> Option<Rejection> {
+        let Self::Refused(answer) = self else { return None };
+        match answer.status() {
+            StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE => Some(Rejection::BadBody),
+            StatusCode::INTERNAL_SERVER_ERROR => Some(Rejection::InternalError),
+            _ => None,
+        }
     }
 }
 

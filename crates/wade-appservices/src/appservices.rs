@@ -78,7 +78,12 @@ impl Appservices {
     /// Starts sending transactions, from where each application service had come to.
     pub fn start_feeds(&self, sources: &Sources) {
         for appservice in self.with_url() {
-            let feed = Feed::new(appservice.clone(), self.store.clone(), sources.clone());
+            let feed = Feed::new(
+                appservice.clone(),
+                self.store.clone(),
+                sources.clone(),
+                self.outsiders_queries.clone(),
+            );
             wade_tasks::spawn_service("appservice transactions", feed.run());
         }
     }

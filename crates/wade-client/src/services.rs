@@ -129,7 +129,7 @@ impl Services {
         let edus = (edu_queue, &edu_handlers);
         let Ephemeral { presence, receipts, typing } =
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
-        let poller = Poller::start(&store, rooms.clone());
+        let poller = Poller::start(&store, rooms.clone(), settings.rate_limits);
         let Push { notifications, pushers } =
             Push::start(store.clone(), poller.clone(), web.push_gateways, settings.servers.clone());
         appservices.start_feeds(&wade_appservices::Sources {
@@ -139,6 +139,7 @@ impl Services {
             presence: presence.clone(),
             one_time_keys: encryption.one_time_keys.clone(),
             present: appservices::present,
+            servers: settings.servers.clone(),
         });
         let account_data = AccountData::new(store.clone());
         let aliases = Aliases::new(

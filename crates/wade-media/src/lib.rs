@@ -124,7 +124,9 @@ impl Media {
         if user.is_none() && wanted.uri.server_name() != self.0.server_name {
             return Err(not_found());
         }
-        if self.is_quarantined(&wanted.uri).await? {
+        if self.0.fetcher.is_denied(wanted.uri.server_name())
+            || self.is_quarantined(&wanted.uri).await?
+        {
             return Err(not_found());
         }
         let Some(size) = wanted.thumbnail else { return self.original(&wanted, user).await };

@@ -66,6 +66,10 @@ impl Fetcher {
         }
     }
 
+    pub(crate) fn is_denied(&self, server: &ServerName) -> bool {
+        !self.transport.servers().allows(server)
+    }
+
     /// The other server is asked to wait up to `timeout` for a file that is still being uploaded.
     pub(crate) async fn fetch(
         &self,

@@ -4,6 +4,7 @@
 //! of what changed, and not that of the user's rooms. This crate never
 //! knows what an answer looks like.
 
+mod invite_rate;
 mod subscriptions;
 mod user_rooms;
 
@@ -17,14 +18,18 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use wade_http::{MatrixError, Result};
+use wade_limits::RateLimits;
 use wade_rooms::Rooms;
 use wade_store::{
     Moment, Store,
     change_index::{Cursor, Kinds, Subject},
 };
 
-use self::subscriptions::{Subscription, Subscriptions};
 pub use self::user_rooms::{Source, UserRoom, UserRooms};
+use self::{
+    invite_rate::InviteRate,
+    subscriptions::{Subscription, Subscriptions},
+};
 
 /// A new room is on disk a moment before it can be found.
 const PAUSE_FOR_NEW_ROOM: Duration = Duration::from_millis(2);
@@ -43,6 +48,7 @@ pub struct Poller {
     store: Store,
     rooms: Rooms,
     subscriptions: Subscriptions,
+    invite_rate: Arc<InviteRate>,
     user_rooms: Arc<Cache<OwnedUserId, Arc<UserRooms>, ByBytes>>,
 }
 
@@ -71,7 +77,7 @@ pub struct Changed {
 }
 
 impl Poller {
-    pub fn start(store: &Store, rooms: Rooms) -> Self {
+    pub fn start(store: &Store, rooms: Rooms, limits: RateLimits) -> Self {
         // One room's crowd leaves a core, and a reader, for everybody else.
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let reads_per_room = (cores.min(READS_AT_ONCE) - 1).max(1);
@@ -79,6 +85,7 @@ impl Poller {
             store: store.with_own_reads(READS_AT_ONCE),
             rooms,
             subscriptions: Subscriptions::start(store.clone(), reads_per_room),
+            invite_rate: InviteRate::new(limits).into(),
             user_rooms: Cache::with_weighter(1024, USER_ROOMS_BYTES, ByBytes).into(),
         }
     }
@@ -122,7 +129,13 @@ impl Poller {
         loop {
             let (poller, owner) = (self.clone(), user.to_owned());
             let read = move |store: &Store| {
-                UserRooms::read(store, &poller.rooms, &poller.subscriptions, &owner)
+                UserRooms::read(
+                    store,
+                    &poller.rooms,
+                    &poller.subscriptions,
+                    &poller.invite_rate,
+                    &owner,
+                )
             };
             if let Some(rooms) = self.store.read(read).await?.map(Arc::new)
                 && let Some(now) = rooms.exact_at(&self.store)

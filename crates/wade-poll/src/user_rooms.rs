@@ -10,7 +10,10 @@ use wade_store::{
     change_index::{Cursor, Kind, Subject},
 };
 
-use crate::subscriptions::{Subscription, Subscriptions};
+use crate::{
+    invite_rate::InviteRate,
+    subscriptions::{Subscription, Subscriptions},
+};
 
 pub struct UserRooms {
     pub by_id: BTreeMap<OwnedRoomId, UserRoom>,
@@ -27,6 +30,8 @@ pub struct UserRoom {
     pub source: Source,
     /// The room, if we hold it. The user may have been in it before a membership from outside.
     pub graph: Option<Room>,
+    /// An invite that is over its server's rate, and that the user is not told of.
+    pub is_excess_invite: bool,
 }
 
 /// Where a membership is known from.
@@ -41,6 +46,7 @@ impl UserRooms {
         store: &Store,
         rooms: &Rooms,
         subscriptions: &Subscriptions,
+        invite_rate: &InviteRate,
         user: &UserId,
     ) -> Result<Option<Self>> {
         let read_at = store.changes().head();
@@ -52,7 +58,14 @@ impl UserRooms {
                 (None, Some(room)) => Source::Graph(room),
                 (None, None) => return Ok(None),
             };
-            by_id.insert(record.room_id.clone(), UserRoom { record, source, graph });
+            let is_excess_invite = match &source {
+                Source::Graph(room) => invite_rate.is_exceeded(user, &record, room)?,
+                Source::Outside(_) => false,
+            };
+            by_id.insert(
+                record.room_id.clone(),
+                UserRoom { record, source, graph, is_excess_invite },
+            );
         }
         let newest = by_id.values().map(|room| room.record.position).max().unwrap_or_default();
         let followed = by_id.iter().filter(|(_, room)| room.is_joined() || room.left_early());

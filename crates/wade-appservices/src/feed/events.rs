@@ -15,7 +15,7 @@ use wade_rooms::{Display, LogEntry, LogIndex, MadeUp, Mark, MembershipRecord, Re
 use wade_store::StreamPosition;
 
 use super::{
-    Present,
+    Sources,
     interest::Interest,
     transaction::{Section, Step, raw},
 };
@@ -34,7 +34,7 @@ type Fields = BTreeMap<String, Box<RawValue>>;
 /// What happened in one room after one stream position and up to another.
 pub(super) struct Window<'a> {
     appservice: &'a Appservice,
-    present: Present,
+    sources: &'a Sources,
     view: View,
     positions: Range<StreamPosition>,
     /// `None` if the room was not here yet, or has since let that time expire.
@@ -46,7 +46,7 @@ impl<'a> Window<'a> {
     /// `None` if nothing happened.
     pub(super) fn of(
         appservice: &'a Appservice,
-        present: Present,
+        sources: &'a Sources,
         view: View,
         positions: Range<StreamPosition>,
     ) -> Result<Option<Self>> {
@@ -54,7 +54,7 @@ impl<'a> Window<'a> {
         let is_kept = |mark: &Mark| mark.log_end >= view.status().horizon.shown_from;
         let (start, end) = (start.filter(is_kept), end.filter(is_kept));
         let end = end.filter(|&end| start != Some(end));
-        Ok(end.map(|end| Self { appservice, present, view, positions, start, end }))
+        Ok(end.map(|end| Self { appservice, sources, view, positions, start, end }))
     }
 
     /// Adds the events from the row `from` on. Returns where to go on from, if the step is full first.
@@ -233,14 +233,20 @@ impl<'a> Window<'a> {
     }
 
     fn add(&self, event: Arc<Event>, state: RoomState, step: &mut Step) -> Result<()> {
-        let mut json = (self.present)(&self.view, event.clone())?;
+        let invitee = event.target().filter(|_| event.membership() == Some(Membership::Invite));
+        let invitee = invitee.filter(|it| self.appservice.has_user(it));
+        // A bridge keeps a copy of the state, in which a denied server's events count. But it would obey an invite.
+        let is_needed = event.slot().is_some() && invitee.is_none();
+        if !is_needed && !self.sources.servers.allows(event.sender().server_name()) {
+            return Ok(());
+        }
+        let mut json = (self.sources.present)(&self.view, event.clone())?;
         if state.is_partial() {
             json = with_unsigned(&json, "org.riverbendcommons.partial_state", &true);
         }
-        let invitee = event.target().filter(|_| event.membership() == Some(Membership::Invite));
-        if let Some(invitee) = invitee.filter(|it| self.appservice.has_user(it)) {
+        if let Some(invitee) = invitee {
             json = with_unsigned(&json, "invite_room_state", &self.preview(state)?);
-            step.invited.insert(invitee.to_owned());
+            step.invited.insert((invitee.to_owned(), event.sender().to_owned()));
         }
         step.push(Section::Events, json);
         Ok(())

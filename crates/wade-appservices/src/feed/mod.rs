@@ -6,7 +6,8 @@
 //! same transaction is sent under the same ID, and the next begins where that one ended.
 //!
 //! A transaction whose body is refused is sent again item by item. What is refused by itself is put
-//! aside: it stays saved, and is tried again rarely, while the rest go on.
+//! aside: it stays saved, and is tried again rarely, while the rest go on. An item that causes an internal
+//! error is only suspected until the service has taken a later one, so an outage changes no order.
 
 mod changes;
 mod encryption;
@@ -23,7 +24,8 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout};
 use wade_encryption::OneTimeKeys;
 use wade_ephemeral::{Presence, Receipts, Typing};
-use wade_graph::Event;
+use wade_graph::{Event, ServerAcl};
+use wade_limits::{Payer, RateLimiter};
 use wade_rooms::{Result, Rooms, View};
 use wade_store::{
     Batch, Store,
@@ -32,7 +34,7 @@ use wade_store::{
 use wade_tasks::Backoff;
 
 use self::{reader::Reader, transaction::Step};
-use crate::Appservice;
+use crate::{Appservice, api::Rejection};
 
 /// The pause after each look, so that a busy server has many commits looked at together.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -43,6 +45,11 @@ const SAVE_EVERY: Duration = Duration::from_mins(10);
 
 /// How often what has been put aside is tried again, beside at each start.
 const RETRY_EVERY: Duration = Duration::from_hours(1);
+
+/// The pause before the next item, for each suspect. So a day's outage makes only some 3,000.
+const PAUSE_PER_SUSPECT: Duration = Duration::from_millis(20);
+/// How often the first suspect is tried again while there is nothing else to send.
+const RETRY_SUSPECT_EVERY: Duration = Duration::from_secs(10);
 
 /// Gives an event the form that clients know.
 pub type Present = fn(&View, Arc<Event>) -> Result<Box<RawValue>>;
@@ -56,6 +63,8 @@ pub struct Sources {
     pub presence: Presence,
     pub one_time_keys: OneTimeKeys,
     pub present: Present,
+    /// The servers with which the operator federates.
+    pub servers: Arc<ServerAcl>,
 }
 
 pub(crate) struct Feed {
@@ -65,13 +74,18 @@ pub(crate) struct Feed {
     /// The pause after the last failure, or zero after a success.
     backoff: Duration,
     last_id: u64,
+    /// The items that have caused an internal error since the service last took one, in order.
+    suspects: Vec<SavedTransaction>,
+    outsiders_queries: Arc<RateLimiter<Payer>>,
 }
 
-/// The service refuses this body, although it takes an empty one.
-struct Indigestible;
-
 impl Feed {
-    pub(crate) fn new(appservice: Appservice, store: Store, sources: Sources) -> Self {
+    pub(crate) fn new(
+        appservice: Appservice,
+        store: Store,
+        sources: Sources,
+        outsiders_queries: Arc<RateLimiter<Payer>>,
+    ) -> Self {
         // A bridge with a backlog must not keep others from reading.
         Self {
             appservice,
@@ -79,6 +93,8 @@ impl Feed {
             sources,
             backoff: Duration::ZERO,
             last_id: 0,
+            suspects: Vec::new(),
+            outsiders_queries,
         }
     }
 
@@ -95,24 +111,37 @@ impl Feed {
     async fn follow(&mut self) -> Result<std::convert::Infallible> {
         let saved = self.saved().await?;
         self.last_id = saved.last_transaction;
+        self.suspects.clear();
         self.send_all(saved.unacknowledged).await?;
 
-        let (mut saved_at, mut retried_at) = (Instant::now(), Instant::now());
+        let [mut saved_at, mut retried_at, mut suspect_tried_at] = [Instant::now(); 3];
         let mut reader = Reader::new(self.appservice.clone(), self.sources.clone(), saved.cursor);
         loop {
             if let Some(head) = reader.caught_up_to() {
-                self.store.changes().head_after(head).await;
+                let news = self.store.changes().head_after(head);
+                match self.suspects.is_empty() {
+                    true => drop(news.await),
+                    false => drop(timeout(RETRY_SUSPECT_EVERY, news).await),
+                }
             }
-            if retried_at.elapsed() > RETRY_EVERY {
+            if self.suspects.is_empty() && retried_at.elapsed() > RETRY_EVERY {
                 self.send_all(self.saved().await?.unacknowledged).await?;
                 retried_at = Instant::now();
+            } else if suspect_tried_at.elapsed() >= RETRY_SUSPECT_EVERY {
+                self.send_all(Vec::new()).await?;
+                suspect_tried_at = Instant::now();
             }
             let read = move |store: &Store| reader.step(store).map(|step| (reader, step));
             let step: Step;
             (reader, step) = self.store.read(read).await?;
 
-            for user in &step.invited {
-                self.appservice.provision(&self.store, user).await?;
+            for (user, sender) in &step.invited {
+                let payer = Payer::Member(sender.server_name().to_owned());
+                if sender.server_name() == user.server_name()
+                    || self.outsiders_queries.admit(&payer).is_ok()
+                {
+                    self.appservice.provision(&self.store, user).await?;
+                }
             }
             let must_be_saved = step.is_durable() || saved_at.elapsed() > SAVE_EVERY;
             let (is_full, bodies) = (step.is_full(), step.bodies(&self.appservice.registration));
@@ -153,12 +182,16 @@ impl Feed {
     /// Sends saved transactions in order, and removes each once it is acknowledged.
     async fn send_all(&mut self, transactions: Vec<SavedTransaction>) -> Result<()> {
         let mut queue = VecDeque::from(transactions);
-        while let Some(SavedTransaction { id, body }) = queue.pop_front() {
+        while let Some(SavedTransaction { id, body }) = self.next_of(&mut queue).await {
             let mut batch = Batch::default();
-            if let Err(Indigestible) = self.send(&id.to_string(), &body).await {
+            if let Err(rejection) = self.send(&id.to_string(), &body).await {
                 let (appservice, mut bodies) = (self.appservice.id(), transaction::divided(&body));
                 if bodies.len() <= 1 {
                     tracing::warn!(appservice, id, "an item that it refuses is put aside");
+                    if let Rejection::InternalError = rejection {
+                        self.suspects.push(SavedTransaction { id, body });
+                        sleep(PAUSE_PER_SUSPECT * self.suspects.len() as u32).await;
+                    }
                     continue;
                 }
                 // The items are saved before any is sent, and the later transactions behind them.
@@ -169,6 +202,13 @@ impl Feed {
                 let rest = self.numbered(bodies);
                 batch.add_appservice_transactions(self.appservice.id(), self.last_id, &rest);
                 queue = rest.into();
+            } else {
+                // It has taken a later item. Those that fail once more are to blame.
+                for SavedTransaction { id, body } in std::mem::take(&mut self.suspects) {
+                    if self.send(&id.to_string(), &body).await.is_ok() {
+                        batch.remove_appservice_transaction(self.appservice.id(), id);
+                    }
+                }
             }
             batch.remove_appservice_transaction(self.appservice.id(), id);
             self.store.commit(batch).await?;
@@ -177,8 +217,21 @@ impl Feed {
         Ok(())
     }
 
+    /// If the service now takes the first suspect, it has had an outage, and they all keep their places.
+    async fn next_of(
+        &mut self,
+        queue: &mut VecDeque<SavedTransaction>,
+    ) -> Option<SavedTransaction> {
+        if let Some(SavedTransaction { id, body }) = self.suspects.first()
+            && self.appservice.send_transaction(&id.to_string(), body).await.is_ok()
+        {
+            self.suspects.drain(..).rev().for_each(|suspect| queue.push_front(suspect));
+        }
+        queue.pop_front()
+    }
+
     /// Repeats the transaction for as long as the fault may be the service's own.
-    async fn send(&self, id: &str, body: &str) -> Result<(), Indigestible> {
+    async fn send(&self, id: &str, body: &str) -> Result<(), Rejection> {
         let (appservice, mut pause) = (self.appservice.id(), Duration::ZERO);
         let count = |outcome| {
             let labels = [("appservice", appservice.to_owned()), ("outcome", outcome)];
@@ -187,12 +240,12 @@ impl Feed {
         let mut takes_others = false;
         while let Err(failure) = self.appservice.send_transaction(id, body).await {
             count("failed".to_owned());
-            if failure.is_about_the_body() && takes_others {
-                return Err(Indigestible);
+            if let Some(rejection) = failure.rejection().filter(|_| takes_others) {
+                return Err(rejection);
             }
             // An ID that it has seen would be acknowledged unread.
             let probe = format!("{}0000", next_id(0));
-            takes_others = failure.is_about_the_body()
+            takes_others = failure.rejection().is_some()
                 && self.appservice.send_transaction(&probe, r#"{"events":[]}"#).await.is_ok();
             if takes_others {
                 continue;

@@ -131,8 +131,7 @@ impl Reader {
                     false => continue,
                 }
             };
-            let window =
-                Window::of(&self.appservice, self.sources.present, room.view(), since..until);
+            let window = Window::of(&self.appservice, &self.sources, room.view(), since..until);
             if let Some(window) = window?
                 && let Some(row) = window.read(&mut self.interest, from, step)?
             {

@@ -34,8 +34,8 @@ pub(super) struct Step {
     items: Vec<(Section, Box<RawValue>)>,
     rows_read: usize,
     pub key_stocks: Vec<(OwnedUserId, OwnedDeviceId, KeyStock)>,
-    /// Those of the service's users who are invited in these events. They may have no account yet.
-    pub invited: BTreeSet<OwnedUserId>,
+    /// Those of the service's users who are invited in these events, and by whom. They may have no account yet.
+    pub invited: BTreeSet<(OwnedUserId, OwnedUserId)>,
     /// Devices that never sync, each with the position up to which this step has its messages.
     pub handed_over: Vec<(OwnedUserId, OwnedDeviceId, StreamPosition)>,
 }

@@ -113,10 +113,12 @@ fn recent<'s>(
 /// The user's invite to a room, if that is open and notifies.
 fn invite(
     recipient: &Recipient,
-    UserRoom { record, source, .. }: &UserRoom,
+    UserRoom { record, source, is_excess_invite, .. }: &UserRoom,
 ) -> Result<Option<Listed>> {
     const FIELDS: [&str; 5] = ["type", "state_key", "sender", "content", "origin_server_ts"];
-    let (Membership::Invite, Some(id)) = (record.membership, &record.event_id) else {
+    let (Membership::Invite, Some(id), false) =
+        (record.membership, &record.event_id, is_excess_invite)
+    else {
         return Ok(None);
     };
     let (actions, event, ts) = match source {

@@ -12,7 +12,7 @@ use wade_store::StreamPosition;
 
 /// The room, if a client at `since` has not been given the end of such a stay.
 pub(super) fn after(
-    UserRoom { record, source, graph }: &UserRoom,
+    UserRoom { record, source, graph, .. }: &UserRoom,
     user: &UserId,
     since: Option<StreamPosition>,
 ) -> Result<Option<View>> {

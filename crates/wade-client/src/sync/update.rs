@@ -83,8 +83,9 @@ impl RoomUpdate {
 }
 
 pub(super) fn is_ignored_invite(room: &UserRoom, ignored: &IgnoredUsers) -> Result<bool> {
-    Ok(room.record.membership == Membership::Invite
-        && outside::sender(room)?.is_some_and(|sender| ignored.hides_invites_from(&sender)))
+    Ok(room.is_excess_invite
+        || room.record.membership == Membership::Invite
+            && outside::sender(room)?.is_some_and(|sender| ignored.hides_invites_from(&sender)))
 }
 
 /// Whether the user's member event has changed after `since`.

@@ -76,7 +76,9 @@ impl Pending {
                 (Membership::Join, Source::Graph(room)) => {
                     pending.add_events(recipient, user, &room.view(), since, now.position)?
                 }
-                (Membership::Invite, _) => pending.add_invite(recipient, user, room, since)?,
+                (Membership::Invite, _) if !room.is_excess_invite => {
+                    pending.add_invite(recipient, user, room, since)?
+                }
                 _ => false,
             };
             match is_unread {

@@ -40,6 +40,8 @@ struct Record {
     is_unrouted: bool,
     /// It cannot parse a transaction that has this text.
     cannot_parse: Option<&'static str>,
+    /// A transaction that has this text causes an internal error.
+    throws_on: Option<&'static str>,
     /// By their IDs, in the order in which they first came.
     transactions: Vec<(String, Value)>,
     /// Transactions that came again with the same ID and another body.
@@ -50,6 +52,9 @@ impl Record {
     fn take(&mut self, id: String, body: Value) -> StatusCode {
         if self.cannot_parse.is_some_and(|text| body.to_string().contains(text)) {
             return StatusCode::BAD_REQUEST;
+        }
+        if self.throws_on.is_some_and(|text| body.to_string().contains(text)) {
+            return StatusCode::INTERNAL_SERVER_ERROR;
         }
         let place = self.transactions.iter().take_while(|(known, _)| *known != id).count();
         match self.transactions.get(place) {
@@ -96,6 +101,10 @@ impl Bridge {
 
     pub(crate) fn set_unparsable(&self, text: Option<&'static str>) {
         self.record.lock().unwrap().cannot_parse = text;
+    }
+
+    pub(crate) fn set_throwing(&self, text: Option<&'static str>) {
+        self.record.lock().unwrap().throws_on = text;
     }
 
     /// It acknowledges only the first so many transactions.

@@ -491,6 +491,41 @@ async fn a_transaction_that_was_divided_does_not_come_whole_after_a_crash() {
 }
 
 #[tokio::test]
+async fn events_on_which_a_bridge_always_has_an_internal_error_hold_up_no_other() {
+    let mut scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("zq-odd"));
+    for text in ["Before", "zq-odd 1", "zq-odd 2", "After"] {
+        scene.ada.say(&room, text).await;
+    }
+    scene.bridge.receives("events", |it| it["content"]["body"] == "After").await;
+
+    scene.server.kill();
+    scene.bridge.set_throwing(None);
+    scene.server.start().await;
+
+    scene.bridge.receives("events", |it| it["content"]["body"] == "zq-odd 2").await;
+    assert_eq!(scene.bridge.messages(), ["Before", "After", "zq-odd 1", "zq-odd 2"]);
+}
+
+#[tokio::test]
+async fn nothing_loses_its_place_while_a_bridge_has_an_internal_error_on_every_event() {
+    let scene = Scene::new("").await;
+    let (room, _) = scene.bridged_room().await;
+    scene.bridge.set_throwing(Some("m.room.message"));
+    for text in ["First", "Second", "Third"] {
+        scene.ada.say(&room, text).await;
+    }
+    let all_fail = async || (scene.server.log().matches("is put aside").count() == 3).then_some(());
+    crate::harness::eventually("each has been tried", all_fail).await;
+
+    scene.bridge.set_throwing(None);
+
+    scene.bridge.receives_event(&scene.ada.say(&room, "Fourth").await).await;
+    assert_eq!(scene.bridge.messages(), ["First", "Second", "Third", "Fourth"]);
+}
+
+#[tokio::test]
 async fn nothing_loses_its_place_while_it_refuses_everything() {
     let scene = Scene::new("").await;
     let (room, _) = scene.bridged_room().await;

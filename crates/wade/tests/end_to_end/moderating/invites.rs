@@ -3,7 +3,10 @@
 use serde_json::json;
 
 use super::wade;
-use crate::harness::{Server, User, World};
+use crate::{
+    harness::{Puppet, Server, User, World},
+    security::attacker::{Member, event, push},
+};
 
 async fn invites(user: &User) -> Vec<String> {
     let sync = user.sync(None).await;
@@ -55,4 +58,36 @@ async fn a_wave_of_invites_is_cut_short_and_one_command_clears_it_though_its_ser
 
     assert_eq!(said, "Invites rejected: 10\n");
     assert_eq!(invites(&ada).await, [wanted]);
+}
+
+#[tokio::test]
+async fn invites_that_a_member_pushes_over_the_rate_count_in_the_state_and_are_not_shown() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    home.set("limits.rate_limits", true).start().await;
+    let (ada, bob, eves) = tokio::join!(home.user("ada"), home.user("bob"), Puppet::new(&world));
+    let room = bob
+        .create_room(
+            json!({ "preset": "public_chat", "power_level_content_override": { "invite": 0 } }),
+        )
+        .await;
+    let Member { server: eves, join, rules } = Member::join_through(eves, &home, &bob, &room).await;
+
+    let (mut last, mut shown) = (join.clone(), Vec::new());
+    for _ in 0..15 {
+        let fields = json!({
+            "type": "m.room.member", "state_key": ada.id, "content": { "membership": "invite" },
+            "auth_events": [join, rules[0], rules[1]], "prev_events": [last],
+        });
+        let invite = event(&eves, &room, fields);
+        last.clone_from(&invite.0);
+        push(&eves, home.name(), [invite]).await.ok();
+        bob.sees(&room, &last).await;
+        shown.extend(invites(&ada).await);
+    }
+
+    assert_eq!(shown.len(), 10);
+    assert_eq!(bob.state(&room).await[&("m.room.member".to_owned(), ada.id.clone())], last);
+    bob.act(&room, "invite", &ada).await.ok();
+    assert_eq!(invites(&ada).await, [room]);
 }

@@ -3,8 +3,10 @@
 use serde_json::json;
 
 use crate::{
+    appservices::bridge::{AS_TOKEN, Bridge},
     harness::{Puppet, Server, World},
     joining::{converge, has_membership},
+    media::{download, download_path, upload},
 };
 
 const LISTS: [(&str, &str); 2] =
@@ -77,4 +79,42 @@ async fn a_room_in_which_a_denied_server_has_a_moderator_is_joined_and_turns_ful
     bob.sees(&room, &eve.set_topic(&room, "After").await).await;
     ada.sees(&room, &bob.say(&room, "So it is").await).await;
     converge(&ada, &bob, &room).await;
+}
+
+#[tokio::test]
+async fn a_denied_servers_cached_files_are_not_served() {
+    let world = World::new();
+    let (mut home, hostile) =
+        tokio::join!(world.wade(), Server::new(&world).on_another_host().started());
+    let (ada, eve) = tokio::join!(home.user("ada"), hostile.user("eve"));
+    let file = upload(&eve, "spam.txt", "text/plain", b"Spam").await;
+    assert_eq!(download(&ada, &file).await.body(), "Spam");
+
+    home.set("federation.denied_servers", ["localhost"]).crash_and_restart().await;
+
+    ada.get(&download_path(&file)).await.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
+async fn a_bridge_is_sent_a_denied_servers_changes_of_state_and_not_its_messages() {
+    let world = World::new();
+    let (hostile, mut home) = (Server::new(&world).on_another_host(), Server::new(&world));
+    let bridge = Bridge::start(home.client()).await;
+    home.set("appservices.registrations", [bridge.register(&world, "")]);
+    let (hub, mut home, hostile) = tokio::join!(world.wade(), home.started(), hostile.started());
+    let (bob, ada, eve) = tokio::join!(hub.user("bob"), home.user("ada"), hostile.user("eve"));
+    let room = bob.create_public_room().await;
+    eve.join(&room, hub.name()).await;
+    ada.join(&room, hub.name()).await;
+    has_membership(&ada, &room, &eve, "join").await;
+    home.client().with_token(AS_TOKEN).post(&format!("/rooms/{room}/join"), json!({})).await.ok();
+    home.set("federation.denied_servers", ["localhost"]).crash_and_restart().await;
+
+    eve.say(&room, "Spam").await;
+    eve.leave(&room).await;
+    has_membership(&bob, &room, &eve, "leave").await;
+    bridge.receives_event(&bob.say(&room, "She has gone").await).await;
+
+    bridge.receives("events", |it| it["content"]["membership"] == "leave").await;
+    assert_eq!(bridge.messages(), ["She has gone"]);
 }
