@@ -44,6 +44,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc4140",
     // `state_after` in a sync.
     "org.matrix.msc4222",
+    // Sticky events.
+    "org.matrix.msc4354",
     // Simplified sliding sync (MSC4186).
     "org.matrix.simplified_msc3575",
 ];

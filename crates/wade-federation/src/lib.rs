@@ -197,6 +197,7 @@ impl Federation {
         remote.resume_knocks().await?;
         remote.resume_leaves().await?;
         spawn_service("backfills", remote.clone().backfill_unasked());
+        spawn_service("sticky events", remote.clone().spread_sticky_events());
         spawn_service("join confirmations", remote.clone().watch_join_confirmations());
         spawn_service("lost memberships", remote.clone().heed(reminded));
         spawn_service("lost rooms", remote.clone().seek_our_joins(sighted, reminders));

@@ -14,6 +14,7 @@ mod lost_settings;
 mod membership_at_peer;
 mod omitted;
 mod state_sieve;
+mod sticky;
 mod stuck_gaps;
 mod told_states;
 mod unasked_backfill;

@@ -13,10 +13,14 @@ use crate::{
         receipt::{content_hash, members_of},
         redaction, storable,
     },
+    sticky,
 };
 
 /// ruma reads some unstable event types as their stable ones. This before such a name hides it from ruma.
 const VERBATIM: char = '\0';
+
+/// Where a message's draft has its stickiness. Like `redacts`, that moves out of the content when it is signed.
+const STICKY: &str = "\0sticky";
 
 /// What the sender chooses. A redaction names its target in `content.redacts` in every version.
 #[derive(Clone, Debug)]
@@ -40,6 +44,13 @@ impl Draft {
     /// The `kind` of a draft whose event is to have exactly that type.
     pub fn kind_named(name: &str) -> TimelineEventType {
         if is_renamed(name) { format!("{VERBATIM}{name}").into() } else { name.into() }
+    }
+
+    /// The same message, sticky for that long if a duration is given.
+    pub fn sticky_for(mut self, duration_ms: Option<u64>) -> Self {
+        let property = duration_ms.map(UInt::new_saturating).map(sticky::property);
+        self.content.extend(property.map(|it| (STICKY.to_owned(), it)));
+        self
     }
 
     fn type_name(&self) -> String {
@@ -93,6 +104,7 @@ impl Draft {
         let redacts = (self.kind == TimelineEventType::RoomRedaction
             && !version.rules().redaction.content_field_redacts)
             .then(|| content.remove("redacts"));
+        let stickiness = self.state_key.is_none().then(|| content.remove(STICKY)).flatten();
         let ids = |ids: &[OwnedEventId]| {
             CanonicalJsonValue::Array(ids.iter().map(|id| id.as_str().into()).collect())
         };
@@ -108,8 +120,9 @@ impl Draft {
             ("state_key", self.state_key.as_deref().map(Into::into)),
             ("type", Some(self.type_name().into())),
         ];
+        let fields = fields.into_iter().chain(sticky::PROPERTIES.map(|name| (name, stickiness.clone())));
         let mut object: CanonicalJsonObject =
-            fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
+            fields.filter_map(|(name, value)| Some((name.into(), value?))).collect();
 
         let hash: Base64 = Base64::new(content_hash(&members_of(&to_raw_value(&object)?)?).into());
         let hashes = CanonicalJsonObject::from([("sha256".to_owned(), hash.encode().into())]);

@@ -22,6 +22,7 @@ mod reconcile;
 mod resolve;
 mod slot;
 mod state;
+mod sticky;
 mod version;
 
 pub use self::{

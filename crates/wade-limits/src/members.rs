@@ -157,3 +157,7 @@ pub const STATE_STREAMS: Streams = Streams {
     reader_timeout: Duration::from_secs(10),
     slowest_bytes_per_second: 64 << 10,
 };
+
+/// A room's unexpired sticky events, all of which are in a first sync. A caller has one or two.
+pub const STICKY_EVENTS: usize = 512;
+pub const STICKY_BYTES: usize = 2 * MIB;

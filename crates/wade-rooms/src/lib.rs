@@ -55,6 +55,7 @@ mod seal;
 mod send_gate;
 mod spare_tips;
 mod status;
+mod sticky;
 #[cfg(test)]
 mod tests;
 #[cfg(all(fuzzing, not(test)))]

@@ -21,6 +21,7 @@ pub(crate) struct Notifier {
     pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
     pub(crate) join_confirmations: DirtyRooms,
+    pub(crate) sticky_events: DirtyRooms,
 }
 
 impl Notifier {
@@ -39,6 +40,10 @@ impl Notifier {
         if may_reach_others {
             self.destination_changes.mark(room);
             self.device_lists.mark(room);
+        }
+        let has_same_sticky = before.is_some_and(|it| Arc::ptr_eq(&it.sticky, &now.sticky));
+        if !now.sticky.0.is_empty() && (may_reach_others || !has_same_sticky) {
+            self.sticky_events.mark(room);
         }
         if now.destinations.has_any() && before.is_none_or(|before| !before.destinations.has_any())
         {

@@ -348,6 +348,11 @@ impl Rooms {
         self.attend(&self.0.news.catch_ups).await
     }
 
+    /// Waits for rooms that have sticky events, and in which those or the servers have changed. For one caller only.
+    pub async fn with_sticky_news(&self) -> Vec<Room> {
+        self.attend(&self.0.news.sticky_events).await
+    }
+
     async fn attend(&self, dirty: &DirtyRooms) -> Vec<Room> {
         dirty.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

@@ -46,6 +46,7 @@ pub struct Status {
     pub revision: u64,
     /// How much of the log has expired.
     pub horizon: crate::Horizon,
+    pub(crate) sticky: Arc<crate::sticky::StickyEvents>,
     /// How many of our own users are joined.
     pub local_members: u32,
     /// Accepted events with no accepted descendant, oldest first.

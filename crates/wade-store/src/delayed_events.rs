@@ -13,6 +13,7 @@ pub struct DelayedEvent {
     pub kind: String,
     pub state_key: Option<String>,
     pub content: Box<RawValue>,
+    pub sticky_for: Option<u64>,
     pub delay: u64,
     /// When it was scheduled or last restarted.
     pub since: u64,
@@ -23,10 +24,10 @@ pub struct DelayedEvent {
 impl Store {
     pub fn delayed_event(&self, id: &str) -> Result<Option<DelayedEvent>> {
         let sql =
-            "SELECT delay_id, user_id, room_id, type, state_key, content, delay, since, outcome
+            "SELECT delay_id, user_id, room_id, type, state_key, content, delay, since, outcome, sticky_for
                    FROM delayed_events WHERE delay_id = ?1";
-        let event = |(id, sender, room_id, kind, state_key, content, delay, since, outcome)| {
-            DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, outcome }
+        let event = |(id, sender, room_id, kind, state_key, content, delay, since, outcome, sticky_for)| {
+            DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, outcome, sticky_for }
         };
         Ok(self.row(sql, params![id])?.map(event))
     }
@@ -49,12 +50,12 @@ impl Store {
 impl Batch {
     /// Does nothing if there is one with its ID.
     pub fn schedule_event(&mut self, event: DelayedEvent) {
-        let DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, .. } =
+        let DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, sticky_for, .. } =
             event;
         self.push(
-            "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL)
+            "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL, ?10)
              ON CONFLICT DO NOTHING",
-            params![id, &*sender, &*room_id, kind, state_key, content, delay, since, since + delay],
+            params![id, &*sender, &*room_id, kind, state_key, content, delay, since, since + delay, sticky_for],
         );
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct ClientEvent {
     /// The viewer's, just after the event.
     pub(super) membership: Option<Membership>,
     pub(super) relations: Option<Box<Relations>>,
+    sticky_remaining_ms: Option<u64>,
     format: Format,
 }
 
@@ -65,7 +66,9 @@ pub(super) struct ThreadSummary {
 
 impl ClientEvent {
     pub(crate) fn new(shown: Shown, version: RoomVersion, context: Context) -> Self {
+        let remaining = |until: u64| until.saturating_sub(MilliSecondsSinceUnixEpoch::now().get().into());
         Self {
+            sticky_remaining_ms: shown.sticky_until_ms.map(remaining).filter(|&ms| ms > 0),
             shown,
             version,
             context,
@@ -94,6 +97,10 @@ impl ClientEvent {
         event.target().filter(|_| event.membership() == Some(Membership::Join))
     }
 
+    pub(crate) fn is_sticky(&self) -> bool {
+        self.sticky_remaining_ms.is_some()
+    }
+
     pub(crate) fn content(&self) -> &RawValue {
         self.shown.event.content()
     }
@@ -102,7 +109,10 @@ impl ClientEvent {
         let redacts = event.redacts(self.version).map(String::from);
         let now = MilliSecondsSinceUnixEpoch::now().get();
         let age = now.saturating_sub(event.origin_server_ts().get()).into();
+        let sticky = event.sticky_duration_ms().map(|duration_ms| Sticky { duration_ms });
         Wire {
+            sticky,
+            msc4354_sticky: sticky,
             kind: event.type_name(),
             state_key: event.state_key(),
             sender: event.sender(),
@@ -155,6 +165,8 @@ impl Serialize for ClientEvent {
         wire.unsigned.delay_id = self.delay_id.as_ref();
         wire.unsigned.membership = self.membership.map(Membership::as_str);
         wire.unsigned.relations = self.relations.as_deref();
+        wire.unsigned.sticky_duration_remaining_ms = self.sticky_remaining_ms;
+        wire.unsigned.msc4354_sticky_duration_ttl_ms = self.sticky_remaining_ms;
         if self.format.is_default() {
             return wire.serialize(serializer);
         }
@@ -184,7 +196,16 @@ struct Wire<'e> {
     #[serde(skip_serializing_if = "Option::is_none")]
     room_id: Option<&'e RoomId>,
     origin_server_ts: MilliSecondsSinceUnixEpoch,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sticky: Option<Sticky>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    msc4354_sticky: Option<Sticky>,
     unsigned: Unsigned<'e>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Sticky {
+    duration_ms: u64,
 }
 
 #[derive(Serialize)]
@@ -197,6 +218,10 @@ enum Content<'e> {
 #[derive(Default, Serialize)]
 struct Unsigned<'e> {
     age: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sticky_duration_remaining_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    msc4354_sticky_duration_ttl_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     membership: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]

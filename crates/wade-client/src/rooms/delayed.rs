@@ -2,7 +2,7 @@
 
 use http::StatusCode;
 use ruma::{
-    TransactionId,
+    TransactionId, UInt,
     api::client::{
         message::send_message_event::v3 as send_message, state::send_state_event::v3 as send_state,
     },
@@ -44,11 +44,11 @@ struct Extras {
 }
 
 impl Extras {
-    /// An event that only seemed to be sticky would be missed by those who join a call later.
-    fn delay(self) -> Result<Option<u64>> {
-        match self.sticky_duration_ms {
-            Some(_) => Err(MatrixError::invalid_param("This server has no sticky events")),
-            None => Ok(self.delay),
+    fn sticky_for(&self, state_key: Option<&str>) -> Result<Option<u64>> {
+        match (self.sticky_duration_ms, state_key) {
+            (Some(0), _) => Err(MatrixError::invalid_param("The sticky duration must be over 0")),
+            (Some(_), Some(_)) => Err(MatrixError::invalid_param("State cannot be sticky")),
+            (duration, _) => Ok(duration.map(|ms| UInt::new_saturating(ms).into())),
         }
     }
 }
@@ -58,8 +58,7 @@ pub(crate) async fn schedule(
     session: Session,
     request: Incoming,
 ) -> Result<Json<Value>> {
-    request.json::<Extras>()?.delay()?;
-    add(parts, session, &request, &request.path_args()[2], request.json()?).await
+    add(parts, session, &request, &request.path_args()[2], request.json()?, request.json()?).await
 }
 
 pub(crate) async fn send_or_schedule_message(
@@ -68,13 +67,13 @@ pub(crate) async fn send_or_schedule_message(
     request: send_message::Request,
     raw: Incoming,
 ) -> Result<Json<Value>> {
-    let Some(delay_ms) = raw.query::<Extras>()?.delay()? else {
-        return Ok(Json(
-            json!({ "event_id": send::send_message(at_once, session, request, raw).await?.event_id }),
-        ));
+    let extras: Extras = raw.query()?;
+    let Some(delay_ms) = extras.delay else {
+        let sent = send::send_message(at_once, session, request, raw, extras.sticky_for(None)?);
+        return Ok(Json(json!({ "event_id": sent.await?.event_id })));
     };
     let wish = Wish { delay_ms, state_key: None, content: request.body.into_json() };
-    add(later, session, &raw, request.txn_id.as_str(), wish).await
+    add(later, session, &raw, request.txn_id.as_str(), wish, extras).await
 }
 
 pub(crate) async fn send_or_schedule_state(
@@ -83,14 +82,16 @@ pub(crate) async fn send_or_schedule_state(
     request: send_state::Request,
     raw: Incoming,
 ) -> Result<Json<Value>> {
-    let Some(delay_ms) = raw.query::<Extras>()?.delay()? else {
+    let extras: Extras = raw.query()?;
+    extras.sticky_for(Some(&request.state_key))?;
+    let Some(delay_ms) = extras.delay else {
         return Ok(Json(
             json!({ "event_id": send::send_state(at_once, session, request, raw).await?.event_id }),
         ));
     };
     let wish =
         Wish { delay_ms, state_key: Some(request.state_key), content: request.body.into_json() };
-    add(later, session, &raw, TransactionId::new().as_str(), wish).await
+    add(later, session, &raw, TransactionId::new().as_str(), wish, extras).await
 }
 
 async fn add(
@@ -99,6 +100,7 @@ async fn add(
     request: &Incoming,
     transaction: &str,
     Wish { delay_ms: delay, state_key, content }: Wish,
+    extras: Extras,
 ) -> Result<Json<Value>> {
     if delay == 0 {
         return Err(MatrixError::invalid_param("The delay must be over 0"));
@@ -118,6 +120,7 @@ async fn add(
             sender,
             room_id,
             kind,
+            sticky_for: extras.sticky_for(state_key.as_deref())?,
             state_key,
             content,
             delay,
@@ -203,6 +206,7 @@ fn describe(event: DelayedEvent) -> Value {
         ("state_key", json!(event.state_key)),
         ("content", json!(event.content)),
         ("delay_ms", json!(event.delay)),
+        ("sticky_duration_ms", json!(event.sticky_for)),
         ("delayed_since_ts", json!(event.since)),
         ("finalised", json!(event.outcome)),
     ];

@@ -31,11 +31,13 @@ pub(super) async fn send_message(
     session: Session,
     request: send_message::Request,
     raw: Incoming,
+    sticky_duration_ms: Option<u64>,
 ) -> Result<send_message::Response> {
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
     let kind = Draft::kind_named(&raw.path_args()[1]);
     let draft = Draft { sender: session.user_id.clone(), kind, state_key: None, content };
+    let draft = draft.sticky_for(sticky_duration_ms);
     // A client with messages queued may not wait for the answer to its join, and would drop them.
     remote.arrival_in(&request.room_id).await;
     let room =

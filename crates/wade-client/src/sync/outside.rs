@@ -71,6 +71,7 @@ pub(super) fn left(
     RoomEntry {
         timeline: TimelineSection { events, limited: false, prev_batch: None, latest_date: 0 },
         state: StateSection::new(ask.style, state),
+        sticky: Default::default(),
         summary: None,
         partial_state: None,
         interim_state: false,

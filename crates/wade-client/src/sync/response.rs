@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruma::{OwnedEventId, OwnedRoomId, UserId, events::presence::PresenceEvent};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 use wade_http::{JsonStream, MatrixError, Result};
 use wade_push::Counts;
@@ -99,6 +99,8 @@ pub(super) struct RoomEntry {
     pub timeline: TimelineSection,
     #[serde(flatten)]
     pub state: StateSection,
+    #[serde(flatten)]
+    pub sticky: StickySection,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub summary: Option<Summary>,
     #[serde(
@@ -118,6 +120,17 @@ pub(super) struct RoomEntry {
     pub withdrawn: Withdrawn,
     #[serde(flatten)]
     pub extras: Extras,
+}
+
+/// It is written under its name in the specification, and under the one that clients know from MSC4354.
+#[derive(Default)]
+pub(super) struct StickySection(pub Events<ClientEvent>);
+
+impl Serialize for StickySection {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let names = ["sticky", "msc4354_sticky"].into_iter().filter(|_| !self.0.is_empty());
+        serializer.collect_map(names.map(|name| (name, &self.0)))
+    }
 }
 
 /// What a room's entry says beside the room's own events.

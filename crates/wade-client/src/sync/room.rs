@@ -1,8 +1,10 @@
 //! One room's entry.
 
+use std::sync::Arc;
+
 use ruma::{EventId, OwnedEventId};
 use wade_account_data::IgnoredUsers;
-use wade_graph::{Membership, Slot};
+use wade_graph::{Event, Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
 use wade_store::{Moment, StreamPosition};
 
@@ -10,7 +12,7 @@ use super::{
     Ask, Style,
     redactions::Redactions,
     response::{
-        Extras, RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn,
+        Extras, RoomEntry, StateEvents, StateSection, StickySection, TimelineEvent, TimelineSection, Withdrawn,
     },
     sent_members::SentInRoom,
     state::StateUpdate,
@@ -132,7 +134,9 @@ impl<'a> Joined<'a> {
         let timeline = Timeline::of(window)?;
         let summary = Summary::of(window)?;
         let heroes = summary.iter().flat_map(|summary| summary.heroes()).map(Slot::member);
-        let state = StateUpdate::of(window, &timeline, heroes, sent)?;
+        let sticky = window.sticky_beside(&timeline)?;
+        let members = heroes.chain(sticky.iter().map(|event| Slot::member(event.sender())));
+        let state = StateUpdate::of(window, &timeline, members, sent)?;
         let has_state = !state.events.is_empty();
 
         let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
@@ -157,7 +161,10 @@ impl<'a> Joined<'a> {
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
         entry.interim_state = window.viewer.view.status().is_interim();
         (entry.summary, entry.extras) = (summary, extras);
+        entry.sticky.0.events = window.viewer.present_each(sticky, Context::InRoom)?
+            .into_iter().filter(|it| it.is_sticky()).map(|it| it.formatted(&ask.format)).collect();
         let is_news = has_state
+            || !entry.sticky.0.is_empty()
             || !entry.timeline.events.is_empty()
             || entry.timeline.limited
             || !entry.withdrawn.is_empty()
@@ -255,6 +262,17 @@ impl Window<'_> {
         Ok(rows.any(|row| row < self.end.log_end))
     }
 
+    /// The sticky events that are new to the client, and that `timeline` lacks.
+    fn sticky_beside(&self, timeline: &Timeline) -> Result<Vec<Arc<Event>>> {
+        let mut events = Vec::new();
+        for entry in self.viewer.view.sticky_entries(self.start.followed(), self.end)? {
+            if !timeline.has(entry.event.index) && self.viewer.may_see(&entry)? {
+                events.push(entry.event);
+            }
+        }
+        Ok(events)
+    }
+
     /// Whether the client cannot have the room from before we forgot what it had been sent.
     fn was_joined_after_forgetting(&self) -> Result<bool> {
         let (None, Some(at)) = (self.ask.position(), self.ask.forgotten_at) else {
@@ -309,6 +327,7 @@ impl Window<'_> {
                 latest_date: latest_date.map_or(0, |date| date.get().into()),
             },
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
+            sticky: StickySection::default(),
             summary: None,
             partial_state: self.end.state.is_partial().then_some(true),
             interim_state: false,

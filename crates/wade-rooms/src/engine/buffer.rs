@@ -310,6 +310,15 @@ impl WriteBuffer {
         self.draft.log.insert(row.log_index, row);
     }
 
+    /// The events that have been stored, or have got their content, since the last commit.
+    pub(super) fn uncommitted_events(&self) -> impl Iterator<Item = &Event> {
+        self.draft.events.values().map(|(event, _)| &**event)
+    }
+
+    pub(super) fn uncommitted_rows(&self) -> impl Iterator<Item = &LogRow> {
+        self.draft.log.values()
+    }
+
     pub(super) fn remove_log_row(&mut self, log_index: LogIndex) {
         self.recent_rows.remove(&log_index);
         self.batch.remove_log_row(self.cache.number, log_index);

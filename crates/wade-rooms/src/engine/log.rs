@@ -105,6 +105,10 @@ impl Log {
         self.extent.withdrawals += 1;
     }
 
+    pub(crate) fn notices(&self) -> u64 {
+        self.extent.withdrawals
+    }
+
     pub(crate) fn revision(&self) -> u64 {
         self.revision
     }

@@ -23,6 +23,7 @@ mod receive;
 mod recovery;
 mod saved;
 mod send;
+mod sticky;
 
 use std::{sync::Arc, time::Instant};
 
@@ -107,7 +108,7 @@ pub(crate) use self::{
     },
 };
 use crate::{
-    CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache, seal::Seals,
+    CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache, seal::Seals, sticky::StickyEvents,
 };
 
 pub(crate) struct Engine {
@@ -118,6 +119,7 @@ pub(crate) struct Engine {
     history_order: HistoryOrder,
     gap_notices: GapNotices,
     horizon: Saved<Horizon>,
+    sticky: Saved<Arc<StickyEvents>>,
 
     // Receiving.
     pending: Pending,
@@ -234,6 +236,7 @@ impl Engine {
             confirmation: Saved::load(&cache, "join confirmation")?,
             catching_up: Saved::load_or_upgrade(&cache, CatchingUp::FIELD, CatchingUp::upgrade)?,
             horizon: Saved::load(&cache, "horizon")?,
+            sticky: Saved::load(&cache, StickyEvents::FIELD)?,
             history_order: HistoryOrder::load(&cache)?,
             gap_notices: GapNotices::load(&cache)?,
             log,
@@ -263,7 +266,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota, sticky,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             restrictions, outlived, stand_ins, last_late_auth, redacted_levels,
@@ -271,7 +274,7 @@ impl Engine {
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
             departures, removals, confirmation, catching_up, policy, horizon, recent_ends,
-            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota,
+            history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota, sticky,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -332,6 +335,7 @@ impl Engine {
             self.log.revise_if_due();
         }
         self.stop_awaiting_witnesses_if_checked();
+        self.note_sticky_events()?;
         self.save_parts();
         let mark = self.mark();
         let is_news = mark != self.log.marked().1;
@@ -355,6 +359,7 @@ impl Engine {
             untold_from: self.gap_notices.untold_from(),
             revision: self.log.revision(),
             horizon: *self.horizon,
+            sticky: Arc::clone(&self.sticky),
             local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),
             uncounted_heads: self.heads.uncounted().collect(),

@@ -27,6 +27,7 @@ mod removal;
 mod signers;
 mod since_a_loss;
 mod standing;
+mod sticky;
 mod supplied;
 mod tips;
 mod unproven;

@@ -16,17 +16,20 @@ pub struct Shown {
     /// Without its content if it is redacted.
     pub event: Arc<Event>,
     pub redacted_because: Option<Arc<Event>>,
+    /// When it stops being sticky, if it still is.
+    pub sticky_until_ms: Option<u64>,
 }
 
 impl View {
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
         let Some(redaction) = self.cache.redaction_of(&event)? else {
-            return Ok(Shown { event, redacted_because: None });
+            let sticky_until_ms = self.sticky_until_ms(&event)?;
+return Ok(Shown { event, redacted_because: None, sticky_until_ms });
         };
         // A redaction's reason can be redacted too.
         let is_redacted = self.cache.redaction_of(&redaction)?.is_some();
         let redaction = if is_redacted { self.cache.redacted_copy(&redaction) } else { redaction };
-        Ok(Shown { event: self.cache.redacted_copy(&event), redacted_because: Some(redaction) })
+        Ok(Shown { event: self.cache.redacted_copy(&event), redacted_because: Some(redaction), sticky_until_ms: None })
     }
 
     /// Visits any number of distinct events, in no particular order, in bounded memory and
@@ -50,7 +53,7 @@ impl View {
                 let event = Arc::new(record.event);
                 visit(match record.is_targeted {
                     true => self.shown(event)?,
-                    false => Shown { event, redacted_because: None },
+                    false => Shown { event, redacted_because: None, sticky_until_ms: None },
                 })?;
             }
         }

@@ -1,4 +1,4 @@
-//! The extensions of sliding sync: to-device messages, encryption, account data, receipts and typing.
+//! The extensions of sliding sync: to-device messages, encryption, account data, receipts, typing and sticky events.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,12 +19,12 @@ use super::{
     request::Extension,
 };
 use crate::{
-    reading::{Token, Unsent},
+    reading::{ClientEvent, Token, Unsent},
     sync::{
         account_data::AccountDataUpdate,
         encryption::{KeysSection, ToDeviceSection},
         receipts::{self, ReceiptsUpdate},
-        response::BasicEvent,
+        response::{BasicEvent, Events},
         typing,
     },
 };
@@ -41,6 +41,15 @@ pub(super) struct Extensions {
     receipts: Option<ByRoom>,
     #[serde(skip_serializing_if = "Option::is_none")]
     typing: Option<ByRoom>,
+    #[serde(rename = "org.matrix.msc4354.sticky_events", skip_serializing_if = "Option::is_none")]
+    sticky_events: Option<StickyEvents>,
+}
+
+/// They come with their rooms, so `pos` says what the client has, and `next_batch` is never read.
+#[derive(Serialize)]
+struct StickyEvents {
+    next_batch: Token,
+    rooms: BTreeMap<OwnedRoomId, Events<ClientEvent>>,
 }
 
 #[derive(Serialize)]
@@ -67,6 +76,7 @@ impl Extensions {
     pub(super) fn of(
         context: &Context,
         selected: &BTreeMap<&RoomId, Selected>,
+        sticky: BTreeMap<OwnedRoomId, Events<ClientEvent>>,
         connection: &mut Connection,
     ) -> Result<Self> {
         let Context { sources, snapshot, request, .. } = context;
@@ -103,12 +113,16 @@ impl Extensions {
         if let Some(rooms) = scope(context, &asked.typing, selected, &mut connection.typing) {
             all.typing = Some(typing(context, &rooms));
         }
+        if asked.sticky_events.is_enabled() && !sticky.is_empty() {
+            let next_batch = Token::Stream(snapshot.now, MemoryPosition::default());
+            all.sticky_events = Some(StickyEvents { next_batch, rooms: sticky });
+        }
         Ok(all)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        let Self { to_device, e2ee, account_data, receipts, typing } = self;
-        to_device.iter().all(|it| it.events.is_empty())
+        let Self { to_device, e2ee, account_data, receipts, typing, sticky_events } = self;
+        sticky_events.is_none() && to_device.iter().all(|it| it.events.is_empty())
             && e2ee.iter().all(|it| it.device_lists.is_empty())
             && account_data.iter().all(|it| it.global.is_empty() && it.rooms.is_empty())
             && receipts.iter().chain(typing).all(|it| it.rooms.is_empty())

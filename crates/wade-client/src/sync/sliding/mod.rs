@@ -111,8 +111,10 @@ fn answer(
         Context { store, sources, snapshot, request, since: request.since(), ignored, facts };
     let Selection { counts, rooms: selected } = Selection::of(&context, connection)?;
     connection.asked = Some(request.fingerprint());
-    let rooms = rooms::results(&context, &selected, connection)?;
-    let extensions = Extensions::of(&context, &selected, connection)?;
+    let mut rooms = rooms::results(&context, &selected, connection)?;
+    let sticky = rooms.iter_mut().filter(|(_, room)| !room.sticky.is_empty());
+    let sticky = sticky.map(|(id, room)| (id.clone(), std::mem::take(&mut room.sticky))).collect();
+    let extensions = Extensions::of(&context, &selected, sticky, connection)?;
     let is_empty = rooms.is_empty()
         && extensions.is_empty()
         && connection.counts == counts

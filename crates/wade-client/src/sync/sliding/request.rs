@@ -73,6 +73,8 @@ pub(super) struct Extensions {
     pub account_data: Extension,
     pub receipts: Extension,
     pub typing: Extension,
+    #[serde(rename = "org.matrix.msc4354.sticky_events")]
+    pub sticky_events: Extension,
 }
 
 /// Its `limit` is left to the server, which has one of its own.

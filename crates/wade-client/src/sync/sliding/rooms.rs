@@ -24,10 +24,10 @@ use super::{
     lists::Selected,
 };
 use crate::{
-    reading::{Scan, Token, Viewer},
+    reading::{ClientEvent, Scan, Token, Viewer},
     sync::{
         ask::Ask,
-        response::{Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
+        response::{Events, Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
         sent_members::SentInRoom,
         update::{JoinedUpdate, RoomUpdate},
     },
@@ -68,6 +68,9 @@ pub(super) struct RoomResult {
     naming: Option<Naming>,
     #[serde(flatten)]
     counts: Option<Counts>,
+    /// They go into an extension.
+    #[serde(skip)]
+    pub sticky: Events<ClientEvent>,
 }
 
 #[derive(Serialize)]
@@ -296,7 +299,8 @@ impl<'v> Visit<'v> {
                 result.bump_stamp = bump_stamp(&update, &ask, context)?;
                 result.naming = naming(&update)?;
                 let live = live_events(&update, context)?;
-                let JoinedUpdate { entry, view, end, .. } = *update;
+                let JoinedUpdate { mut entry, view, end, .. } = *update;
+                result.sticky = std::mem::take(&mut entry.sticky.0);
                 (result.events, joined) = (Some(events(entry, live)), Some((view, end)));
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! Both questions start from one [`Basis`], which is taken from the stored kind of the state before the
 //! event. [`View::user_may_see`] answers for one of our users, and [`View::share`] for another server,
-//! by whatever route it asks. No clock, depth or timer enters either answer.
+//! by whatever route it asks. No clock, depth or timer enters either answer, but that every member reads
+//! a sticky event until it expires.
 
 mod basis;
 mod removed_servers;

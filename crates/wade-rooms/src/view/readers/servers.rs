@@ -136,6 +136,14 @@ impl View {
         {
             return Ok(Share::Redacted);
         }
+        // History visibility does not apply to a sticky event. Others' wait until we are sure of the members.
+        if self.is_sticky(event)?
+            && self.is_open_to(server)?
+            && (event.sender().server_name() == self.status.us
+                || !self.status.state.is_partial() && !self.status.awaits_witnesses)
+        {
+            return Ok(Share::All);
+        }
         Ok(match basis.before {
             Before::Known(state @ RoomState::Full(_)) if !is_message => all_or(
                 self.allows(server, state, self.visibility_at(event, state)?)?,

@@ -30,6 +30,10 @@ impl View {
         let Some(joined_until) = self.joined_until_under(seal, user, joined_until)? else {
             return Ok(false);
         };
+        // History visibility does not apply to it (Client-Server API, "Sticky Events").
+        if joined_until == LogIndex::MAX && self.is_sticky(event)? {
+            return Ok(true);
+        }
         let (basis, is_about_user) = (self.basis_of_entry(entry)?, event.target() == Some(user));
         let Some(state) = basis.before.state() else {
             return Ok((is_about_user || event.sender() == user) && !entry.is_backfilled()

@@ -102,12 +102,10 @@ async fn a_delayed_event_is_authorized_both_when_it_is_scheduled_and_when_it_is_
 }
 
 #[tokio::test]
-async fn delays_and_their_number_are_bounded_and_a_sticky_event_is_refused() {
+async fn delays_and_their_number_are_bounded() {
     let (_server, ada, _, room) = scene().await;
     schedule(&ada, &room, "Now", 0).await.refused(400, "M_INVALID_PARAM");
     schedule(&ada, &room, "Never", 25 * HOUR).await.refused(400, "M_DELAY_TOO_LARGE");
-    let sticky = format!("/rooms/{room}/send/m.room.message/1?sticky_duration_ms=1000");
-    ada.put(&sticky, json!({ "body": "Sticky" })).await.refused(400, "M_INVALID_PARAM");
     for nth in 0..100 {
         schedule(&ada, &room, &nth.to_string(), HOUR).await.ok();
     }

@@ -8,4 +8,5 @@ mod long_member_lists;
 mod membership;
 mod order;
 mod sending;
+mod sticky;
 mod upgrades;
