@@ -8,6 +8,7 @@ use wade_accounts::{Accounts, Role};
 use wade_graph::RoomVersion;
 use wade_http::{Anyone, Json, MatrixError, Result};
 use wade_limits::users::{LONGEST_DELAY_MS, SCHEDULED_EVENTS};
+use wade_media::Previews;
 
 use crate::{
     session::Session,
@@ -15,11 +16,11 @@ use crate::{
     voip::rtc_transports,
 };
 
-/// v1.16 would promise custom profile fields. Of the optional modules, Wade has no
-/// guests or phone numbers, and says so where clients ask.
-const VERSIONS: [&str; 16] = [
+/// What a later one has removed stays for the sake of the earlier ones. Of the optional modules,
+/// Wade has no guests or phone numbers, and says so where clients ask.
+const VERSIONS: [&str; 21] = [
     "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
-    "v1.11", "v1.12", "v1.13", "v1.14", "v1.15",
+    "v1.11", "v1.12", "v1.13", "v1.14", "v1.15", "v1.16", "v1.17", "v1.18", "v1.19", "v1.20",
 ];
 
 /// What works beyond those versions, and what clients look for under its earlier name.
@@ -85,7 +86,7 @@ pub(crate) async fn versions(
 
 /// Each is stated even if it is the default, which ruma's type would leave out.
 pub(crate) async fn capabilities(
-    (settings, accounts): (Arc<Settings>, Accounts),
+    (settings, accounts, previews): (Arc<Settings>, Accounts, Option<Previews>),
     session: Session,
     _: get_capabilities::v3::Request,
 ) -> Result<Json<Value>> {
@@ -95,6 +96,8 @@ pub(crate) async fn capabilities(
         "m.change_password": { "enabled": settings.passwords == PasswordLogin::On },
         "m.delayed_events": { "max_delay_ms": LONGEST_DELAY_MS, "max_scheduled": SCHEDULED_EVENTS },
         "m.get_login_token": { "enabled": false },
+        "m.preview_url": { "enabled": previews.is_some() },
+        "m.profile_fields": { "enabled": true },
         "m.room_versions": {
             "default": settings.default_room_version.id(),
             "available": Value::from_iter(available),

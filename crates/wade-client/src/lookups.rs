@@ -9,11 +9,11 @@ use ruma::{
         auth_scheme::{AccessToken, AuthScheme},
         federation::query::get_room_information::v1 as alias,
     },
+    serde::JsonObject,
 };
 use wade_federation::{Remote, RemoteError};
 use wade_http::{Anyone, Caller, Incoming, Result, Satisfies};
 use wade_limits::{Leases, Payer, strangers, users};
-use wade_store::accounts::Profile;
 
 use crate::session::Session;
 
@@ -73,13 +73,9 @@ impl Lookups {
         }
     }
 
-    pub(crate) async fn profile(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
+    pub(crate) async fn profile(&self, enquirer: Enquirer, user_id: &UserId) -> Result<JsonObject> {
         let fields = self.charge(enquirer, self.remote.profile(user_id, None)).await?;
-        let text = |name| Some(fields.get(name)?.as_str()?.to_owned());
-        Ok(Profile {
-            displayname: text("displayname"),
-            avatar_url: text("avatar_url").map(Into::into),
-        })
+        Ok(fields.into_iter().collect())
     }
 
     pub(crate) async fn alias(

@@ -224,6 +224,7 @@ fn presence(routes: Api) -> Api {
     routes.serve(presence::get).serve(presence::set)
 }
 
+#[rustfmt::skip]
 fn profile(routes: Api) -> Api {
     routes
         .serve(profile::get_profile)
@@ -231,6 +232,11 @@ fn profile(routes: Api) -> Api {
         .serve(profile::get_avatar_url)
         .serve(profile::set_displayname)
         .serve(profile::set_avatar_url)
+        .serve_raw(Method::GET, "/_matrix/client/v3/profile/{user_id}/{field}", profile::get_field)
+        .serve_raw(Method::PUT, "/_matrix/client/v3/profile/{user_id}/{field}", profile::set_field)
+        .serve_raw(Method::DELETE, "/_matrix/client/v3/profile/{user_id}/{field}", profile::delete_field)
+        .serve_raw(Method::DELETE, "/_matrix/client/v3/profile/{user_id}/displayname", profile::delete_field)
+        .serve_raw(Method::DELETE, "/_matrix/client/v3/profile/{user_id}/avatar_url", profile::delete_field)
 }
 
 fn push(routes: Api) -> Api {
@@ -287,6 +293,7 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::members::kick)
         .serve(rooms::members::ban)
         .serve(rooms::members::unban)
+        .serve_raw(Method::GET, "/_matrix/client/v1/mutual_rooms", rooms::mutual::mutual_rooms)
         .serve(rooms::preview::initial_sync)
         .serve(rooms::preview::events)
         .serve(rooms::relations::all)

@@ -120,7 +120,8 @@ impl Draft {
             ("state_key", self.state_key.as_deref().map(Into::into)),
             ("type", Some(self.type_name().into())),
         ];
-        let fields = fields.into_iter().chain(sticky::PROPERTIES.map(|name| (name, stickiness.clone())));
+        let fields =
+            fields.into_iter().chain(sticky::PROPERTIES.map(|name| (name, stickiness.clone())));
         let mut object: CanonicalJsonObject =
             fields.filter_map(|(name, value)| Some((name.into(), value?))).collect();
 

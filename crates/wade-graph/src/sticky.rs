@@ -12,12 +12,12 @@ pub(crate) fn property(duration_ms: UInt) -> CanonicalJsonValue {
 }
 
 impl Pdu {
-/// For how long its sender wants a message to be sticky.
-pub fn sticky_duration_ms(&self) -> Option<u64> {
-    let json = self.json().get();
-    (self.state_key().is_none() && json.contains(r#"sticky":{"#)).then_some(())?;
-    let event = Object::parse(json)?;
-    let property = PROPERTIES.iter().find_map(|name| event.get(name))?;
-    Object::parse(property)?.get("duration_ms")?.parse().ok().filter(|&ms| ms > 0)
-}
+    /// For how long its sender wants a message to be sticky.
+    pub fn sticky_duration_ms(&self) -> Option<u64> {
+        let json = self.json().get();
+        (self.state_key().is_none() && json.contains(r#"sticky":{"#)).then_some(())?;
+        let event = Object::parse(json)?;
+        let property = PROPERTIES.iter().find_map(|name| event.get(name))?;
+        Object::parse(property)?.get("duration_ms")?.parse().ok().filter(|&ms| ms > 0)
+    }
 }

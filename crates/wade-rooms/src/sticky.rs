@@ -31,7 +31,8 @@ impl Stickiness {
     /// For an event that we receive now. `None` if it is not sticky, or no longer.
     pub(crate) fn of(event: &Event) -> Option<Self> {
         let (duration, now) = (event.sticky_duration_ms()?, now_ms());
-        let until_ms = now.min(event.origin_server_ts().get().into()) + duration.min(Self::LONGEST_MS);
+        let until_ms =
+            now.min(event.origin_server_ts().get().into()) + duration.min(Self::LONGEST_MS);
         let (hash, sender, bytes) = (event.hash(), event.sender().to_owned(), event.size() as u64);
         (now < until_ms).then_some(Self { hash, sender, bytes, until_ms, notice: None })
     }

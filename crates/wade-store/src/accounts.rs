@@ -220,6 +220,7 @@ impl Batch {
             "DELETE FROM emails WHERE user_id = ?1",
             "DELETE FROM filters WHERE user_id = ?1",
             "DELETE FROM key_backups WHERE user_id = ?1",
+            "DELETE FROM profile_fields WHERE user_id = ?1",
             "DELETE FROM user_signatures WHERE signer = ?1",
         ] {
             self.push(sql, params![user]);

@@ -26,9 +26,21 @@ impl Store {
         let sql =
             "SELECT delay_id, user_id, room_id, type, state_key, content, delay, since, outcome, sticky_for
                    FROM delayed_events WHERE delay_id = ?1";
-        let event = |(id, sender, room_id, kind, state_key, content, delay, since, outcome, sticky_for)| {
-            DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, outcome, sticky_for }
-        };
+        let event =
+            |(id, sender, room_id, kind, state_key, content, delay, since, outcome, sticky_for)| {
+                DelayedEvent {
+                    id,
+                    sender,
+                    room_id,
+                    kind,
+                    state_key,
+                    content,
+                    delay,
+                    since,
+                    outcome,
+                    sticky_for,
+                }
+            };
         Ok(self.row(sql, params![id])?.map(event))
     }
 
@@ -50,12 +62,33 @@ impl Store {
 impl Batch {
     /// Does nothing if there is one with its ID.
     pub fn schedule_event(&mut self, event: DelayedEvent) {
-        let DelayedEvent { id, sender, room_id, kind, state_key, content, delay, since, sticky_for, .. } =
-            event;
+        let DelayedEvent {
+            id,
+            sender,
+            room_id,
+            kind,
+            state_key,
+            content,
+            delay,
+            since,
+            sticky_for,
+            ..
+        } = event;
         self.push(
             "INSERT INTO delayed_events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, NULL, ?10)
              ON CONFLICT DO NOTHING",
-            params![id, &*sender, &*room_id, kind, state_key, content, delay, since, since + delay, sticky_for],
+            params![
+                id,
+                &*sender,
+                &*room_id,
+                kind,
+                state_key,
+                content,
+                delay,
+                since,
+                since + delay,
+                sticky_for
+            ],
         );
     }
 

@@ -39,6 +39,7 @@ mod numbers;
 mod parallel;
 pub mod parked;
 pub mod postgres;
+mod profile_fields;
 mod published_rooms;
 pub mod pushers;
 mod read_queue;

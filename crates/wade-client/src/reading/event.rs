@@ -66,7 +66,8 @@ pub(super) struct ThreadSummary {
 
 impl ClientEvent {
     pub(crate) fn new(shown: Shown, version: RoomVersion, context: Context) -> Self {
-        let remaining = |until: u64| until.saturating_sub(MilliSecondsSinceUnixEpoch::now().get().into());
+        let remaining =
+            |until: u64| until.saturating_sub(MilliSecondsSinceUnixEpoch::now().get().into());
         Self {
             sticky_remaining_ms: shown.sticky_until_ms.map(remaining).filter(|&ms| ms > 0),
             shown,

@@ -12,6 +12,7 @@ mod interim;
 mod invites;
 pub(crate) mod members;
 mod memberships;
+pub(crate) mod mutual;
 mod notices;
 pub(crate) mod preview;
 pub(crate) mod relations;

@@ -59,7 +59,8 @@ pub(super) fn draft_of(event: &DelayedEvent) -> Result<Draft> {
         kind: Draft::kind_named(&event.kind),
         state_key,
         content: content_from(&event.content)?,
-    }.sticky_for(event.sticky_for))
+    }
+    .sticky_for(event.sticky_for))
 }
 
 impl Scheduler {

@@ -12,7 +12,8 @@ use super::{
     Ask, Style,
     redactions::Redactions,
     response::{
-        Extras, RoomEntry, StateEvents, StateSection, StickySection, TimelineEvent, TimelineSection, Withdrawn,
+        Extras, RoomEntry, StateEvents, StateSection, StickySection, TimelineEvent,
+        TimelineSection, Withdrawn,
     },
     sent_members::SentInRoom,
     state::StateUpdate,
@@ -161,8 +162,13 @@ impl<'a> Joined<'a> {
         entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
         entry.interim_state = window.viewer.view.status().is_interim();
         (entry.summary, entry.extras) = (summary, extras);
-        entry.sticky.0.events = window.viewer.present_each(sticky, Context::InRoom)?
-            .into_iter().filter(|it| it.is_sticky()).map(|it| it.formatted(&ask.format)).collect();
+        entry.sticky.0.events = window
+            .viewer
+            .present_each(sticky, Context::InRoom)?
+            .into_iter()
+            .filter(|it| it.is_sticky())
+            .map(|it| it.formatted(&ask.format))
+            .collect();
         let is_news = has_state
             || !entry.sticky.0.is_empty()
             || !entry.timeline.events.is_empty()

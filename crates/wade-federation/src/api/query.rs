@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::api::federation::query::{
     get_profile_information::v1 as profile, get_room_information::v1 as directory,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 use wade_appservices::Appservices;
 use wade_graph::Identity;
 use wade_http::{Json, MatrixError, Result};
@@ -37,11 +37,9 @@ pub(crate) async fn profile(
     _: Peer,
     profile::Request { user_id, field, .. }: profile::Request,
 ) -> Result<Json<Value>> {
-    let profile = store.read(move |store| store.profile(&user_id));
+    let profile = store.read(move |store| store.whole_profile(&user_id));
     let profile = profile.await.map_err(MatrixError::internal)?;
-    let mut profile = json!(profile.ok_or_else(|| MatrixError::not_found("No such user"))?);
-    if let (Some(field), Some(fields)) = (field, profile.as_object_mut()) {
-        fields.retain(|name, _| name == field.as_str());
-    }
-    Ok(Json(profile))
+    let mut profile = profile.ok_or_else(|| MatrixError::not_found("No such user"))?;
+    profile.retain(|name, _| field.as_ref().is_none_or(|field| name == field.as_str()));
+    Ok(Json(profile.into()))
 }

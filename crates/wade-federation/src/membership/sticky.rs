@@ -25,7 +25,8 @@ impl Remote {
                     spawn(self.clone().push_sticky_events(room.clone(), server.clone()));
                 }
                 if room.read(View::has_sticky_events_to_backfill).await.unwrap_or(false) {
-                    let (remote, participation) = (self.clone(), room.status().log_end.participation());
+                    let (remote, participation) =
+                        (self.clone(), room.status().log_end.participation());
                     spawn(async move { remote.backfill(&room, participation).await });
                 }
             }

@@ -108,7 +108,8 @@ pub(crate) use self::{
     },
 };
 use crate::{
-    CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache, seal::Seals, sticky::StickyEvents,
+    CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache, seal::Seals,
+    sticky::StickyEvents,
 };
 
 pub(crate) struct Engine {

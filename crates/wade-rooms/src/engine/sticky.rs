@@ -17,7 +17,8 @@ impl Engine {
             }
         }
         changed.sort_by_key(|(event, _)| *event);
-        let rows = self.buffer.uncommitted_rows().filter(|it| self.sticky.0.contains_key(&it.event));
+        let rows =
+            self.buffer.uncommitted_rows().filter(|it| self.sticky.0.contains_key(&it.event));
         changed.extend(rows.map(|row| (row.event, None)));
         for (event, new) in changed {
             let is_shown = self.row_of(event)?.is_some_and(|row| row.display != Display::Hidden);

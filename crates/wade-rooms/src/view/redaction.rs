@@ -24,12 +24,16 @@ impl View {
     pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
         let Some(redaction) = self.cache.redaction_of(&event)? else {
             let sticky_until_ms = self.sticky_until_ms(&event)?;
-return Ok(Shown { event, redacted_because: None, sticky_until_ms });
+            return Ok(Shown { event, redacted_because: None, sticky_until_ms });
         };
         // A redaction's reason can be redacted too.
         let is_redacted = self.cache.redaction_of(&redaction)?.is_some();
         let redaction = if is_redacted { self.cache.redacted_copy(&redaction) } else { redaction };
-        Ok(Shown { event: self.cache.redacted_copy(&event), redacted_because: Some(redaction), sticky_until_ms: None })
+        Ok(Shown {
+            event: self.cache.redacted_copy(&event),
+            redacted_because: Some(redaction),
+            sticky_until_ms: None,
+        })
     }
 
     /// Visits any number of distinct events, in no particular order, in bounded memory and

@@ -53,7 +53,9 @@ impl View {
 
     /// Whether a sticky event from before our join waits for backfill to show it.
     pub fn has_sticky_events_to_backfill(&self) -> Result<bool> {
-        for it in self.status.sticky.0.values().filter(|it| it.notice.is_none() && it.is_unexpired()) {
+        for it in
+            self.status.sticky.0.values().filter(|it| it.notice.is_none() && it.is_unexpired())
+        {
             let event = self.find(&it.hash.event_id())?;
             if event.is_some_and(|event| self.status.join_boundary.is_after(&event)) {
                 return Ok(!self.status.to_backfill.is_empty());

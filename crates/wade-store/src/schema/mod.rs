@@ -66,6 +66,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("delayed_events.sql"),
     include_str!("emails.sql"),
     include_str!("delayed_stickiness.sql"),
+    include_str!("profile_fields.sql"),
 ];
 
 /// Builds with fewer scripts changed them in place, and packed their records in other ways.

@@ -23,6 +23,7 @@ mod moderating;
 mod oauth;
 mod operating;
 mod postgres;
+mod profiles;
 mod proxies;
 mod push;
 mod repairing;

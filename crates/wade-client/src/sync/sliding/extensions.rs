@@ -122,7 +122,8 @@ impl Extensions {
 
     pub(super) fn is_empty(&self) -> bool {
         let Self { to_device, e2ee, account_data, receipts, typing, sticky_events } = self;
-        sticky_events.is_none() && to_device.iter().all(|it| it.events.is_empty())
+        sticky_events.is_none()
+            && to_device.iter().all(|it| it.events.is_empty())
             && e2ee.iter().all(|it| it.device_lists.is_empty())
             && account_data.iter().all(|it| it.global.is_empty() && it.rooms.is_empty())
             && receipts.iter().chain(typing).all(|it| it.rooms.is_empty())

@@ -196,6 +196,10 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /directory/list/room/{room_id}" => (Same, bob.get(&listing).await),
         "GET /events" => (Same, bob.get(&format!("/events?room_id={room}")).await),
         "GET /joined_rooms" => (Same, bob.get("/joined_rooms").await),
+        "GET /mutual_rooms" => {
+            let path = format!("/_matrix/client/v1/mutual_rooms?user_id={}", escape(&omitted.id));
+            (Flagged, bob.get(&path).await)
+        }
         "GET aliases" => (Same, bob.get(&within("aliases")).await),
         "GET event/{event_id}" => (Same, bob.event(room, message).await),
         "GET relations/{event_id}"

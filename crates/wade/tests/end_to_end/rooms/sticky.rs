@@ -30,7 +30,9 @@ async fn secretive_room(user: &User) -> String {
 }
 
 fn section(sync: &Value, room: &str) -> Vec<String> {
-    sync["rooms"]["join"][room]["sticky"].get("events").map_or(Vec::new(), |it| texts(it, "/content/body"))
+    sync["rooms"]["join"][room]["sticky"]
+        .get("events")
+        .map_or(Vec::new(), |it| texts(it, "/content/body"))
 }
 
 /// Follows the syncs until each of the `wanted` has come as sticky.
@@ -39,7 +41,8 @@ async fn receives(user: &User, room: &str, mut since: String, wanted: &[String])
     eventually("all sticky events have come", async || {
         let sync = user.sync(Some(&since)).await;
         since = sync["next_batch"].as_str().unwrap().to_owned();
-        let sections = ["timeline", "sticky"].map(|it| sync["rooms"]["join"][room][it]["events"].as_array());
+        let sections =
+            ["timeline", "sticky"].map(|it| sync["rooms"]["join"][room][it]["events"].as_array());
         for event in sections.into_iter().flatten().flatten() {
             let is_sticky = event["unsigned"]["sticky_duration_remaining_ms"].is_u64();
             wanted.retain(|id| !is_sticky || event["event_id"] != *id);
@@ -67,14 +70,21 @@ async fn a_sticky_event_outside_the_timeline_comes_once_and_outlasts_a_crash() {
     chatter(&ada, &room).await;
     assert_eq!(section(&ada.sync(sync["next_batch"].as_str()).await, &room), [""; 0]);
     let event = ada.event(&room, &id).await.ok();
-    assert_eq!((&event["sticky"]["duration_ms"], &event["content"]), (&json!(9 * HOUR), &json!({ "body": "Old" })));
+    assert_eq!(
+        (&event["sticky"]["duration_ms"], &event["content"]),
+        (&json!(9 * HOUR), &json!({ "body": "Old" }))
+    );
     assert!(event["unsigned"]["sticky_duration_remaining_ms"].as_u64().unwrap() < HOUR);
 
     let name = "org.matrix.msc4354.sticky_events";
     let subscription = json!({ "timeline_limit": 1, "required_state": [] });
     let request = json!({ "room_subscriptions": { &room: subscription }, "extensions": { name: { "enabled": true } } });
-    let sliding = ada.post("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync", request).await.ok();
-    assert_eq!(texts(&sliding["extensions"][name]["rooms"][&room]["events"], "/content/body"), ["Old", "New"]);
+    let sliding =
+        ada.post("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync", request).await.ok();
+    assert_eq!(
+        texts(&sliding["extensions"][name]["rooms"][&room]["events"], "/content/body"),
+        ["Old", "New"]
+    );
 }
 
 #[tokio::test]
@@ -84,7 +94,8 @@ async fn a_new_member_gets_the_sticky_events_that_are_not_expired_redacted_or_ig
     let room = secretive_room(&ada).await;
     eve.join(&room, server.name()).await;
     let expired = try_stick(&ada, &room, "Expired", 50).await.text("event_id");
-    let (redacted, lasting) = (stick(&ada, &room, "Redacted").await, stick(&ada, &room, "Lasting").await);
+    let (redacted, lasting) =
+        (stick(&ada, &room, "Redacted").await, stick(&ada, &room, "Lasting").await);
     ada.put(&format!("/rooms/{room}/redact/{redacted}/1"), json!({})).await.ok();
     stick(&eve, &room, "Ignored").await;
     let ignored = format!("/user/{}/account_data/m.ignored_user_list", bob.id);
@@ -109,7 +120,9 @@ async fn a_server_that_joins_gets_the_sticky_events_of_every_other() {
     let world = World::new();
     let (hub, other, home) = tokio::join!(world.wade(), world.wade(), world.wade());
     let (ada, bob, cleo) = tokio::join!(hub.user("ada"), other.user("bob"), home.user("cleo"));
-    for (room, is_secretive) in [(ada.create_public_room().await, false), (secretive_room(&ada).await, true)] {
+    for (room, is_secretive) in
+        [(ada.create_public_room().await, false), (secretive_room(&ada).await, true)]
+    {
         bob.join(&room, hub.name()).await;
         let mut all = vec![stick(&ada, &room, "Ada").await, stick(&bob, &room, "Bob").await];
         ada.sees(&room, &all[1]).await;
@@ -120,7 +133,8 @@ async fn a_server_that_joins_gets_the_sticky_events_of_every_other() {
         cleo.join(&room, hub.name()).await;
 
         receives(&cleo, &room, since, &all).await;
-        let has_chatter = crate::joining::scroll_back(&cleo, &room).await.contains(&"Chatter".to_owned());
+        let has_chatter =
+            crate::joining::scroll_back(&cleo, &room).await.contains(&"Chatter".to_owned());
         assert_eq!(has_chatter, !is_secretive);
     }
 }
@@ -130,8 +144,12 @@ async fn a_delayed_event_is_sticky_from_when_it_is_sent_though_the_server_has_cr
     let mut server = World::new().wade().await;
     let ada = server.user("ada").await;
     let (room, since) = (ada.create_public_room().await, ada.token_now().await);
-    let wish = json!({ "delay_ms": HOUR, "sticky_duration_ms": HOUR, "content": { "body": "Gone" } });
-    let id = ada.put(&format!("/rooms/{room}/delayed_event/m.room.message/1"), wish).await.text("delay_id");
+    let wish =
+        json!({ "delay_ms": HOUR, "sticky_duration_ms": HOUR, "content": { "body": "Gone" } });
+    let id = ada
+        .put(&format!("/rooms/{room}/delayed_event/m.room.message/1"), wish)
+        .await
+        .text("delay_id");
     server.crash_and_restart().await;
 
     ada.post(&format!("/_matrix/client/v1/delayed_events/{id}/send"), json!({})).await.ok();

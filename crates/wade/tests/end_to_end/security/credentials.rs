@@ -66,6 +66,7 @@ const PUBLIC: &[&str] = &[
     "GET /profile/{}",
     "GET /profile/{}/avatar_url",
     "GET /profile/{}/displayname",
+    "GET /profile/{}/{}",
     "GET /room_summary/{}",
     "GET /im.nheko.summary/summary/{}",
     "GET /im.nheko.summary/rooms/{}/summary",
