@@ -219,6 +219,8 @@ impl Accounts {
     pub async fn password_change(&self, user_id: &UserId, password: String) -> Result<Batch> {
         let mut batch = Batch::default();
         batch.set_password_hash(user_id, self.passwords.hash(password).await?);
+        // A thief's would otherwise be sent up to a day after they have been locked out.
+        batch.drop_events_scheduled_by(user_id);
         Ok(batch)
     }
 

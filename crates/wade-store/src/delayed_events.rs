@@ -115,6 +115,13 @@ impl Batch {
         );
     }
 
+    pub fn drop_events_scheduled_by(&mut self, user: &UserId) {
+        self.push(
+            "DELETE FROM delayed_events WHERE user_id = ?1 AND outcome IS NULL",
+            params![user],
+        );
+    }
+
     /// After a restore, any of them may have been sent or cancelled in the time that is lost.
     pub fn drop_scheduled_events(&mut self) {
         self.push("DELETE FROM delayed_events WHERE outcome IS NULL", params![]);

@@ -112,3 +112,21 @@ async fn delays_and_their_number_are_bounded() {
     schedule(&ada, &room, "More", HOUR).await.refused(429, "M_LIMIT_EXCEEDED");
     assert_eq!(ada.history(&room).await, [""; 0]);
 }
+
+#[tokio::test]
+async fn a_new_password_ends_the_events_that_were_scheduled_under_the_old_one() {
+    let (server, ada, bob, room) = scene().await;
+    let thiefs = schedule(&ada, &room, "Spam", HOUR).await.text("delay_id");
+    let others = schedule(&bob, &room, "Kept", HOUR).await.text("delay_id");
+
+    let reset = json!({ "new_password": "another long password", "logout_devices": false });
+    server
+        .client()
+        .with_token(&server.operator_token())
+        .post(&format!("/_synapse/admin/v1/reset_password/{}", ada.id), reset)
+        .await
+        .ok();
+
+    act(&ada, &thiefs, "send").await.refused(404, "M_NOT_FOUND");
+    act(&bob, &others, "send").await.ok();
+}
