@@ -107,6 +107,8 @@ is the machine's load average.
 - [A login in progress lives in a cookie](single-sign-on.md)
 - [OAuth stores nothing of its own](oauth.md)
 - [A link in an email is bound to the password](email.md)
+- [A delayed event is only a wish until it is due](delayed-events.md)
+- [Sticky events are a bounded field of the room](sticky-events.md)
 - [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating

@@ -14,6 +14,7 @@ use ruma::{
 use wade_federation::{Remote, RemoteError};
 use wade_http::{Anyone, Caller, Incoming, Result, Satisfies};
 use wade_limits::{Leases, Payer, strangers, users};
+use wade_store::accounts::Profile;
 
 use crate::session::Session;
 
@@ -73,7 +74,15 @@ impl Lookups {
         }
     }
 
-    pub(crate) async fn profile(&self, enquirer: Enquirer, user_id: &UserId) -> Result<JsonObject> {
+    pub(crate) async fn profile(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
+        self.whole_profile(enquirer, user_id).await.map(Profile::from)
+    }
+
+    pub(crate) async fn whole_profile(
+        &self,
+        enquirer: Enquirer,
+        user_id: &UserId,
+    ) -> Result<JsonObject> {
         let fields = self.charge(enquirer, self.remote.profile(user_id, None)).await?;
         Ok(fields.into_iter().collect())
     }

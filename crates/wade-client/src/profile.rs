@@ -53,15 +53,12 @@ impl Profiles {
     }
 
     pub(crate) async fn get(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
-        let fields = self.whole(enquirer, user_id).await?;
-        let [displayname, avatar_url] =
-            MEMBER_FIELDS.map(|name| Some(fields.get(name)?.as_str()?.to_owned()));
-        Ok(Profile { displayname, avatar_url: avatar_url.map(Into::into) })
+        self.whole(enquirer, user_id).await.map(Profile::from)
     }
 
     async fn whole(&self, enquirer: Enquirer, user_id: &UserId) -> Result<JsonObject> {
         if user_id.server_name() != self.server_name {
-            let mut fields = self.lookups.profile(enquirer, user_id).await?;
+            let mut fields = self.lookups.whole_profile(enquirer, user_id).await?;
             fields
                 .retain(|name, value| value.is_string() || !MEMBER_FIELDS.contains(&name.as_str()));
             return Ok(fields);

@@ -5,6 +5,16 @@ use serde_json::Value;
 
 use crate::{Batch, Error, Result, Store, accounts::Profile, value::params};
 
+impl From<JsonObject> for Profile {
+    fn from(fields: JsonObject) -> Self {
+        let text = |name| fields.get(name)?.as_str();
+        Self {
+            displayname: text("displayname").map(Into::into),
+            avatar_url: text("avatar_url").map(Into::into),
+        }
+    }
+}
+
 impl Store {
     /// With the name and the avatar. `None` if there is no such account.
     pub fn whole_profile(&self, user: &UserId) -> Result<Option<JsonObject>> {

@@ -1,7 +1,5 @@
 //! Reading the room's [sticky events](crate::sticky).
 
-use std::sync::Arc;
-
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex};
 

@@ -197,7 +197,7 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /events" => (Same, bob.get(&format!("/events?room_id={room}")).await),
         "GET /joined_rooms" => (Same, bob.get("/joined_rooms").await),
         "GET /mutual_rooms" => {
-            let path = format!("/_matrix/client/v1/mutual_rooms?user_id={}", escape(&omitted.id));
+            let path = format!("/_matrix/client/v1/mutual_rooms?user_id={}", escape(omitted));
             (Flagged, bob.get(&path).await)
         }
         "GET aliases" => (Same, bob.get(&within("aliases")).await),

@@ -2,7 +2,10 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, User, World, eventually, texts};
+use crate::{
+    harness::{Answer, User, World, eventually, texts},
+    joining::{converge, is_partial, public_room, scroll_back},
+};
 
 const HOUR: u64 = 3_600_000;
 
@@ -18,7 +21,7 @@ async fn stick(user: &User, room: &str, text: &str) -> String {
 
 /// Pushes what came before out of a sync's timeline.
 async fn chatter(user: &User, room: &str) {
-    for _ in 0..30 {
+    for _ in 0..100 {
         user.say(room, "Chatter").await;
     }
 }
@@ -133,10 +136,33 @@ async fn a_server_that_joins_gets_the_sticky_events_of_every_other() {
         cleo.join(&room, hub.name()).await;
 
         receives(&cleo, &room, since, &all).await;
-        let has_chatter =
-            crate::joining::scroll_back(&cleo, &room).await.contains(&"Chatter".to_owned());
+        let has_chatter = scroll_back(&cleo, &room).await.contains(&"Chatter".to_owned());
         assert_eq!(has_chatter, !is_secretive);
     }
+}
+
+#[tokio::test]
+async fn a_newcomer_gets_many_scattered_sticky_events_under_partial_state_and_still_turns_full() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let mut all = Vec::new();
+    for nth in 0..40 {
+        all.push(stick(&ada, &room, &nth.to_string()).await);
+        for _ in 0..10 {
+            ada.say(&room, "Chatter").await;
+        }
+    }
+    gate.hold("/state");
+    let since = bob.token_now().await;
+
+    bob.join(&room, hub.name()).await;
+
+    receives(&bob, &room, since, &all).await;
+    assert!(is_partial(&bob, &room).await);
+    gate.release();
+    converge(&bob, &ada, &room).await;
+    assert_eq!(scroll_back(&bob, &room).await, scroll_back(&ada, &room).await);
 }
 
 #[tokio::test]
