@@ -129,6 +129,56 @@ fn a_ban_comes_back_that_a_stale_state_from_before_its_targets_join_has_undone()
     }
 }
 
+/// The other server heard the word after the demotion, and so filled it up with its own state.
+#[test]
+fn a_ban_that_came_after_a_stale_state_comes_back_on_a_members_word_even_if_its_target_has_rejoined()
+ {
+    for (version, rejoins) in RECENT_VERSIONS.into_iter().flat_map(|v| [(v, true), (v, false)]) {
+        let mut scene = Scene::new(version);
+        let (fork, stale) = (scene.model.heads(), scene.state());
+        let bait = scene.bait(&fork, scene.model[&fork[0]].event.depth(), scene.model.clock);
+        let Scene { server, model } = &mut scene;
+        server.push(model, &bait);
+        assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+        let ban = [model.add_after(member(BO, SPAMMER, "ban"), &fork, &[])];
+        let demotion = model.add_after(model.levels(FOUNDER, json!({})), &ban, &[]);
+        [&ban[0], &demotion].iter().for_each(|id| server.push(model, id));
+        if rejoins {
+            let join = model.add(member(SPAMMER, SPAMMER, "join"));
+            server.push(model, &join);
+        }
+        assert!(scene.state() != scene.model[&demotion].after, "{version:?}");
+
+        let Scene { server, model } = &mut scene;
+        server.compare(model, Trust::Stranger, |id| match id == bait {
+            true => model[&demotion].after.clone(),
+            false => model[id].before.clone(),
+        });
+
+        assert!(scene.state() == scene.model[&demotion].after, "{version:?}, {rejoins}");
+    }
+}
+
+#[test]
+fn a_harmless_stale_state_is_taken_as_told_though_the_sender_of_its_topic_has_left() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+        let fork = [scene.hears(topic(BO, "Lathes"))];
+        let stale = scene.state();
+        scene.hears(topic(FOUNDER, "Looms"));
+        scene.hears(member(BO, BO, "leave"));
+        let bait = scene.bait(&fork, 100, 10_000);
+        let Scene { server, model } = &mut scene;
+        server.push(model, &bait);
+
+        assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+
+        let view = server.view();
+        let taken = view.meta(view.find(&bait).unwrap().unwrap().index).unwrap().supplied_state;
+        assert!(server.whole(model, taken.unwrap()) == stale, "{version:?}");
+    }
+}
+
 /// Cy's join would not pass on the branch of the known parent, on which the room is closed.
 #[test]
 fn a_known_parent_on_a_branch_that_has_lost_takes_nothing_out_of_a_guarded_state() {

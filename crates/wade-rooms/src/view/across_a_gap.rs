@@ -7,7 +7,6 @@
 use ruma::{EventId, ServerName, api::Direction, events::StateEventType::RoomPowerLevels};
 use wade_graph::{
     AuthEvents, Change, Edits, Entry, Event, Graph, Prefix, Slot, State, cites, filled, resolve,
-    without_forbidden,
 };
 use wade_store::rooms::{Display, EventMeta, LogIndex};
 
@@ -77,7 +76,7 @@ impl View {
         let implied = self.implied_by_levels(scratch, event, theirs, safe)?;
         let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
-            (theirs.digest(scratch)?, without_forbidden(scratch, version, theirs, safe, safe)?);
+            (theirs.digest(scratch)?, self.without_beaten(scratch, theirs, safe)?);
         if let Some(source) = voucher {
             let merged = resolve(scratch, version, &[ours, told])?.write(scratch)?;
             let mut at_stake = safe.diff(scratch, merged, Prefix::ALL)?;

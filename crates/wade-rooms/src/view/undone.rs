@@ -7,12 +7,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wade_graph::{AuthEvents, Edits, Entry, Event, EventIndex, Graph, State};
+use wade_graph::{
+    AuthEvents, Edits, Entry, Event, EventIndex, Graph, Prefix, State, cites, without_forbidden,
+};
 
 use crate::{
     Result, View,
     ancestry::{Descent, plausibly_descends},
     join_boundary::own_state_after,
+    scratch::Scratch,
 };
 
 /// How many changes of one slot are searched for one that was made on top of an entry.
@@ -39,18 +42,41 @@ impl View {
         let is_before_join = !self.behind_state_at_join(&[event.index])?.is_empty();
         let unbeaten =
             if is_before_join { BTreeSet::new() } else { self.unbeaten(additions, present)? };
-        let mut has_lost = false;
+        // A witness's word decides who reads, so it gets only what was lost.
+        let (is_guess, mut has_lost) = (self.meta(event.index)?.grounds.told.is_none(), false);
         for &entry in additions.values().flatten() {
-            let was_lost = self.was_lost_to(supplied, event, entry)?;
-            if was_lost
-                || unbeaten.contains(&entry.event)
-                    && plausibly_descends(self, &*self.event(entry.event)?, event)? != Descent::Yes
-            {
+            let is_vouched_for = unbeaten.contains(&entry.event)
+                && plausibly_descends(self, &*self.event(entry.event)?, event)? != Descent::Yes;
+            let was_lost = self.was_lost_to(supplied, event, entry)?
+                || is_vouched_for && self.has_dropped(present, entry)?;
+            if was_lost || is_vouched_for && is_guess {
                 regained.insert(entry.slot, Some(entry));
-                has_lost |= was_lost || self.has_fallen_behind(present, entry)?;
             }
+            has_lost |= was_lost;
         }
         Ok(if has_lost { regained } else { Edits::new() })
+    }
+
+    /// `state`, with the entry of `present` wherever that forbids its own, unless that is merely old and has lost no race.
+    pub(super) fn without_beaten(
+        &self,
+        scratch: &mut Scratch<'_>,
+        state: State,
+        present: State,
+    ) -> Result<State> {
+        let allowed = without_forbidden(scratch, self.version(), state, present, present)?;
+        let changes = allowed.diff(scratch, state, Prefix::ALL)?;
+        let mut old = Edits::from_iter(changes.iter().map(|it| (it.slot, it.new)));
+        let Some(ours) = self.status.state.full() else { return Ok(allowed) };
+        let unbeaten = self.unbeaten(&old, ours.state())?;
+        old.retain(|_, entry| entry.is_some_and(|it| unbeaten.contains(&it.event)));
+        allowed.edited(scratch, old)
+    }
+
+    /// Whether `state` has neither `entry` nor what has replaced it.
+    fn has_dropped(&self, state: State, entry: Entry) -> Result<bool> {
+        let Some(held) = state.get(self, entry.slot)? else { return Ok(true) };
+        Ok(!cites(self, held, entry)? && !self.was_made_on_top_of(Some(held), entry)?)
     }
 
     /// Whether `state` has nothing in the slot of `entry`, or what that has replaced.

@@ -2,4 +2,5 @@
 //! Once it passes, move it among the ordinary tests and delete its line in the docs.
 
 mod costs;
+mod invented_parents;
 mod waits;

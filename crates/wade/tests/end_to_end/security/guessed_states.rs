@@ -103,7 +103,7 @@ async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_
     let world = World::new();
     let (served, events) = watch::channel(Vec::<Verified>::new());
     let event = async move |Path(id): Path<String>| {
-        let pdus = Vec::from_iter(events.borrow().iter().filter(|it| it.id() == id).map(pdu));
+        let pdus = Vec::from_iter(events.borrow().iter().filter(|it| *it.id() == *id).map(pdu));
         Json(json!({ "origin": "example.org", "origin_server_ts": 1, "pdus": pdus }))
     };
     let routes = Router::new().route("/_matrix/federation/v1/event/{id}", get(event));
