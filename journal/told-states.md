@@ -83,6 +83,9 @@ Now the parents are followed without a bound, and nothing is rejected without a 
 The cost: a forgery on a chain of 1,000 stands for eleven rounds where it stood for nine, and the walk can overshoot into honest history by as many generations as it has come.
 Until a state is told, a forgery and true levels that lost a race look the same, and both stand on their auth events.
 
+At first each round waited out the minute of denials after which an event is set aside. But to fetch parents decides nothing, so they are now followed once the witnesses and three servers have denied the state.
+To make what cites the event wait instead would let any member hold up a latecomer's room with an endless way, and would stop no forger: on an invented parent the forgery stands everywhere (P8).
+
 ## A wrong guess: servers that seemed to differ
 
 With the twists `visibility` and `invented-parents`, about one seed in fifteen failed `converge`, and we blamed each server's guarding a told state with its own state of the moment.
@@ -100,3 +103,41 @@ In 2001500 a lie that kept a moderator in had probably lost by the common descen
 In 2002739 a stale state was harmless when one server took it, and undid a ban 44 s later, once other heads had been merged. A server that came to it after that kept the ban. The guard does depend on the moment,
 and the cure for that existed: an entry that our state has lost to a supplied one comes back on any member's word. But it looked only for a fall back to the stale state's own entry. Here that had none,
 and resolution had found the target's join in the ban's auth chain. Filling a guess from the known parents alone would be the same on every server, but would let the lie undo the ban on all of them.
+
+## The last server that knows
+
+In seed 2001200 a server joined on a branch whose root then died with its resident. It alone knew the states there, and it was also the one that gave the branch to the others.
+They never asked an event's origin once somebody had denied the state, since Synapse denies the state before what it rejects, and a forger would tell one that suits its forgery.
+
+| Option | |
+|---|---|
+| Ask the origin after 30 s of denials | It cures the seed, and lets a forger vouch for its own old auth event. |
+| The origin stops citing a head that no witness can place | Not built. Its state would still differ. |
+| Ask it last, and only about an event after our join that our present state allows | Built. A made-up state then allows nothing that the sender could not send openly, and ruling 9's guard has our state to hold it to. |
+
+In seed 2002699 the last server that knew the state at a join died unheard, and the resident had left an invite out of it. A later member had that in its present state.
+It is now asked at our head, and the old events that we lack there count as its word on the state at our join (`cross_check/by_present.rs`). It could have listed them there itself, so a liar gains nothing.
+An honest one may pass on a lie that it was told, so this is done only while nobody but the source has been heard on that state.
+
+## The moment of the word
+
+With the twists `invented-parents,join-rules,quarrel`, 12 of the seeds 3100000..3100300 failed, and in five of them honest servers differed. The simulator takes seconds for a seed, so the rules were compared on the engine alone
+(`tests/known_issues/invented_parents.rs`): three servers hear one stale word at random moments of a random room, and then hear each other. Commit eaf87fdc has the rules that were removed.
+
+| Rule | Splits in 309 rooms | |
+|---|---|---|
+| As it was | 22 | |
+| Fill a harmful state with as little as will do | 21 | Removed. |
+| Take from a peer a lost entry that has lost no race | 7 | Kept in `view/undone.rs`, where a guess then takes the peer's other such entries too. |
+| Take every entry that has lost no race, even if we have lost nothing | 2 | Removed. Any member could put later changes into any state across a gap. |
+| Take the word for the fork that it claims, and derive that fork's state from our graph | 0 | Removed. |
+
+The last is the only one that is a function of the events, and it gives a member nothing that it could not get by citing old parents (P9). But a stale word then undoes a departed moderator's ban at once, which ruling 9 forbids, and four tests failed.
+And a server that joined after the fork cannot derive it: seed 3100104 still split. The two demands conflict. A guard that goes by our present state depends on the moment, and one that does not lets an old fork do its harm.
+
+The runs showed two plain faults as well.
+
+- The engine replayed the guarded state onto the event's known parent once more. If that lay on a branch that had lost, this dropped the very entries that made the state harmless. That is probably what put users out of the room in seed 3100140.
+- An old entry whose sender had since left counted as forbidden, and gave way to our present one. A server that heard the word before that leave kept it.
+
+With those mended, and a second parent in half of the rooms, NNN of 309 still split. In those the room has built on the loss, or the stale state has brought back a loser that a filled one lacks.

@@ -6,7 +6,7 @@ use wade_graph::{Draft, EventHash, RoomVersion, Trust};
 
 use super::{
     latecomers::{MALLORY, ada_joins, follow},
-    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, reissued, topic},
     oracle::WholeState,
     server::Server,
 };

@@ -485,7 +485,9 @@ async fn a_server_that_joined_later_shows_what_the_resident_left_out_if_nobody_e
         ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": puppet.user() })).await.ok();
         let (parent, hidden) = (ada.say(&room, "Nothing to see").await, ban.clone());
         liar.falsify(&format!("event_id=%24{}", &parent[1..]), move |answer| {
-            answer["pdu_ids"].as_array_mut().unwrap().retain(|id| *id != hidden);
+            if let Some(Value::Array(ids)) = answer.get_mut("pdu_ids") {
+                ids.retain(|id| *id != hidden);
+            }
         });
         bob.join(&room, hub.name()).await;
         assert!(!bob.state(&room).await.values().any(|id| *id == ban));

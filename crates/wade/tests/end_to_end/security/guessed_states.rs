@@ -1,6 +1,6 @@
 //! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
-use axum::{Json, Router, extract::Path, http::Uri, routing::get};
+use axum::{Json, Router, http::Uri, routing::get};
 use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
 use serde_json::json;
 use tokio::sync::watch;
@@ -101,29 +101,30 @@ async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_
 async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_denials_of_states()
 {
     let world = World::new();
-    let (served, events) = watch::channel(Vec::<Verified>::new());
-    let event = async move |Path(id): Path<String>| {
-        let pdus = Vec::from_iter(events.borrow().iter().filter(|it| *it.id() == *id).map(pdu));
-        Json(json!({ "origin": "example.org", "origin_server_ts": 1, "pdus": pdus }))
+    let (hub, newcomer, (rogue, gate)) =
+        tokio::join!(world.wade(), world.wade(), world.gated(Speaks::PlainMatrix));
+    let ((ada, room), bob, mallory) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), rogue.user("mallory"));
+    mallory.join(&room, hub.name()).await;
+    let (author, identity) = (Puppet::in_place_of(&world, &rogue), rogue.identity());
+    let serve = |event: &Verified| {
+        let answer = json!({ "origin": rogue.name(), "origin_server_ts": 1, "pdus": [pdu(event)] });
+        gate.invent(&event.id().as_str()[1..], answer);
     };
-    let routes = Router::new().route("/_matrix/federation/v1/event/{id}", get(event));
-    let (hub, newcomer, author) =
-        tokio::join!(world.wade(), world.wade(), Puppet::serving(&world, routes));
-    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     let demoted = ada.content(&room, "m.room.power_levels").await.ok();
-    promote(&ada, &room, author.user().as_str()).await;
+    promote(&ada, &room, &mallory.id).await;
     let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
     levels["events"]["m.room.power_levels"] = 50.into();
     ada.set_state(&room, "m.room.power_levels", levels.clone()).await;
-    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    let pen = Pen::forging(&identity, &mallory.id, &ada, &room).await;
     let mut parent = ada.set_state(&room, "m.room.power_levels", demoted).await;
     for depth in 15..23 {
         let said = pen.clone().at_depth(depth).message("Unsent", &parent);
         parent = said.id().to_string();
-        served.send_modify(|all| all.push(said));
+        serve(&said);
     }
     let forgery = pen.clone().at_depth(23).event("m.room.power_levels", Some(""), levels, &parent);
-    served.send_modify(|all| all.push(forgery.clone()));
+    serve(&forgery);
     for _ in 0..20 {
         ada.say(&room, "And so on").await;
     }
