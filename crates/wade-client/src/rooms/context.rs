@@ -121,7 +121,7 @@ pub(crate) async fn context(
     session: Session,
     Request { room_id, event_id, limit, filter, .. }: Request,
 ) -> Result<JsonStream> {
-    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find_for_reader((&rooms, &remote), &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let hash = EventHash::of(&event_id).ok_or_else(no_such_event)?;
     excerpts::fetch_with_sequel(&remote, &room, &session, &event_id).await?;

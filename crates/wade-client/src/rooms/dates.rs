@@ -17,7 +17,7 @@ pub(crate) async fn nearest_event(
     session: Session,
     Request { room_id, ts, dir, .. }: Request,
 ) -> Result<Response> {
-    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find_for_reader((&rooms, &remote), &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let time = ts.get().into();
     let gap = || room.read(move |view| dates::gap_around(view, time));

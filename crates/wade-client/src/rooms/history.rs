@@ -112,7 +112,8 @@ pub(crate) async fn messages(
     let (from, to, direction) = (request.from.as_deref(), request.to.as_deref(), request.dir);
     let (start, end) = if direction == Direction::Forward { (from, to) } else { (to, from) };
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
-    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room =
+        state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
     let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
     let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     if let Some(Token::Excerpt(number, _)) = from {

@@ -116,7 +116,7 @@ async fn children(
     let Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse } =
         request;
     let (from, to) = (Token::parse(from.as_deref(), &store)?, Token::parse(to.as_deref(), &store)?);
-    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find_for_reader((&rooms, &remote), &room_id, &session.user_id).await?;
     excerpts::fetch_with_sequel(&remote, &room, &session, &event_id).await?;
     indexer.catch_up(&room).await;
     room.read(move |view| {
@@ -156,7 +156,8 @@ pub(crate) async fn threads(
         _ => return Err(MatrixError::invalid_param("`include` must be `all` or `participated`")),
     };
     let from = Token::parse(request.from.as_deref(), &store)?;
-    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room =
+        state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
     indexer.catch_up(&room).await;
     let limit = page_size(request.limit, DEFAULT_LIMIT);
     let unasked = match excerpts::may_fetch(&room, &session).await? {

@@ -8,7 +8,7 @@ use ruma::{
     api::error::ErrorCode,
     events::{StateEventType, TimelineEventType},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use wade_federation::Remote;
 use wade_graph::{Draft, Entry, FullState, Lookup, Slot};
 use wade_http::{MatrixError, Result};
@@ -115,6 +115,26 @@ impl StateWait {
             if !may_be_joined && may_be_omitted(&room, sender).await? {
                 return Err(not_in_room());
             }
+        }
+        Ok(room)
+    }
+
+    /// The room whose history `reader` asks for. As for a sender, peers are asked whether they are a member,
+    /// and again until one tells or the state is full.
+    pub(super) async fn find_for_reader(
+        self,
+        parts: (&Rooms, &Remote),
+        id: &RoomId,
+        reader: &UserId,
+    ) -> Result<Room> {
+        let deadline = Instant::now() + self.0;
+        let room = self.find_for_sender(parts, id, reader).await?;
+        while may_be_omitted(&room, reader).await? {
+            let ask_again = async {
+                timeout(RECOVERY, room.full_state()).await.ok();
+                self.find_for_sender(parts, id, reader).await
+            };
+            timeout_at(deadline, ask_again).await.map_err(|_| Error::PartialState)??;
         }
         Ok(room)
     }
