@@ -15,6 +15,7 @@ mod greetings;
 mod machine;
 mod merge;
 mod old_branches;
+mod overlooked_heads;
 mod pull;
 mod round;
 mod schedule;

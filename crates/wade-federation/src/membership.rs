@@ -38,7 +38,9 @@ use wade_rooms::{MembershipRecord, Room, RoomLocks, Rooms};
 use wade_store::Store;
 
 pub use self::{backfill::Backfill, excerpts::Existence, leave::Leaving};
-use self::{backfill::Recent, stuck_gaps::StuckGaps, told_states::ToldStates};
+use self::{
+    backfill::Recent, left_out_branches::SeenDepths, stuck_gaps::StuckGaps, told_states::ToldStates,
+};
 
 pub(crate) use self::join::is_contested;
 
@@ -66,6 +68,7 @@ pub struct Remote {
     denied: Recent<(OwnedRoomId, OwnedEventId)>,
     /// The events that every server has left out of its page.
     left_out: Recent<(OwnedRoomId, OwnedEventId)>,
+    seen_depths: SeenDepths,
     /// The participations for whose first scroll the resident has been asked for its heads.
     asked_for_heads: Recent<(OwnedRoomId, u32)>,
     /// The residents that know of no earlier server with our name.
@@ -102,6 +105,7 @@ impl Remote {
             asked_for_heads: Recent::new(),
             denied: Recent::new(),
             left_out: Recent::new(),
+            seen_depths: SeenDepths::new(),
             know_only_us: Recent::new(),
             rejoin_after,
         }

@@ -1,5 +1,6 @@
-//! `GET /_matrix/federation/v1/backfill/{roomId}`, with one more field in the answer: which of the
-//! events the server rejects. Working that out would cost the asker the state before each.
+//! `GET /_matrix/federation/v1/backfill/{roomId}`, with two more fields in the answer: which of the
+//! events the server rejects, and which it lacks. Working those out would cost the asker the state before
+//! each event, and more requests.
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
@@ -43,4 +44,11 @@ pub struct Response {
         skip_serializing_if = "Vec::is_empty"
     )]
     pub rejected: Vec<OwnedEventId>,
+    /// Those of the request's events, and of the parents of `pdus`, that the server cannot give.
+    #[serde(
+        rename = "org.riverbendcommons.lacking",
+        default,
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub lacking: Option<Vec<OwnedEventId>>,
 }

@@ -38,7 +38,7 @@ pub(crate) use self::state_ids::Answer as StateIdsAnswer;
 use self::{backlogs::Backlogs, overload::Overload};
 pub use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
-    history::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE},
+    history::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE, RawPage},
     question::{Answer, Copies, Question},
     sighting::Sighting,
     state::{Heard, Precedent},

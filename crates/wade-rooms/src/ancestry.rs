@@ -28,7 +28,7 @@ pub(crate) trait StoredEvents {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Descent {
+pub enum Descent {
     /// Stored events lead from the one to the other, or the two are the same.
     Yes,
     /// Every way back ends at an ancestor of the other, or at the room's creation.

@@ -40,6 +40,8 @@ mod in_flight;
 mod join_boundary;
 mod lag;
 mod latest_rows;
+mod link;
+mod long_walk;
 mod losers;
 mod notifier;
 mod open_room;
@@ -75,6 +77,7 @@ pub use wade_store::rooms::{
 pub use self::tests::play_random_room;
 pub use self::view::{Cut, Excerpt, Links};
 pub use self::{
+    ancestry::Descent,
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
@@ -88,6 +91,8 @@ pub use self::{
     import::{Import, Imported},
     join_boundary::JoinBoundary,
     lag::Lag,
+    link::Link,
+    long_walk::LongWalk,
     prechecked::Prechecked,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     room_locks::RoomLocks,

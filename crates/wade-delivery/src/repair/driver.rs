@@ -21,6 +21,7 @@ use super::{
     forgeries::seek_keys_of_forgeries,
     machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
     merge,
+    overlooked_heads::find_overlooked_heads,
     round::{PushedTips, Round},
 };
 use crate::transaction::MAX_PDUS;
@@ -49,7 +50,7 @@ impl Driver {
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
         spawn_worker("merging crowds", merge::merge_crowds(room.clone()));
         spawn_worker("keys of forgeries", seek_keys_of_forgeries(room.clone(), shared.clone()));
-        spawn_worker("overlooked heads", merge::find_overlooked_heads(room.clone()));
+        spawn_worker("overlooked heads", find_overlooked_heads(room.clone(), shared.clone()));
         let driver = Self {
             room,
             shared,

@@ -13,7 +13,7 @@ use std::{
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{Error, LogIndex, Result, Room, Status, View, is_dummy};
+use wade_rooms::{Error, Result, Room, Status, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -36,12 +36,6 @@ const SPREAD_IN_A_CROWD: Duration = Duration::from_secs(1);
 const CITED_BY_A_MERGE: usize = 10;
 /// Enough merges for all the heads that a room takes in at once.
 const MOST_IN_A_ROW: usize = 64;
-
-/// The longest pause between two looks at the tips, while the room has news.
-const LONGEST_BETWEEN_LOOKS: Duration = Duration::from_mins(6);
-const WAIT_FOR_BACKFILL: Duration = Duration::from_secs(15);
-/// A member can make each look cost resolutions of the whole state, so it is followed by so long a rest.
-const REST_PER_SECOND_OF_LOOKING: u32 = 30;
 
 /// What a server has to do with a fork.
 #[derive(Clone, Copy)]
@@ -68,42 +62,6 @@ pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
                 time::sleep(AUTHORS_WAIT).await;
             }
         }
-    }
-}
-
-/// Brings up the branches below our join that no other server has merged. It looks soon after the tips
-/// have changed, and then ever more rarely, until the room has no more news.
-pub(super) async fn find_overlooked_heads(room: Room) {
-    let news = |status: &Status| (status.log_end, Vec::from_iter(status.tips.lasting()));
-    let (mut seen, mut pause) = ((LogIndex::MIN, Vec::new()), RIPENING);
-    loop {
-        let has_tips = |status: &Status| status.tips.lasting().next().is_some();
-        room.until(|status| status.is_comparable() && has_tips(status) && news(status) != seen)
-            .await;
-        let changed = room.until(|status| status.tips.lasting().ne(seen.1.iter().copied()));
-        pause = match time::timeout(pause, changed).await {
-            Ok(_) => RIPENING,
-            Err(_) => (2 * pause).min(LONGEST_BETWEEN_LOOKS),
-        };
-        time::sleep(RIPENING).await;
-        // That history shows which of the tips beside our join are its ancestors.
-        let backfilled = room.until(|status| !status.is_due_for_backfill());
-        time::timeout(WAIT_FOR_BACKFILL, backfilled).await.ok();
-        let status = room.until(Status::is_comparable).await;
-        let began = Instant::now();
-        let add = async {
-            for head in room.read(View::overlooked_heads).await? {
-                room.add_uncounted_head(head, status.us.clone()).await?;
-            }
-            Ok::<_, Error>(())
-        };
-        match add.await {
-            Ok(()) => seen = news(&status),
-            Err(error) => {
-                tracing::warn!(room = %room.id(), "its tips were not looked into: {error}")
-            }
-        }
-        time::sleep(began.elapsed() * REST_PER_SECOND_OF_LOOKING).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! Single events and stretches of history, under the room's history visibility.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -83,13 +83,19 @@ pub(crate) async fn missing_events(
 }
 
 pub(crate) async fn backfill(
-    (rooms, us, read_limiter): (Rooms, Arc<Identity>, ReadLimiter),
+    (rooms, us, read_limiter, mode): (
+        Rooms,
+        Arc<Identity>,
+        ReadLimiter,
+        wade_protocol::ExtensionMode,
+    ),
     Peer(origin): Peer,
     backfill::Request { room_id, v: mut from, limit, .. }: backfill::Request,
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
     let read = move |view: &View, server: &_| {
         let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
+        let (mut cited, mut lacking) = (BTreeSet::from_iter(from.iter().cloned()), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
             // What a page lacks, the peer takes for lost, and it goes on without.
             if view.is_withheld_for_now(server, &event)? {
@@ -98,11 +104,20 @@ pub(crate) async fn backfill(
             if view.meta(event.index)?.is_rejected() {
                 rejected.push(event.id().to_owned());
             }
-            pdus.extend(as_seen_by(view, server, event)?);
+            cited.remove(event.id());
+            cited.extend(event.prev_events().iter().cloned());
+            match as_seen_by(view, server, event.clone())? {
+                Some(json) => pdus.push(json),
+                None => lacking.push(event.id().to_owned()),
+            }
         }
+        for id in cited {
+            lacking.extend(view.find(&id)?.is_none().then_some(id));
+        }
+        let lacking = (mode == wade_protocol::ExtensionMode::Extended).then_some(lacking);
         let (origin, origin_server_ts) =
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
-        Ok(backfill::Response { origin, origin_server_ts, pdus, rejected })
+        Ok(backfill::Response { origin, origin_server_ts, pdus, rejected, lacking })
     };
     let read = read_as_member(&rooms, &room_id, &origin, read);
     Ok(read_limiter.in_turn(ReadKind::Small, read).await?)

@@ -4,27 +4,28 @@ use std::{collections::BTreeSet, hash::Hash, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use quick_cache::sync::Cache;
-use rand::seq::SliceRandom;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{EventHash, FullState};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
-    peer_client::{MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient},
+    peer_client::{PROMPT_PAGE, PeerClient},
 };
 use wade_rooms::{Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
 use wade_tasks::{joined, spawn};
 
-use super::{Remote, stuck_gaps::Place, told_states::learn_state};
+use super::{
+    Remote,
+    left_out_branches::{CutPages, SLOW_PAGE},
+    stuck_gaps::Place,
+    told_states::learn_state,
+};
 
 /// How long a user waits. The work goes on for the next request to find.
 pub(super) const DEADLINE: Duration = Duration::from_secs(10);
-/// How long a server has for a page, though the next is asked long before.
-const SLOW_PAGE: Duration = Duration::from_mins(1);
 
 pub(super) const SERVERS_TO_TRY: usize = 5;
-const DRAWN_BY_LOT: usize = 20;
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -63,16 +64,6 @@ impl Recent<OwnedServerName> {
     }
 }
 
-/// An answer has the deepest ancestors of the events named. One that is left out while the others
-/// move on would later fill a whole answer with what we have already, so the longest-waiting are named.
-pub(super) fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
-    // The rest are drawn by lot, or events that nobody serves could shut out all the others.
-    let waiting_longest = frontier.len().min(MAX_STARTING_POINTS - DRAWN_BY_LOT);
-    frontier[waiting_longest..].shuffle(&mut rand::rng());
-    frontier.truncate(MAX_STARTING_POINTS);
-    frontier
-}
-
 /// What has come of asking for more history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Backfill {
@@ -94,6 +85,8 @@ enum Frontier {
         have_all_answered: bool,
         /// Some of it cannot be stored, and from now on its parents are asked for instead.
         has_passed: bool,
+        /// The events that the pages left out, and that kept them from being used.
+        left_out: BTreeSet<OwnedEventId>,
     },
 }
 
@@ -160,7 +153,7 @@ impl Remote {
     /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
     async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
-        let Frontier::Stuck { has_any_answered, have_all_answered, has_passed } =
+        let Frontier::Stuck { has_any_answered, have_all_answered, has_passed, left_out } =
             self.fill(room, participation, gap.frontier, &place).await?
         else {
             return Ok(());
@@ -168,8 +161,13 @@ impl Remote {
         // A dead server has had its minutes at a loss that was passed before.
         let has_had_its_time = self.stuck.has_had_its_time(&place)
             || room.read(move |view| view.has_passed_a_loss(participation)).await?;
+        let has_waited = have_all_answered || has_had_its_time;
+        let has_passed = has_passed || has_waited && !left_out.is_empty();
+        for id in left_out.into_iter().filter(|_| has_waited) {
+            self.left_out.insert((room.id().to_owned(), id));
+        }
         // What lies beyond the events that were passed has yet to be asked for.
-        let is_lost = !has_passed && (have_all_answered || has_had_its_time);
+        let is_lost = !has_passed && has_waited;
         if (has_passed
             || is_lost && has_any_answered && room.pass_lost_history(participation).await?)
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
@@ -188,13 +186,13 @@ impl Remote {
         &self,
         room: &Room,
         participation: u32,
-        frontier: Vec<OwnedEventId>,
+        whole_frontier: Vec<OwnedEventId>,
         place: &Place,
     ) -> Result<Frontier> {
         // Or they and their ancestors, which we have, would fill every answer.
         let (passed, ahead): (Vec<_>, _) =
-            frontier.into_iter().partition(|id| self.stuck.is_passed(id));
-        let frontier = starting_points(if ahead.is_empty() { passed } else { ahead });
+            whole_frontier.iter().cloned().partition(|id| self.stuck.is_passed(id));
+        let frontier = &if ahead.is_empty() { passed } else { ahead };
         if !has_a_short_history(room) {
             self.ask_ahead_about_earlier_stays(room);
         }
@@ -208,9 +206,10 @@ impl Remote {
         debtors.retain(|server| !servers.contains(server));
         servers.extend(debtors.into_iter().take(SERVERS_TO_TRY));
         servers.sort_by_cached_key(|server| self.silent.includes(server));
+        let (has_others, mut cut_pages) = (servers.len() > 1, CutPages::default());
         let ask = |server: &OwnedServerName| {
-            let (source, from) = (self.peer_clients.source(room, server.clone()), frontier.clone());
-            async move { (self.fetch_history(&source, from, SLOW_PAGE).await, source) }
+            let source = self.peer_clients.source(room, server.clone());
+            async move { (self.fetch_frontier(&source, frontier, has_others).await, source) }
         };
         let (mut unasked, mut asking) = (servers.iter(), FuturesUnordered::new());
         let (mut unheard, mut unusable) = (servers.clone(), BTreeSet::new());
@@ -237,21 +236,22 @@ impl Remote {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
                 Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
-                Ok(Some((mut page, mut source))) => {
-                    if let Ok(first) = &page
-                        && let Some(fuller) =
-                            self.fuller_page(room, first, &frontier, unasked.as_slice()).await?
-                    {
-                        // It has answered, whatever comes of the other's page.
-                        unheard.retain(|server| *server != source.server);
-                        (page, source) = (Ok(fuller.0), fuller.1);
-                    }
+                Ok(Some((page, source))) => {
+                    let asked_for = Some(whole_frontier.clone());
+                    let page = page.inspect_err(|failure| self.silent.note(failure));
+                    let page = page.map(|page| History { asked_for, ..cut_pages.cut(page) });
                     unusable.extend(page.iter().flat_map(|page| page.unusable.keys().cloned()));
                     let has_page = page.is_ok();
                     let given = Vec::from_iter(page.iter().flat_map(|page| page.events.clone()));
-                    let outcome =
-                        async { self.fill_from(&source, Purpose::Gap(participation), page?).await }
-                            .await;
+                    let add = async {
+                        let (purpose, mut page) = (Purpose::Gap(participation), page?);
+                        let added = self.fill_from(&source, purpose, &mut page).await?;
+                        if page.states.values().any(Option::is_none) || page.events != given {
+                            cut_pages.note_unknown_state(page);
+                        }
+                        Ok(added)
+                    };
+                    let outcome = add.await;
                     // No server is at fault, and none could do better.
                     if matches!(outcome, Err(Failure::Room(wade_rooms::Error::PartialState))) {
                         return Ok(Frontier::AwaitsFullState);
@@ -286,6 +286,7 @@ impl Remote {
             let is_overdue = |server: &_| unasked.as_slice().is_empty() && !is_awaited(server);
             // A server's answer comes first, since it also says which events it has rejected.
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
+                && cut_pages.is_empty()
                 && !mem::replace(&mut has_tried_store, true)
             {
                 if self.learn_of_earlier_stays(room).await.is_err() {
@@ -304,7 +305,8 @@ impl Remote {
             || has_any_answered && (unheard.iter().all(is_given_up) || lacks_only_keys(&unusable));
         let has_passed = unusable.iter().any(|id| !self.stuck.is_passed(id));
         unusable.into_iter().for_each(|id| self.stuck.record_passed(id));
-        Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed })
+        let left_out = cut_pages.obstacles();
+        Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed, left_out })
     }
 
     /// Gives the events of the server's answer, if any of them has been added.
@@ -312,7 +314,7 @@ impl Remote {
         &self,
         source: &PeerClient,
         purpose: Purpose,
-        mut history: History,
+        history: &mut History,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let (room, server) = (&source.room, &source.server);
         let participation = match purpose {
@@ -330,7 +332,7 @@ impl Remote {
             added += outcome.added;
             let needed = outcome.needs_state.filter(|needed| asked.as_ref() != Some(needed));
             let Some((event, stop)) = needed else {
-                return Ok((added > 0).then_some(history.events));
+                return Ok((added > 0).then(|| history.events.clone()));
             };
             // A short history is better than one server's word, which nobody would check (ruling 9).
             if matches!(stop, Stop::Visibility | Stop::Ancestors)
@@ -347,7 +349,7 @@ impl Remote {
                 }
             }
             if stop == Stop::Ancestors {
-                self.look_for_lost_settings(source, participation, &mut history).await?;
+                self.look_for_lost_settings(source, participation, history).await?;
                 history.avoids_estimates = false;
                 continue;
             }
@@ -416,7 +418,7 @@ impl Remote {
         outcome
     }
 
-    pub(super) async fn fetch_history(
+    async fn fetch_history(
         &self,
         source: &PeerClient,
         from: Vec<OwnedEventId>,

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, UInt, api::Direction,
 };
@@ -12,16 +13,17 @@ use wade_limits::reading::BACKFILLS;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
-    peer_client::{EVENTS_IN_A_PAGE, PROMPT_PAGE},
+    peer_client::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE},
 };
 use wade_rooms::{Cut, Excerpt, History, Links, Room, View};
 use wade_tasks::{joined, spawn};
 
 use super::{
     Backfill, Remote,
-    backfill::{Purpose, SERVERS_TO_TRY, is_denial, starting_points},
+    backfill::{Purpose, SERVERS_TO_TRY, is_denial},
 };
 
+const DRAWN_BY_LOT: usize = 20;
 /// After this long the next server is asked too.
 const HEAD_START: Duration = Duration::from_millis(700);
 /// How long a user waits for one event. The work goes on for the next request to find.
@@ -239,9 +241,9 @@ impl Remote {
             let (source, from) = (self.peer_clients.source(room, server), from.clone());
             async move {
                 let work = async {
-                    let page = source.fetch_excerpt(from, limit, PROMPT_PAGE).await?;
+                    let mut page = source.fetch_excerpt(from, limit, PROMPT_PAGE).await?;
                     let History { unusable, .. } = page.clone();
-                    let judged = self.fill_from(&source, Purpose::Excerpt, page);
+                    let judged = self.fill_from(&source, Purpose::Excerpt, &mut page);
                     Ok((judged.await?.is_some() || !unusable.is_empty()).then_some(unusable))
                 };
                 (work.await, source.server)
@@ -277,4 +279,14 @@ impl Remote {
         let is_lost = unheard.len() < servers.len() && unheard.iter().all(is_given_up);
         last_failure.filter(|_| !is_lost).map_or(Ok(None), Err)
     }
+}
+
+/// An answer has the deepest ancestors of the events named. One that is left out while the others
+/// move on would later fill a whole answer with what we have already, so the longest-waiting are named.
+fn starting_points(mut frontier: Vec<OwnedEventId>) -> Vec<OwnedEventId> {
+    // The rest are drawn by lot, or events that nobody serves could shut out all the others.
+    let waiting_longest = frontier.len().min(MAX_STARTING_POINTS - DRAWN_BY_LOT);
+    frontier[waiting_longest..].shuffle(&mut rand::rng());
+    frontier.truncate(MAX_STARTING_POINTS);
+    frontier
 }

@@ -33,7 +33,10 @@ impl Remote {
                 // A server that does not know the state has given us nothing on the strength of it.
                 // But another may have given us what this one has not.
                 Err(failure) if is_denial(&failure) => {
-                    history.events.retain(|id| !history.withheld.contains(id));
+                    let History { events, withheld, not_to_pass, .. } = history;
+                    let rest =
+                        Vec::from_iter(not_to_pass.iter().skip_while(|id| !withheld.contains(id)));
+                    events.retain(|id| !withheld.contains(id) && !rest.contains(&id));
                 }
                 Err(failure) => return Err(failure),
             }

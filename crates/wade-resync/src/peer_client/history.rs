@@ -8,7 +8,7 @@ use std::{
 use futures_util::future::join_all;
 use ruma::{EventId, OwnedEventId};
 use serde_json::value::RawValue;
-use wade_graph::{Body, FullState, HistoryVisibility, Pdu, RoomState, Verified};
+use wade_graph::{Body, FullState, HistoryVisibility, Pdu, RoomState, Unverified, Verified};
 use wade_keys::{
     KeyNeed, Route,
     verify::{parse, usable},
@@ -16,7 +16,7 @@ use wade_keys::{
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_protocol::backfill;
-use wade_rooms::{History, View};
+use wade_rooms::{History, Link, View};
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -27,6 +27,39 @@ pub const PROMPT_PAGE: Duration = Duration::from_secs(5);
 pub const EVENTS_IN_A_PAGE: usize = 100;
 /// They go in the URL, where they take 5 kB. Proxies allow 8.
 pub const MAX_STARTING_POINTS: usize = 100;
+/// An event has up to 20 parents, so a longer list of lacking events is false.
+const MOST_LACKING: usize = MAX_STARTING_POINTS + 20 * EVENTS_IN_A_PAGE;
+
+/// A peer's answer, of which nothing is verified or stored yet.
+pub struct RawPage {
+    events: Vec<(Unverified, Box<RawValue>)>,
+    rejected: Vec<OwnedEventId>,
+    /// What a Wade server says that it lacks, of the events asked for and the parents of those given.
+    pub lacking: Option<Vec<OwnedEventId>>,
+}
+
+impl RawPage {
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        self.events.iter().map(|(event, _)| Link::of(event.claimed()))
+    }
+
+    /// What a server would have given for all of `from`, out of its answers for `parts` of that.
+    pub fn merge(parts: Vec<Self>, from: &[OwnedEventId]) -> Self {
+        let length = parts.iter().map(|part| part.events.len()).max().unwrap_or(0);
+        let mut whole = Self { events: vec![], rejected: vec![], lacking: Some(vec![]) };
+        for part in parts {
+            whole.events.extend(part.events);
+            whole.rejected.extend(part.rejected);
+            whole.lacking = whole.lacking.zip(part.lacking).map(|(a, b)| [a, b].concat());
+        }
+        if whole.events.len() > length {
+            let deepest = Link::walk_back(from, whole.links()).into_iter().take(length);
+            let mut deepest = HashSet::<_>::from_iter(deepest.map(|link| link.id));
+            whole.events.retain(|(event, _)| deepest.remove(event.id()));
+        }
+        whole
+    }
+}
 
 impl PeerClient {
     /// A witness's key alone proves no change of state in history. But one that we lack is taken if it
@@ -77,7 +110,13 @@ impl PeerClient {
         from: Vec<OwnedEventId>,
         timeout: Duration,
     ) -> Result<History> {
-        self.fetch_page(from, EVENTS_IN_A_PAGE, timeout, |_| true).await
+        let page = self.ask_for_history(from.clone(), EVENTS_IN_A_PAGE, timeout).await?;
+        self.store_history(from, page).await
+    }
+
+    /// Has the room store `page`, which is the answer for `from`.
+    pub async fn store_history(&self, from: Vec<OwnedEventId>, page: RawPage) -> Result<History> {
+        self.store_page(from, page, |_| true).await
     }
 
     /// The same for an excerpt. A user can name any event, and one that is news must come as news.
@@ -91,38 +130,46 @@ impl PeerClient {
         let view = self.room.view();
         let boundary = view.has_excerpts().then_some(view.status().join_boundary);
         let is_old = move |event: &Pdu| boundary.is_some_and(|it| it.is_after(event));
-        self.fetch_page(from, limit, timeout, is_old).await
+        let page = self.ask_for_history(from.clone(), limit, timeout).await?;
+        self.store_page(from, page, is_old).await
     }
 
-    async fn fetch_page(
+    /// The deepest of the events `from` and their ancestors.
+    pub async fn ask_for_history(
         &self,
         mut from: Vec<OwnedEventId>,
         limit: usize,
         timeout: Duration,
-        is_wanted: impl Fn(&Pdu) -> bool + Clone + Send + Sync + 'static,
-    ) -> Result<History> {
-        let (source, room, verifier) =
-            (self.by(Route::Backfill), &self.room, &self.clients.verifier);
+    ) -> Result<RawPage> {
+        let (version, id) = (self.room.version(), self.room.id().to_owned());
         from.truncate(MAX_STARTING_POINTS);
         let limits = Limits { timeout, max_bytes: sizes::PAGE_ANSWER as u64 };
-        let request = |limit| backfill::Request::new(room.id().into(), from.clone(), limit);
-        let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
+        let request = |limit| backfill::Request::new(id.clone(), from.clone(), limit);
+        let backfill::Response { mut pdus, mut rejected, mut lacking, .. } =
             self.ask_for_page(limit, request, limits).await?;
-        events.truncate(2 * EVENTS_IN_A_PAGE);
-        disowned.truncate(events.len());
+        pdus.truncate(2 * EVENTS_IN_A_PAGE);
+        rejected.truncate(pdus.len());
+        lacking.take_if(|ids| ids.len() > MOST_LACKING);
+        let read = move |json: Box<_>| Some((usable(parse(version, &id, &json))?, json));
+        let events = self.clients.verifier.map(pdus, read).await.into_iter().flatten().collect();
+        Ok(RawPage { events, rejected, lacking })
+    }
 
-        let (version, id) = (room.version(), room.id().to_owned());
-        let link = move |json: Box<_>| {
-            let event = usable(parse(version, &id, &json))?;
-            let link = (event.id().to_owned(), event.prev_events().to_vec());
+    async fn store_page(
+        &self,
+        from: Vec<OwnedEventId>,
+        page: RawPage,
+        is_wanted: impl Fn(&Pdu) -> bool,
+    ) -> Result<History> {
+        let (source, room) = (self.by(Route::Backfill), &self.room);
+        let links = Vec::from_iter(page.links());
+        let ids = Vec::from_iter(links.iter().map(|link| link.id.clone()));
+        let (mut disowned, mut bare, mut wanted) = (page.rejected, Vec::new(), Vec::new());
+        for (event, json) in page.events {
             let is_bare = event.body() == Body::Redacted && event.claimed().state_key().is_none();
-            let bare = is_bare.then(|| event.id().to_owned());
-            Some((link, bare, is_wanted(event.claimed()).then_some(json)))
-        };
-        let (links, bare, wanted): (Vec<_>, Vec<_>, Vec<_>) =
-            verifier.map(events, link).await.into_iter().flatten().collect();
-        let ids = Vec::from_iter(links.iter().map(|(id, _)| id.clone()));
-        let wanted = Vec::from_iter(wanted.into_iter().flatten());
+            bare.extend(is_bare.then(|| event.id().to_owned()));
+            wanted.extend(is_wanted(event.claimed()).then_some(json));
+        }
         tracing::debug!(events = wanted.len(), "a page of the history has come");
         let (verified, members) =
             tokio::join!(source.sift_history(wanted.clone()), source.members_cited_by(wanted));
@@ -141,8 +188,8 @@ impl PeerClient {
         join_all(news.map(|copy| self.recover_content_later(copy))).await;
         verified.extend(members.into_iter().filter(|it| !has_key.contains(it.id())));
         source.hold(verified).await?;
-        let unusable = room.read(move |view| unusable_ancestors(view, from, links)).await?;
-        let withheld = room.read(|view| held_whole(view, bare.into_iter().flatten())).await?;
+        let unusable = room.read(move |view| unusable_ancestors(view, &from, links)).await?;
+        let withheld = room.read(|view| held_whole(view, bare.into_iter())).await?;
         Ok(History { events: ids, disowned, withheld, unusable, ..History::default() })
     }
 
@@ -169,16 +216,14 @@ impl PeerClient {
     }
 }
 
-/// See [`History::unusable`]. The `links` are the answer's events, each with its parents.
+/// See [`History::unusable`]. The `links` are those of the answer's events.
 fn unusable_ancestors(
     view: &View,
-    mut unvisited: Vec<OwnedEventId>,
-    links: Vec<(OwnedEventId, Vec<OwnedEventId>)>,
+    from: &[OwnedEventId],
+    links: Vec<Link>,
 ) -> wade_rooms::Result<BTreeMap<OwnedEventId, Vec<OwnedEventId>>> {
-    let (mut links, mut found) = (BTreeMap::from_iter(links), BTreeMap::new());
-    while let Some(id) = unvisited.pop() {
-        let Some(parents) = links.remove(&id) else { continue };
-        unvisited.extend_from_slice(&parents);
+    let mut found = BTreeMap::new();
+    for Link { id, parents, .. } in Link::walk_back(from, links.into_iter()) {
         if view.find(&id)?.is_none() {
             found.insert(id, parents);
         }

@@ -218,7 +218,7 @@ fn an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_
 /// Does what repair does about tips that last. The first look may only have the state there fetched.
 fn merge_overlooked(server: &mut Server, model: &mut Model) -> bool {
     for _ in 0..2 {
-        for head in server.view().overlooked_heads().unwrap() {
+        for head in server.view().overlooked_heads().unwrap().heads {
             server.engine.add_uncounted_head(head, &server.engine.status().us).unwrap();
         }
         server.resync(model);

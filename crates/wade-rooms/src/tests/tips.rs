@@ -325,12 +325,15 @@ fn a_tip_is_an_overlooked_head_only_once_the_history_shows_that_our_join_does_no
     let tips = [&ancestor, &beside].map(|id| model[id].event.clone());
     server.engine.receive_tips(tips.into(), "hub".try_into().unwrap()).unwrap();
     server.run();
-    assert!(server.view().overlooked_heads().unwrap().is_empty());
+    assert!(server.view().overlooked_heads().unwrap().heads.is_empty());
 
     server.store_outliers(&model, history);
 
     let view = server.view();
-    assert_eq!(view.overlooked_heads().unwrap(), [view.find(&beside).unwrap().unwrap().index]);
+    assert_eq!(
+        view.overlooked_heads().unwrap().heads,
+        [view.find(&beside).unwrap().unwrap().index]
+    );
 }
 
 /// A later member finds the parents of an old tip in our history, which has only stored events.

@@ -2,10 +2,26 @@
 
 use std::sync::Arc;
 
+use ruma::OwnedEventId;
 use wade_graph::{Event, EventHash, EventIndex, Graph};
 use wade_store::rooms::EventMeta;
 
-use crate::{Result, View, ancestry::StoredEvents};
+use crate::{
+    Link, Result, View,
+    ancestry::{Next, StoredEvents, walk},
+};
+
+impl View {
+    /// A page for a [`crate::LongWalk`]: the nearest that we hold of the events `from` and their ancestors.
+    pub fn stored_links(&self, from: &[OwnedEventId]) -> Result<Vec<Link>> {
+        let mut links = Vec::new();
+        walk(self, from.iter().filter_map(|id| EventHash::of(id)), |_, event, _| {
+            links.push(Link::of(event));
+            Ok(Next::Parents)
+        })?;
+        Ok(links)
+    }
+}
 
 impl StoredEvents for &View {
     const MOST_READ: usize = 4096;

@@ -1,9 +1,9 @@
 //! Reading the log in the order of `/messages`, in which no event comes before its ancestors.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::ops::Range;
 
 use ruma::{OwnedEventId, UserId, api::Direction, events::StateEventType};
-use wade_graph::{Event, Graph, Membership, Slot};
+use wade_graph::{Graph, Membership, Slot};
 use wade_store::{
     StreamPosition,
     rooms::{Display, HistoryIndex, LogIndex, LogRow},
@@ -53,10 +53,6 @@ pub struct HistoryPage {
 /// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
 const MOST_SEARCHED: usize = 20_000;
 const MOST_PLACED: usize = 64;
-/// A page that spans no more generations than this is from a busy time, when parents often lag by a whole page.
-const NARROW_PAGE: u64 = 40;
-/// At other times few events have a parent that is shallower by more than this.
-const USUAL_LAG: u64 = 20;
 
 impl View {
     /// Up to `limit` entries from one end of `range`. What has expired is left out.
@@ -172,32 +168,19 @@ impl View {
         }))
     }
 
-    /// The events of `frontier`, and the parents in a peer's `page` from there, that we lack though the page
-    /// has gone well past their places.
-    pub fn left_out_of(
+    /// Those of `ids` that have no row, each with its depth if it is stored.
+    pub fn depths_of_unplaced(
         &self,
-        page: &[OwnedEventId],
-        frontier: Vec<OwnedEventId>,
-    ) -> Result<Vec<OwnedEventId>> {
-        let events = page.iter().filter_map(|id| self.find(id).transpose());
-        let events = events.collect::<Result<Vec<_>>>()?;
-        let Some(last) = events.iter().min_by_key(|it| it.depth()) else { return Ok(Vec::new()) };
-        let is_narrow = events.iter().any(|it| it.depth() > last.depth_after(NARROW_PAGE));
-        let is_passed = |child: &&Arc<Event>| {
-            last.prev_events().is_empty()
-                || is_narrow && child.depth() > last.depth_after(USUAL_LAG)
-        };
-        let mut cited =
-            BTreeSet::from_iter(events.iter().filter(is_passed).flat_map(|it| it.prev_events()));
-        if !cited.is_empty() {
-            cited.extend(&frontier);
+        ids: Vec<OwnedEventId>,
+    ) -> Result<Vec<(OwnedEventId, Option<u64>)>> {
+        let mut unplaced = Vec::new();
+        for id in ids {
+            match self.find(&id)? {
+                Some(event) if self.meta(event.index)?.log_index.is_some() => {}
+                event => unplaced.push((id, event.map(|it| it.depth()))),
+            }
         }
-        let mut lacking = Vec::new();
-        for id in cited.into_iter().filter(|id| !page.contains(id)) {
-            let meta = self.find(id)?.map(|it| self.meta(it.index)).transpose()?;
-            lacking.extend(meta.is_none_or(|it| it.log_index.is_none()).then(|| id.clone()));
-        }
-        Ok(lacking)
+        Ok(unplaced)
     }
 
     /// Whether history before `participation` has gone on without an event that may belong among its rows.

@@ -2,7 +2,7 @@
 //!
 //! A server that joined earlier counts such a branch and merges it. But all of those may be gone.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use wade_graph::{Change, Event, EventIndex, Prefix, resolve};
 
@@ -15,10 +15,25 @@ use crate::{
 /// How many tips are looked into.
 const MOST_TIPS: usize = 32;
 
+/// The tips that we do not count, and perhaps should.
+pub struct Overlooked {
+    /// The history held here shows them to be heads, or they bring a change which our state has not had.
+    pub heads: Vec<EventIndex>,
+    /// They may change our state, and look like its past. It takes a [`crate::LongWalk`] to tell.
+    pub doubtful: Vec<Arc<Event>>,
+}
+
+/// What merging a tip would do to our state.
+enum Effect {
+    Nothing,
+    /// All that an ancestor of our join can do is to bring the past back.
+    MayBringBackThePast,
+    /// It gives us an entry that our own has not replaced.
+    BringsAChange,
+}
+
 impl View {
-    /// The tips that we do not count, though the history held here shows them to be heads. Where it
-    /// cannot tell, those that bring a change which our state has not had.
-    pub fn overlooked_heads(&self) -> Result<Vec<EventIndex>> {
+    pub fn overlooked_heads(&self) -> Result<Overlooked> {
         let mut tips = Vec::new();
         for tip in self.status.tips.lasting.iter() {
             if let HeadStatus::BelowJoin(event) = self.head_status(&tip.event_id())?
@@ -29,37 +44,43 @@ impl View {
         }
         tips.sort_by_key(|tip| Reverse((tip.state_key().is_some(), tip.depth())));
         let (mut heads, join) = (self.status.heads.clone(), self.latest_join()?);
+        let mut doubtful = Vec::new();
         for tip in tips.into_iter().take(MOST_TIPS) {
-            let is_overlooked = match any_descends(self, heads.iter().copied(), &tip)? {
-                Descent::Yes => false,
-                Descent::No => true,
+            match any_descends(self, heads.iter().copied(), &tip)? {
+                Descent::Yes => {}
+                Descent::No => heads.push(tip.index),
                 // In a busy room the heads are soon too far from our join for one walk.
-                Descent::Unknown => {
-                    any_descends(self, join, &tip)? != Descent::Yes && self.brings_a_change(&tip)?
-                }
-            };
-            heads.extend(is_overlooked.then_some(tip.index));
+                Descent::Unknown if any_descends(self, join, &tip)? == Descent::Yes => {}
+                Descent::Unknown => match self.effect_of_merging(&tip)? {
+                    Effect::Nothing => {}
+                    Effect::MayBringBackThePast => doubtful.push(tip),
+                    Effect::BringsAChange => heads.push(tip.index),
+                },
+            }
         }
-        Ok(heads.split_off(self.status.heads.len()))
+        Ok(Overlooked { heads: heads.split_off(self.status.heads.len()), doubtful })
     }
 
-    /// Whether merging `tip` would give us an entry that our own has not replaced. All that an ancestor
-    /// of our join can do is to bring the past back.
-    fn brings_a_change(&self, tip: &Event) -> Result<bool> {
+    fn effect_of_merging(&self, tip: &Event) -> Result<Effect> {
         let ours = self.status.state.known();
-        let Some(result) = self.meta(tip.index)?.under_full_state else {
-            // It is worth a request for the state there, and is then looked into again.
-            let Some(entry) = tip.entry() else { return Ok(false) };
-            let (slot, old) = (entry.slot, ours.get(self, entry.slot)?);
-            return self.is_any_new(&[Change { slot, old, new: Some(entry) }]);
+        let changes = match (self.meta(tip.index)?.under_full_state, tip.entry()) {
+            (Some(result), _) => {
+                let (scratch, states) = (&mut Scratch::over(&self.cache), [ours, result.after]);
+                let merged = resolve(scratch, self.version(), &states)?.write(scratch)?;
+                ours.diff(scratch, merged, Prefix::ALL)?
+            }
+            // A new entry is worth a request for the state there, and is then looked into again.
+            (None, Some(entry)) => match ours.get(self, entry.slot)? {
+                Some(old) if old.event == entry.event => Vec::new(),
+                old => vec![Change { slot: entry.slot, old, new: Some(entry) }],
+            },
+            (None, None) => return Ok(Effect::MayBringBackThePast),
         };
-        // This spares most resolutions.
-        if !self.is_any_new(&ours.diff(self, result.after, Prefix::ALL)?)? {
-            return Ok(false);
-        }
-        let scratch = &mut Scratch::over(&self.cache);
-        let merged = resolve(scratch, self.version(), &[ours, result.after])?.write(scratch)?;
-        self.is_any_new(&ours.diff(scratch, merged, Prefix::ALL)?)
+        Ok(match self.is_any_new(&changes)? {
+            true => Effect::BringsAChange,
+            false if changes.is_empty() => Effect::Nothing,
+            false => Effect::MayBringBackThePast,
+        })
     }
 
     fn is_any_new(&self, changes: &[Change]) -> Result<bool> {

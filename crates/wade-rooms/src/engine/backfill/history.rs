@@ -69,6 +69,11 @@ pub struct History {
     /// Something can still be done to spare this page an estimate. See [`Stop::Ancestors`].
     pub avoids_estimates: bool,
     pub giver: Giver,
+    /// The events for which another peer may yet tell a state that this one does not know, the deepest
+    /// first. Backfill stops at such a one, or its ancestors would be shown before it.
+    pub not_to_pass: Vec<OwnedEventId>,
+    /// The frontier when the peer was asked, if branches can have been added since.
+    pub asked_for: Option<Vec<OwnedEventId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -293,6 +298,8 @@ impl Engine {
         let mut events: HashMap<_, _> = page.events.iter().map(with_id).collect();
         let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
+        let is_unasked = |id: &&_| history.asked_for.as_ref().is_some_and(|it| !it.contains(id));
+        let unasked = Vec::from_iter(gap.frontier.iter().filter(is_unasked).cloned());
         let earlier_pages = gap.oldest..LogIndex::start_of(participation);
         let earlier_gap_depth = self.depth_reached(participation.saturating_sub(1))?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
@@ -336,6 +343,9 @@ impl Engine {
                         break;
                     }
                     // It stays in the frontier, for a peer that knows more.
+                    Judgement::Untold if history.not_to_pass.iter().any(|id| id == event.id()) => {
+                        break;
+                    }
                     Judgement::Untold => {
                         events.remove(event.id());
                         continue;
@@ -400,7 +410,7 @@ impl Engine {
         if gap.frontier.is_empty() {
             self.settle(participation)?;
         } else if history.giver == Giver::Peer && outcome.added > 0 {
-            self.settle_if_passed(gap.oldest)?;
+            self.settle_if_passed(gap.oldest, &unasked)?;
             // A key may merely be late, so no page passes its event until that has had a second try.
             first_passed_at.map(|row| self.unsettle(row, gap.oldest)).transpose()?;
         }

@@ -64,10 +64,16 @@ impl Engine {
         Ok(())
     }
 
-    /// A peer's answer has brought a gap down to its `oldest` row.
-    pub(super) fn settle_if_passed(&mut self, oldest: LogIndex) -> Result<()> {
+    /// A peer's answer has brought a gap down to its `oldest` row. It says nothing of the `unasked` events,
+    /// which entered the frontier while it was on its way.
+    pub(super) fn settle_if_passed(
+        &mut self,
+        oldest: LogIndex,
+        unasked: &[OwnedEventId],
+    ) -> Result<()> {
         if let Some((_, reached)) = self.unsettled(oldest.participation())?.map(Unsettled::rows)
             && (self.depth_at(oldest)? <= self.depth_at(reached)?
+                && !self.is_any_unshown(unasked)?
                 || oldest.0 + MOST_UNASKED < reached.0)
         {
             self.settle(oldest.participation())?;

@@ -27,7 +27,7 @@ async fn newcomer_behind(
 }
 
 /// Scrolls until a page is empty. Gives the messages, newest first, and that page's `end`.
-async fn scroll_until_stopped(
+pub(super) async fn scroll_until_stopped(
     user: &User,
     room: &str,
     mut from: String,
@@ -44,7 +44,11 @@ async fn scroll_until_stopped(
     }
 }
 
-async fn scroll_to_the_start(user: &User, room: &str, mut from: Option<String>) -> Vec<String> {
+pub(super) async fn scroll_to_the_start(
+    user: &User,
+    room: &str,
+    mut from: Option<String>,
+) -> Vec<String> {
     let mut all = Vec::new();
     while let Some(token) = from {
         let (bodies, end) = scroll_until_stopped(user, room, token).await;
@@ -587,4 +591,26 @@ async fn a_page_does_not_have_an_old_message_out_of_its_place_while_backfill_is_
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
 
     assert!(page["end"].is_string() && !page.to_string().contains("Shallow"), "{page}");
+}
+
+#[tokio::test]
+async fn a_non_members_scroll_is_forbidden_without_full_state_though_the_resident_is_away_at_first()
+{
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((_, room), bob, sam) = tokio::join!(public_room(&hub), home.user("bob"), home.user("sam"));
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    gate.hold("/make_join/");
+    let asked = || gate.requests().iter().filter(|it| it.contains("/make_join/")).count();
+    let (path, before) = (format!("/rooms/{room}/messages?dir=b"), asked());
+    let come_back = async {
+        eventually("it is asked again", async || (asked() > before + 1).then_some(())).await;
+        gate.stop_holding("/make_join/");
+        std::future::pending().await
+    };
+
+    let page = tokio::select! { page = sam.get(&path) => page, never = come_back => never };
+
+    page.refused(403, "M_FORBIDDEN");
 }
