@@ -103,7 +103,7 @@ withheld.
 
 **Most pages of a wide graph repeated what we had.** We went back from ten events of a frontier of over a hundred, and a peer answers with
 the deepest ancestors of those. So each event that had been left out later filled a page by itself. The audit of `raid`, in which a
-newcomer scrolls back through 63,000 events, took about ten minutes. We now name the hundred that have waited longest, and it takes about two.
+newcomer scrolls back through 63,000 events, took about ten minutes. Naming the hundred that had waited longest brought that to about two. We now [name them all](the-order-of-history.md#a-branch-that-a-page-leaves-out).
 
 ## Whether it still stands
 

@@ -67,17 +67,27 @@ it would resolve the room with its own past. We used to leave it out (W77).
 | Ask the witnesses (built before) | One that counts it names it. The case that is left is that none does. |
 | Fetch history until the walk can tell (not built) | Any member could have us fetch sixty million messages. |
 | Merge every such tip (not built) | All servers would agree, since a merge is an ordinary event. But an old topic that is merely sent again would come back, if the sender of the present one has been kicked since. |
-| **Merge it if the merge brings an entry that ours has not replaced** | One difference of two states for each tip, and a resolution only if that shows such an entry. |
+| **Merge it if the merge brings an entry that ours has not replaced** | One difference of two states for each tip, and at first a resolution only if that showed such an entry. |
 
 Ours has replaced an entry if it cites it, or is both deeper and later: the test that already guards told states. A mistake here is no longer a wrong state, but a needless merge, which every server counts alike
 and which any member could have signed. For the same reason an old head is now fetched whichever member names it, and not only a witness. A look is followed by a rest thirty times as long.
 
-## What no rule can tell
+## A branch that looks like our own past
 
-If every change on the branch is both shallower and older than our entry, and ours does not cite it, then two histories fit all that we hold. In one it was replaced. In the other it crossed our entry, and
-wins because that one's sender was later kicked. The right states differ and what we hold does not. A server that lacks the events between does not have the same events as one that can tell, and we leave the branch out until we are told.
-That is a wait with an end. The tip is pushed to our peers, and a witness that joined before the fork names it as a head at the next comparison, even one that merges nothing
-(`a_latecomer_learns_from_a_passive_witness_that_an_overtaken_shallow_change_counts`). If no witness can tell, no request does but for the history itself: a branch that was merged and lost before the kick leaves the same states.
+If every change on the branch is both shallower and older than our entry, then two histories fit all that we hold. In one it was replaced. In the other it crossed our entry, and
+wins because that one's sender was later kicked. We took that for a limit, and a second reader refused it: we hold the same events in both, but peers answer differently.
+A witness that joined before the fork names the tip as a head (`a_latecomer_learns_from_a_passive_witness_that_an_overtaken_shallow_change_counts`). If there is none, only the history tells.
+
+| | |
+|---|---|
+| Compare states | A branch that was merged and lost before the kick leaves the same states. |
+| Backfill to the tip | It stores and verifies every event, at any member's wish, and a walk over the store ends after 4,096. |
+| **Walk through peers' pages, and keep nothing** | An event's ID is a hash that covers its parents, so no key, signature or witness is needed, and no disk. |
+
+The walk goes back from our heads and from the tip's parents together, and ends where the two meet. It is made only if merging would change our state, or if the tip has no state that would show that.
+That costs a resolution for each tip of unknown standing, which a comparison of depths used to spare. Each page waits 10 ms longer than the last, up to 5 s, and a room's walks take turns.
+So 2,300 events take 3 s, and the most that a member can cause in the long run is one page in 5 s. Somebody may merge the tip meanwhile, so the events since the walk began are walked too.
+A restart forgets the answers. If an event on the way is lost everywhere, the tip stays out and the walk tries again ever more rarely (P8).
 
 ## A crowd of heads
 

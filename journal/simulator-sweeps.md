@@ -151,7 +151,7 @@ The first ten in the table were sorted by signs in their logs, and not traced.
 | 615887* | A newcomer that had joined through a liar wrote to a server that had left. | [known issue](giving-on-a-guess.md#what-no-rule-mends) |
 | 610049 | A banned server asked for states and history without a pause, until the seed ran out of CPU. | [mended](bugs/two-unchecked-states-ended-each-others-pauses.md) |
 | 610505* | A message's own server lost its disk, and the only other intact copy was on a passive server that had been banned. Content is sought only from the author and from members. | [known issue](../README.md#known-issues) |
-| 611605* | A member's messages on old parents undo a kick in resolution. The servers that had them as heads were dead or banned, and they are shallower than the others' joins. | [known issue](merging-forks.md#what-no-rule-can-tell) |
+| 611605* | A member's messages on old parents undo a kick in resolution. The servers that had them as heads were dead or banned, and they are shallower than the others' joins. | [a known issue at the time](merging-forks.md#a-branch-that-looks-like-our-own-past) |
 | 611253* | A liar's state had our user's join rejected. In the next stay the history corrected two states, and the join was rejected again. Why is not known: the plain case is put right. | [known issue](bugs/no-witness-could-undo-a-later-leave.md#what-is-left) |
 | 613616* | A change of name crossed its user's ban and unban. Their own server counts it, as resolution does. The others set it aside, and the dummy event that cites it too. | [known issue](../README.md#known-issues) |
 | 613184 | A late branch undid a ban, and its user joined on top of it. Servers that had joined since set that join aside, and did not merge the branch, whose last event is from a server that has left. | [known issue](../README.md#known-issues) |

@@ -50,7 +50,7 @@ and `rewinds` also `sync-sender-order`. At `be3d2a07` all three broke only `join
 | `reaches-sync` | `liars`, 6103 | A user who had joined 11 s earlier was not given five messages. An older member on that server got at least the first. Probably P8 too, but that run did not log the graph. |
 | `descends` | `censors`, one | A leave was on a branch that the resident lacked, which the design excepts. |
 | `scroll-order` | `joins`, one | Probably a side branch that a page left out, which has been mended. |
-| `page-comes` | `backdating`, one | Not traced: a 503 after 55 s of partial state. |
+| `page-comes` | `backdating`, one | A user who was not in the room scrolled, and waited 55 s for full state. Reads of history now ask peers [as sends do](bugs/a-non-member-waited-for-full-state.md), until one tells. |
 
 ## What we learnt about the method
 

@@ -32,7 +32,7 @@ One run each, with 240 servers at 300 messages a second. The whole lab shared th
 | its first round, from the page to its rows | 1.3 s | 0.5 s |
 | first screen, plain resident | 8.8 s | 8.9 s |
 
-Those logs showed a mistake in the second build. It took every busy page for one that [leaves out a branch](the-order-of-history.md#the-audits-first-scrolls), and asked other servers for it too. That cost 1.0 s of the 4.0, and up to 2.8 s of the 8.9.
+Those logs showed a mistake in the second build. It took every busy page for one that [leaves out a branch](the-order-of-history.md#a-branch-that-a-page-leaves-out), and asked other servers for it too. That cost 1.0 s of the 4.0, and up to 2.8 s of the 8.9.
 In the full-size room on a quiet machine, the screen took 2.7 s through a Wade resident before that check, and 4.9 and 5.0 s on a build that had it among other changes.
 It no longer does, and the heads are now asked for beside the first page. Neither of those two changes has been timed.
 

@@ -88,8 +88,30 @@ To leave the gap unsettled instead would have cost that try at every later page.
 Reading found two more ways, and a test shows each:
 
 - A page with an event that backfill had yet to place was given whole if backfill took over 10 s. It now ends before that event.
-- A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left. If an answer goes 20 generations past an event without its parent, the other servers are now asked before it is used.
-  Looking only at the frontier that we had named did not do, since the branch usually begins inside the page. A page that spans 40 generations or fewer is taken as it is, since at such a time honest parents lag as far.
+- A server that lacks one branch answers with the others, and that branch was fetched only when the server had nothing else left.
+
+### A branch that a page leaves out
+
+A server gives the hundred deepest events that it has. So a parent that is not in its page is either older than all of them, or one that it lacks, and the page does not show which.
+
+| | |
+|---|---|
+| Ask four other servers if the page goes 20 generations past an event without its parent (`0ba460fc`) | In a busy room honest parents lag as far, so every page was fetched five times. That cost 1.0 to 2.8 s of the first screen. |
+| The same, but not for a page of 40 generations or fewer (`e86cdbef`) | Fast, and wrong in just the stretches that have most branches. Nor did it help if each server lacked a branch. |
+| Give a page only once the next has come (not built) | It doubles the wait, and a parent that lags by two pages is still in doubt. |
+| **Learn it from the giver** | A Wade server lists what it lacks, at no cost. A plain one is asked for those parents while its page is being verified. Only their depths are wanted, which their IDs prove, so no key is needed. |
+
+A page is used only as far as none of its events can be an ancestor of one that it lacks. If that leaves nothing, the next server is asked, as when a server has no page at all. So the same patience applies:
+an event is done without once all who were asked lack it, or have been out of reach for two minutes. A line of events costs no request, since every event in the page descends from its missing parent.
+
+Four more ways to pass a branch came to light:
+
+- A request can name a hundred events, and a busy room's frontier has more. Those that were left out were often the deepest. All are now named, in parallel requests, whose answers are merged into one page.
+- An answer settled the gap even for a branch that had turned up while it was on its way.
+- An event whose state the giver did not know stayed in the frontier, while its ancestors got their rows. That fits the audit's `crashes` with seed 7101, where a message that was already stored got its row 200 events too late.
+  Backfill now stops there, until the other servers have been asked.
+- When one server failed we turned to our store, which gave its events their places whatever else the frontier lacked. An old event that news had cited then stopped moving ahead of the scroll.
+  That fits `outage` with seed 7101, where four stayed 260 generations too early. The store now passes nothing until the peers have been waited for.
 
 ## What a first scroll cannot know
 

@@ -72,7 +72,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W74 | F | We reject a valid change of the levels that is itself redacted. | Fixed | `a_change_that_turns_on_a_stripped_field_counts_once_another_witnesses_state_has_it` |
 | W75 | F | We accept a redacted change of the levels that only its stripped fields forbid. | Fixed once merged | `a_change_that_crosses_a_lowering_of_invite_fares_alike_whole_and_redacted` |
 | W76 | X | With 1,024 heads (128 for hidden events), the order of arrival decides which count. | Fixed: merged at once, and flagged until then | `the_state_is_flagged_while_there_is_a_crowd_of_heads` |
-| W77 | D | A change on a branch shallower than our join does not count until it is cited or shown to be a head. | Fixed, but for a change that [looks like our own past](merging-forks.md#what-no-rule-can-tell) | `a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head` |
+| W77 | D | A change on a branch shallower than our join does not count until it is cited or shown to be a head. | Fixed | `a_change_on_a_shallow_branch_counts_though_nothing_shows_it_to_be_a_head`, `an_overtaken_change_on_a_shallow_branch_counts_though_no_witness_names_it` |
 | W78 | D | If that branch undoes a removal and ends with a departed server, its target's next join is set aside. | Fixed | `a_join_counts_though_the_branch_that_undid_its_ban_ends_with_a_server_that_has_left` |
 | W79 | D | After a rejoin, an old event taken for a head puts our only user out, here alone (752046, which still fails). | Fixed | `an_ancestor_of_our_join_that_a_witness_names_as_a_head_does_not_put_our_user_out` |
 | W82 | B | A change counts that cites levels made up in an unreachable moderator's name. | Fixed if one of the first three witnesses is plain and answers; otherwise limit P3 | `a_change_does_not_count_that_cites_keyless_levels_which_a_plain_witness_denies` |
@@ -90,7 +90,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W103 | E | A page taken from our incomplete store puts later scrolls out of order. | Fixed | `a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_store` |
 | W105 | E | A scroll passes a backlog that takes over eight minutes or stalls for 20 s. | Fixed where a witness has built on the gap. Otherwise a silent member's invented parent looks the same. | `a_gap_that_a_witness_has_built_on_stays_open_at_a_standstill_until_its_backlog_comes` |
 | W106 | H | A user who is out has a soft-failed message shown by making up a stay. | Fixed | `a_user_who_was_never_let_in_is_not_shown_for_making_up_a_stay` |
-| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | Fixed, but for a peer that serves a rejected message as accepted | `a_long_history_has_a_message_that_crossed_its_senders_ban_or_mute` |
+| W107 | A | History is judged by an estimate, which shows rejected messages and hides valid ones. | Fixed, but for a peer that serves a rejected message as accepted, which is P4 | `a_long_history_has_a_message_that_crossed_its_senders_ban_or_mute` |
 | W108 | H | A message that we had soft-failed is shown after our return, if an accomplice joined on top of it. | Fixed | `a_soft_failed_message_stays_hidden_though_a_banned_accomplice_has_joined_on_top_of_it` |
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | Fixed | `a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | Struck: it has no record, and [did not recur](lost-disks.md#two-reports-that-did-not-recur) |  |

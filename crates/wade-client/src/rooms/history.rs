@@ -354,6 +354,10 @@ impl Pager {
                 gap.map(|gap| view.floor_of(&gap, start)).transpose()
             });
             let gap = gap.await?;
+            // Another scroll may just have lowered that floor, and moved on the rows that waited at it.
+            if rest == range {
+                *order = self.order().await?;
+            }
             let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
             let page =
                 self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
@@ -383,9 +387,7 @@ impl Pager {
             };
             match outcome {
                 // What has come may show that some of the entries belong further back.
-                Some(Backfill::Grown) => {
-                    (rest, entries, *order) = (range.clone(), Vec::new(), self.order().await?);
-                }
+                Some(Backfill::Grown) => (rest, entries) = (range.clone(), Vec::new()),
                 // The next request tries again, and only then passes over the gap.
                 Some(Backfill::Lost) if is_full || !entries.is_empty() => break,
                 // The room's creation may lie beyond it.

@@ -83,10 +83,12 @@ enum Frontier {
         has_any_answered: bool,
         /// But for those that have been given up, or that could only repeat what we were given.
         have_all_answered: bool,
+        /// All have answered, or the others have had their time.
+        has_waited: bool,
         /// Some of it cannot be stored, and from now on its parents are asked for instead.
         has_passed: bool,
-        /// The events that the pages left out, and that kept them from being used.
-        left_out: BTreeSet<OwnedEventId>,
+        /// If pages were cut short, the events to do without.
+        left_out: Option<BTreeSet<OwnedEventId>>,
     },
 }
 
@@ -153,17 +155,18 @@ impl Remote {
     /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
     async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
-        let Frontier::Stuck { has_any_answered, have_all_answered, has_passed, left_out } =
-            self.fill(room, participation, gap.frontier, &place).await?
+        let Frontier::Stuck {
+            has_any_answered,
+            have_all_answered,
+            has_waited,
+            has_passed,
+            left_out,
+        } = self.fill(room, participation, gap.frontier, &place).await?
         else {
             return Ok(());
         };
-        // A dead server has had its minutes at a loss that was passed before.
-        let has_had_its_time = self.stuck.has_had_its_time(&place)
-            || room.read(move |view| view.has_passed_a_loss(participation)).await?;
-        let has_waited = have_all_answered || has_had_its_time;
-        let has_passed = has_passed || has_waited && !left_out.is_empty();
-        for id in left_out.into_iter().filter(|_| has_waited) {
+        let has_passed = has_passed || has_waited && left_out.is_some();
+        for id in left_out.into_iter().flatten().filter(|_| has_waited) {
             self.left_out.insert((room.id().to_owned(), id));
         }
         // What lies beyond the events that were passed has yet to be asked for.
@@ -288,25 +291,56 @@ impl Remote {
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
                 && cut_pages.is_empty()
                 && !mem::replace(&mut has_tried_store, true)
+                && let Some(outcome) =
+                    self.fill_from_store(room, participation, &servers, true).await?
             {
-                if self.learn_of_earlier_stays(room).await.is_err() {
-                    return Ok(Frontier::AwaitsFullState);
-                } else if let Some(events) = room.backfill_from_store(participation).await? {
-                    drop(asking);
-                    let store = self.peer_clients.source(room, room.status().us);
-                    self.fetch_content(&store, events, &servers).await?;
-                    return Ok(Frontier::Moved);
-                }
+                return Ok(outcome);
             }
         }
         unheard.iter().for_each(|server| self.stuck.record_silence(room.id(), server, began));
         let has_any_answered = unheard.len() < servers.len();
         let have_all_answered = unheard.is_empty()
             || has_any_answered && (unheard.iter().all(is_given_up) || lacks_only_keys(&unusable));
+        // A dead server has had its minutes at a loss that was passed before.
+        let has_waited = have_all_answered
+            || self.stuck.has_had_its_time(place)
+            || room.read(move |view| view.has_passed_a_loss(participation)).await?;
+        if has_waited
+            && has_tried_store
+            && cut_pages.is_empty()
+            && let Some(outcome) =
+                self.fill_from_store(room, participation, &servers, false).await?
+        {
+            return Ok(outcome);
+        }
         let has_passed = unusable.iter().any(|id| !self.stuck.is_passed(id));
         unusable.into_iter().for_each(|id| self.stuck.record_passed(id));
-        let left_out = cut_pages.obstacles();
-        Ok(Frontier::Stuck { has_any_answered, have_all_answered, has_passed, left_out })
+        let left_out = (!cut_pages.is_empty()).then(|| cut_pages.obstacles());
+        Ok(Frontier::Stuck {
+            has_any_answered,
+            have_all_answered,
+            has_waited,
+            has_passed,
+            left_out,
+        })
+    }
+
+    /// `None` if what we hold adds nothing. See [`History::awaits_peers`].
+    async fn fill_from_store(
+        &self,
+        room: &Room,
+        participation: u32,
+        servers: &[OwnedServerName],
+        awaits_peers: bool,
+    ) -> Result<Option<Frontier>> {
+        if self.learn_of_earlier_stays(room).await.is_err() {
+            return Ok(Some(Frontier::AwaitsFullState));
+        }
+        let added = room.backfill_from_store(participation, awaits_peers).await?;
+        let Some(events) = added else { return Ok(None) };
+        self.fetch_content(&self.peer_clients.source(room, room.status().us), events, servers)
+            .await?;
+        Ok(Some(Frontier::Moved))
     }
 
     /// Gives the events of the server's answer, if any of them has been added.

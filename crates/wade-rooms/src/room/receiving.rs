@@ -136,15 +136,17 @@ impl Room {
     }
 
     /// Extends a participation's history with events that are held already. Gives those, if it has grown.
+    /// See [`History::awaits_peers`].
     pub async fn backfill_from_store(
         &self,
         participation: u32,
+        awaits_peers: bool,
     ) -> Result<Option<Vec<OwnedEventId>>> {
         let mut history =
             self.writer.call(move |engine| engine.stored_history(participation)).await?;
         let page = history.events.clone();
         let was_attended = self.read(move |view| view.was_attended(participation, &page)).await?;
-        history.giver = Giver::Store { was_attended };
+        (history.giver, history.awaits_peers) = (Giver::Store { was_attended }, awaits_peers);
         let outcome = self.backfill(participation, history.clone()).await?;
         Ok((outcome.added > 0).then_some(history.events))
     }

@@ -69,6 +69,8 @@ pub struct History {
     /// Something can still be done to spare this page an estimate. See [`Stop::Ancestors`].
     pub avoids_estimates: bool,
     pub giver: Giver,
+    /// It is from our store, and a peer may yet give what it lacks. So it ends where it lacks an event.
+    pub awaits_peers: bool,
     /// The events for which another peer may yet tell a state that this one does not know, the deepest
     /// first. Backfill stops at such a one, or its ancestors would be shown before it.
     pub not_to_pass: Vec<OwnedEventId>,
@@ -319,6 +321,11 @@ impl Engine {
             }
             newest(&gap, &events)
         } {
+            let lacks_an_event = history.giver != Giver::Peer
+                && gap.frontier.iter().any(|id| !events.contains_key(id));
+            if lacks_an_event && history.awaits_peers {
+                break;
+            }
             let was_hidden = self.was_hidden_before(event.id(), participation)?;
             if gap.ancestry.includes(&event) {
                 self.anchor(event.index)?;
@@ -376,9 +383,7 @@ impl Engine {
                     let is_shown = self.is_to_be_shown(&event, finding)?
                         && !self.is_refused_by_policy(event.id())?;
                     let display = if is_shown { Display::Quiet } else { Display::Hidden };
-                    if history.giver != Giver::Peer
-                        && gap.frontier.iter().any(|id| !events.contains_key(id))
-                    {
+                    if lacks_an_event {
                         self.unsettle(gap.oldest, gap.oldest.previous())?;
                     }
                     self.prepend(&mut gap, &event, display, state)?;

@@ -262,10 +262,17 @@ async fn an_old_message_that_was_pushed_as_news_waits_for_its_place_in_a_first_s
     first_scroll_places_an_old_message(Comes::Pushed).await;
 }
 
+#[tokio::test]
+async fn an_old_message_that_news_has_cited_keeps_waiting_for_its_place_while_the_resident_is_away()
+{
+    first_scroll_places_an_old_message(Comes::CitedBeforeAnOutage).await;
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Comes {
     Cited,
     CitedAfterRejoin,
+    CitedBeforeAnOutage,
     Pushed,
 }
 
@@ -320,6 +327,11 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
     gate.release();
 
     let (mut read, mut from) = (Vec::new(), Some(first.text("end")));
+    if comes == Comes::CitedBeforeAnOutage {
+        gate.shut_out(newcomer.name());
+        (read, from) = scroll_until_stopped(&bob, &room, from.unwrap()).await;
+        gate.shut_out_nobody();
+    }
     while let Some(token) = from {
         let path = format!("/rooms/{room}/messages?dir=b&limit=50&from={}", escape(&token));
         let page = bob.get(&path).await.ok();

@@ -4,6 +4,7 @@ use std::iter;
 
 use serde_json::json;
 use wade_graph::Verified;
+use wade_protocol::backfill;
 
 use super::{
     Pen, converge, has_membership,
@@ -140,25 +141,27 @@ async fn a_first_scroll_is_in_order_though_one_request_cannot_name_all_branches(
     let world = World::new();
     let scene = Scene::new(&world).await;
     let pen = scene.pen().await;
+    let root = scene.ada.say(&scene.room, "Root").await;
     let fork = scene.ada.say(&scene.room, "Fork").await;
     // Each event of a line merges nine leaves, all of which are shallower than the whole line.
     let mut events = Vec::<Verified>::new();
-    for step in 0..100 {
+    for step in 0..90 {
         let leaves = if step < 15 { 0..9 } else { 0..0 };
         let first = events.len().saturating_sub(1);
         events.extend(leaves.map(|leaf| pen.message(&format!("Leaf {step} {leaf}"), &fork)));
         events.push(merge(&pen.clone().at_depth(1001 + step), "Line", &events[first..]));
     }
     scene.push(&events).await;
-    // This one is named first, and takes the place of a leaf in the request.
+    // The root is met first, and takes the place of a leaf in the request.
     let last = events.last().unwrap().id().as_str();
     let content = json!({ "msgtype": "m.text", "body": "Line" });
-    scene.push(&[pen.at_depth(2000).merge("m.room.message", None, content, &[&fork, last])]).await;
+    scene.push(&[pen.at_depth(2000).merge("m.room.message", None, content, &[&root, last])]).await;
     let bob = scene.bob_joins().await;
 
     let read = scene.scroll(&bob).await;
 
-    let expected = iter::repeat_n("Line", 101).chain(iter::repeat_n("Leaf", 135)).chain(["Fork"]);
+    let expected =
+        iter::repeat_n("Line", 91).chain(iter::repeat_n("Leaf", 135)).chain(["Fork", "Root"]);
     assert_eq!(Vec::from_iter(read.iter().map(|it| &it[..4])), Vec::from_iter(expected));
 }
 
@@ -209,4 +212,19 @@ async fn a_branch_is_in_its_place_though_the_resident_cannot_tell_the_state_ther
     let bob = scene.bob_joins().await;
 
     assert_eq!(scene.scroll(&bob).await, ["Merged", "Aside", "Trunk", "Fork"]);
+}
+
+#[tokio::test]
+async fn a_wade_server_says_which_events_of_a_request_for_history_it_lacks() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let (pen, held) = (Pen::of(&puppet, &hub, &ada, &room).await, ada.say(&room, "Held").await);
+    let unsent = pen.message("Unsent", &held).id().to_owned();
+    let from = vec![held.parse().unwrap(), unsent.clone()];
+
+    let request = backfill::Request::new(room.parse().unwrap(), from, 1_u8.into());
+    let answer = puppet.ask(hub.name(), request).await.ok();
+
+    assert_eq!(answer["org.riverbendcommons.lacking"], json!([unsent]));
 }
