@@ -282,14 +282,18 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
         tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let mut depths = 1000..2000;
+    if comes == Comes::CitedBeforeAnOutage {
+        ada.say(&room, "A parent that is not in the state").await;
+        depths = 400..2900;
+    }
     let mut old = ada.say(&room, if comes == Comes::Pushed { "Older" } else { "Old" }).await;
     let puppets = pen.clone().at_depth(999).message("Old", &old);
     if comes == Comes::Pushed {
         push(&puppet, &hub, &[pdu(&puppets)]).await.ok();
         old = puppets.id().to_string();
     }
-    let (said, mut last) =
-        (Vec::from_iter((1000..2000).map(|it: u64| it.to_string())), old.clone());
+    let (said, mut last) = (Vec::from_iter(depths.map(|it: u64| it.to_string())), old.clone());
     for bodies in said.chunks(50) {
         let pdus = Vec::from_iter(bodies.iter().map(|body| {
             let event = pen.clone().at_depth(body.parse().unwrap()).message(body, &last);
@@ -327,12 +331,16 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
     gate.release();
 
     let (mut read, mut from) = (Vec::new(), Some(first.text("end")));
-    if comes == Comes::CitedBeforeAnOutage {
-        gate.shut_out(newcomer.name());
-        (read, from) = scroll_until_stopped(&bob, &room, from.unwrap()).await;
-        gate.shut_out_nobody();
-    }
-    while let Some(token) = from {
+    // Within the first 2,000 events, a page would wait for the old message's place anyway.
+    let mut outage_after = (comes == Comes::CitedBeforeAnOutage).then_some(2100);
+    while let Some(mut token) = from {
+        if outage_after.take_if(|count| read.len() > *count).is_some() {
+            gate.shut_out(newcomer.name());
+            let (more, end) = scroll_until_stopped(&bob, &room, token).await;
+            gate.shut_out_nobody();
+            read.extend(more);
+            token = end.unwrap();
+        }
         let path = format!("/rooms/{room}/messages?dir=b&limit=50&from={}", escape(&token));
         let page = bob.get(&path).await.ok();
         read.extend(texts(&page["chunk"], "/content/body"));
