@@ -40,7 +40,9 @@ pub fn reconcile<G: GraphMut>(
     for change in ours.diff(graph, theirs, Prefix::ALL)? {
         let Some(new) = change.new else { continue };
         match change.old {
-            Some(old) if replaces(graph, old, new, trust)? => continue,
+            Some(old) if replaces(graph, old, new, trust)? && !may_lose(graph, old, new)? => {
+                continue;
+            }
             Some(old) if !replaces(graph, new, old, trust)? => &mut disputed,
             _ => &mut taken,
         }
@@ -224,6 +226,23 @@ fn replaces<G: Graph>(
     let earlier = graph.event(earlier.event)?;
     Ok(event.depth() > earlier.depth()
         && (trust == Trust::Vouched || event.origin_server_ts() >= earlier.origin_server_ts()))
+}
+
+/// Whether `ours` knew nothing of the power levels that `theirs` cites. Then it has probably crossed
+/// `theirs`, however deep and late it is, and resolution orders the two by their levels first.
+fn may_lose<G: Graph>(graph: &G, ours: Entry, theirs: Entry) -> Result<bool, G::Error> {
+    let levels = |event: &Event| {
+        let cited = AuthEvents::load(graph, &event.auth)?;
+        Ok(cited.in_slot(Slot::of(StateEventType::RoomPowerLevels)).and_then(|it| it.entry()))
+    };
+    let (ours, theirs) = (graph.event(ours.event)?, graph.event(theirs.event)?);
+    if cites_what_it_replaces(&ours) {
+        return Ok(false);
+    }
+    match (levels(&ours)?, levels(&theirs)?) {
+        (Some(ours), Some(theirs)) => Ok(!cites(graph, ours, theirs)?),
+        (_, theirs) => Ok(theirs.is_some()),
+    }
 }
 
 /// Where the depths have reached their limit, only the time tells which of two join rules is newer.

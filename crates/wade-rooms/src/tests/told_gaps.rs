@@ -133,3 +133,25 @@ fn a_join_counts_though_whoever_lifted_the_ban_was_demoted_after_a_gap() {
 
     assert_eq!(server.whole(&model, server.engine.status().state.known()), model[&join].after);
 }
+
+#[test]
+fn a_topic_behind_a_lost_event_wins_by_its_later_levels_though_ours_is_deeper_and_later() {
+    let mut model = Model::new(wade_graph::RoomVersion::V10, 1);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    let winner = model.add(topic(FOUNDER, "Lathes"));
+    let mut ours = fork;
+    for deed in [message(FOUNDER, "1"), message(FOUNDER, "2"), topic(FOUNDER, "Looms")] {
+        ours = vec![model.add_after(deed, &ours, &[])];
+        server.push(&model, &ours[0]);
+    }
+    let [_, after] = ["Lost", "After"].map(|body| model.add(message(FOUNDER, body)));
+
+    server.push(&model, &after);
+    server.supply_state(&model, &after);
+
+    let state = server.whole(&model, server.engine.status().state.known());
+    assert!(state == model.current() && state.values().any(|id| *id == winner));
+}
