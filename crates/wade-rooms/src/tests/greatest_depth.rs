@@ -1,5 +1,7 @@
 //! A room in which every event states the greatest depth.
 
+use std::time::Duration;
+
 use serde_json::json;
 use wade_graph::GREATEST_DEPTH;
 
@@ -61,6 +63,63 @@ fn a_message_that_its_senders_next_has_overtaken_stays_out_of_the_timeline() {
 
     assert_eq!(server.shown(Display::Live).last(), Some(&last));
     assert!(server.shown(Display::Quiet).contains(&first));
+}
+
+#[test]
+fn an_overtaken_message_stays_out_of_the_timeline_though_its_senders_clock_was_set_back() {
+    for is_shown_early in [false, true] {
+        let (mut server, mut model) = joined_at_the_greatest_depth();
+        model.clock += 10_000;
+        let first = model.add(message(FOUNDER, "1"));
+        model.clock -= 10_000;
+        let [_, last] = ["2", "3"].map(|body| model.add(message(FOUNDER, body)));
+        let answer = model.add(message(MALLORY, "Yes"));
+        [&last, &answer].into_iter().for_each(|id| server.push(&model, id));
+        match is_shown_early {
+            true => server.wait_for(Duration::from_secs(2)),
+            false => server.supply_state(&model, &last),
+        }
+        server.restart();
+
+        server.push(&model, &first);
+
+        assert!(server.shown(Display::Live).ends_with(&[last, answer]));
+        assert!(server.shown(Display::Quiet).contains(&first));
+    }
+}
+
+#[test]
+fn a_pushed_message_from_before_our_join_does_not_come_after_its_senders_next() {
+    let mut model = room();
+    let deep = model.add_at_depth(message(MALLORY, "Deep"), GREATEST_DEPTH);
+    model.clock += 10_000;
+    let postdated = model.add(message(FOUNDER, "1"));
+    model.clock -= 10_000;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let next = model.add(message(FOUNDER, "2"));
+    server.push(&model, &next);
+
+    server.push(&model, &postdated);
+    server.fetch_all(&model);
+    server.supply_state(&model, &deep);
+
+    assert_eq!(server.shown(Display::Live).last(), Some(&next));
+    assert!(server.shown(Display::Quiet).contains(&postdated));
+}
+
+#[test]
+fn messages_after_a_gap_are_news_though_their_sender_spoke_before_it() {
+    let (mut server, mut model) = joined_at_the_greatest_depth();
+    let [before, _, after, next] = ["1", "2", "3", "4"].map(|it| model.add(message(FOUNDER, it)));
+    server.push(&model, &before);
+
+    server.push(&model, &after);
+    server.supply_state(&model, &after);
+    server.push(&model, &next);
+
+    assert!(server.shown(Display::Live).ends_with(&[before, after, next]));
 }
 
 #[test]

@@ -128,6 +128,20 @@ impl Engine {
         Ok(open)
     }
 
+    /// The row of the first bridge that may still lack an ancestor. Those before it have all theirs,
+    /// back to our join.
+    pub(crate) fn first_row_after_a_gap(&mut self) -> Result<LogIndex> {
+        let mut spans = BTreeSet::new();
+        for (parent, child) in self.bridges.0.clone() {
+            let filled = self.buffer.find_meta_of(parent)?.and_then(|(_, it)| it.log_index);
+            let bridged = self.buffer.meta(child)?.log_index;
+            spans.extend(bridged.map(|row| (row, filled.unwrap_or(LogIndex::MAX))));
+        }
+        // A gap may have been filled only with a further bridge.
+        let earlier = |first, (bridged, filled)| if filled >= first { bridged } else { first };
+        Ok(spans.into_iter().rev().fold(LogIndex::MAX, earlier))
+    }
+
     fn bridged_children(&self, parent: EventHash) -> impl Iterator<Item = EventIndex> {
         let range = self.bridges.0.range((parent, EventIndex(0))..=(parent, EventIndex(u32::MAX)));
         range.map(|&(_, child)| child)

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, GREATEST_DEPTH, Graph, Membership, Pdu};
 use wade_store::{
     Batch,
-    rooms::{Display, HistoryIndex, LastShown, LogIndex, SenderKey},
+    rooms::{Display, EventMeta, HistoryIndex, LastShown, LogIndex, SenderKey},
 };
 
 use crate::{
     Result,
-    ancestry::{Descent, any_descends_through},
+    ancestry::{Descent, any_descends, any_descends_through},
     cache::ReadCache,
     engine::{
         Engine,
@@ -107,7 +107,9 @@ impl Engine {
     /// Whether a later event of the same sender has been shown. Depth alone would not say: honest
     /// servers count on from their parents' depths, so one liar can pull everyone's down.
     pub(crate) fn is_overtaken(&mut self, event: &Event) -> Result<bool> {
-        let Some(shown) = self.deeper_one_shown(event)? else { return Ok(false) };
+        let Some(shown) = self.deeper_one_shown(event)? else {
+            return self.may_be_overtaken_at_the_greatest_depth(event);
+        };
         let time = last_shown(event, self.log.end()).time;
         if shown.time >= time {
             return Ok(true);
@@ -122,6 +124,30 @@ impl Engine {
         let boundary = self.log.join_boundary();
         let is_news = |it: &Event, _: &_| !boundary.is_after(it);
         Ok(any_descends_through(&mut self.buffer, [event.index], &shown, is_news)? == Descent::No)
+    }
+
+    /// There a time stands in for the depth, and an honest clock can be set back. So the graph must show
+    /// that the sender's last event does not descend from this one.
+    fn may_be_overtaken_at_the_greatest_depth(&mut self, event: &Event) -> Result<bool> {
+        let is_that_deep = |skips: &Skips| event.depth().min(skips.deepest) >= GREATEST_DEPTH;
+        let Some(skips) = self.sender_order.skips.filter(is_that_deep) else { return Ok(false) };
+        let Some(shown) = self.last_shown_of(event, skips)? else { return Ok(false) };
+        let Some(shown) = self.buffer.log_row(shown.log_index)? else { return Ok(false) };
+        // This is the short way for news, however long its sender has been silent.
+        if self.buffer.meta(shown.event)?.log_index.is_some()
+            && any_descends(&mut self.buffer, self.heads.indexes(), event)? == Descent::No
+        {
+            return Ok(false);
+        }
+        let has_parents = self.parents(self.mode(), event)?.is_some();
+        let since = match has_parents && self.may_be_postdated_history(event)? {
+            true => LogIndex::MIN,
+            false => self.first_row_after_a_gap()?,
+        };
+        let may_lack_ancestors =
+            |_: &_, meta: &EventMeta| meta.log_index.is_none_or(|it| it >= since);
+        Ok(any_descends_through(&mut self.buffer, [shown.event], event, may_lack_ancestors)?
+            != Descent::No)
     }
 
     /// Whether we joined at the greatest depth, and `event` follows nothing that has been news since.
@@ -155,12 +181,15 @@ impl Engine {
         else {
             return Ok(None);
         };
+        Ok(self.last_shown_of(event, skips)?.filter(|shown| shown.depth > event.depth()))
+    }
+
+    fn last_shown_of(&mut self, event: &Pdu, skips: Skips) -> Result<Option<LastShown>> {
         let sender = SenderKey::of(event.sender());
-        let shown = match self.unflushed(skips)?.get(&sender) {
-            Some(&shown) => Some(shown),
-            None => self.flushed(sender)?,
-        };
-        Ok(shown.filter(|shown| shown.depth > event.depth()))
+        match self.unflushed(skips)?.get(&sender) {
+            Some(&shown) => Ok(Some(shown)),
+            None => self.flushed(sender),
+        }
     }
 
     /// The row at `log_index` has put `event` into the sync timeline.
@@ -185,7 +214,9 @@ impl Engine {
             return;
         };
         for (sender, shown) in std::mem::take(last_shown) {
-            let past = (skips.latest, skips.deepest);
+            // At the greatest depth, a fast clock can make any event seem to be from beyond them.
+            let past =
+                (if skips.deepest < GREATEST_DEPTH { skips.latest } else { end }, skips.deepest);
             self.buffer.batch.set_last_shown_unless_past(room, sender, shown, past);
         }
         self.sender_order.flushed = None;
