@@ -15,7 +15,7 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::OwnedServerName;
 use tokio::{
     sync::{Notify, Semaphore},
     task::JoinSet,
@@ -225,14 +225,17 @@ impl CatchUp {
                     true => None,
                     false => places.acquire().await.ok(),
                 };
-                fetch_heads(&round, &answer.heads, occasion, timeout, seen_all).await
+                fetch_heads(&round, &answer, occasion, timeout, seen_all).await
             };
             // Whatever another has shown or said, this one has its time, since it may have more.
             let has_ours = answer.lacks_own_events == Some(true);
             let its_time = if has_ours { timeout.max(TIME_TO_ANSWER) } else { timeout };
             let has_seen_enough = future::join(time::sleep(its_time), has_seen_all.clone());
+            // The room keeps nothing of an old branch, so the next attempt would begin that afresh.
+            let is_patient = occasion == Occasion::LossAgain && witnesses.includes(&round.peer);
+            let patience = if is_patient { PATIENCE_WITH_A_WITNESS } else { FETCH_TIMEOUT };
             tokio::select! {
-                is_level = time::timeout(FETCH_TIMEOUT, fetch) => is_level == Ok(true),
+                is_level = time::timeout(patience, fetch) => is_level == Ok(true),
                 _ = has_seen_enough, if is_start => true,
             }
         };
@@ -361,16 +364,17 @@ async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
     room.read(move |view| view.is_in_graph(event)).await.unwrap_or(false)
 }
 
-/// Says whether we have all that we need of `heads` in the end.
+/// Says whether we have all that we need of a peer's heads in the end.
 async fn fetch_heads(
     round: &Round,
-    heads: &[OwnedEventId],
+    heads::Response { heads, lacks_own_events, .. }: &heads::Response,
     occasion: Occasion,
     timeout: Duration,
     seen_all: &Notify,
 ) -> bool {
     let fetch = async || -> Result<bool, Failure> {
-        let is_level = round.catch_up_with(heads, timeout, seen_all).await?;
+        let news = time::timeout(FETCH_TIMEOUT, round.catch_up_with(heads, timeout, seen_all));
+        let Some(is_level) = news.await.ok().transpose()? else { return Ok(false) };
         if occasion == Occasion::Start {
             return Ok(is_level);
         }
@@ -379,7 +383,7 @@ async fn fetch_heads(
             return Ok(is_level && old.is_empty());
         }
         let has_the_rest = round.lacking(heads).await?.iter().all(|head| old.contains(head));
-        round.recover_own_event_behind(old).await?;
+        round.recover_own_event_behind(old, *lacks_own_events == Some(true)).await?;
         Ok(has_the_rest)
     };
     loop {

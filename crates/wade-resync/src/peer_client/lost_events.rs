@@ -14,8 +14,16 @@ use crate::failure::Result;
 
 /// Synapse gives no more at once.
 const EVENTS_IN_A_PAGE: usize = 20;
-/// A member can invent ancestors without end.
-const MOST_PAGES: usize = 50;
+/// A member can invent ancestors without end, so after this many the caller decides whether to go on.
+const PAGES_AT_A_TIME: usize = 50;
+
+/// What lies behind some events.
+pub enum Behind {
+    OwnEvent(Box<Verified>),
+    NoneOfOurs,
+    /// None of ours as far back as these.
+    More(Vec<OwnedEventId>),
+}
 
 #[derive(Deserialize)]
 struct Outline {
@@ -31,10 +39,10 @@ impl PeerClient {
         &self,
         us: &ServerName,
         heads: Vec<OwnedEventId>,
-    ) -> Result<Option<Verified>> {
+    ) -> Result<Behind> {
         let (room, version) = (self.room.id(), self.room.version());
         let (mut seen, mut children) = (BTreeSet::from_iter(heads.iter().cloned()), heads);
-        for _ in 0..MOST_PAGES {
+        for _ in 0..PAGES_AT_A_TIME {
             let request = |limit| {
                 let mut request =
                     get_missing_events::v1::Request::new(room.into(), Vec::new(), children.clone());
@@ -60,10 +68,10 @@ impl PeerClient {
             let latest = ours.max_by_key(|event| event.depth());
             new.retain(|(_, parents)| parents.iter().any(|parent| !seen.contains(parent)));
             if latest.is_some() || new.is_empty() {
-                return Ok(latest);
+                return Ok(latest.map_or(Behind::NoneOfOurs, |it| Behind::OwnEvent(it.into())));
             }
             children = new.into_iter().map(|(id, _)| id).collect();
         }
-        Ok(None)
+        Ok(Behind::More(children))
     }
 }

@@ -57,10 +57,10 @@ impl Story {
         homes_gate.shut_out(hub.name());
         keep_only_the_key(&mut home).await;
         for _ in 0..self.answers {
-            ada.say(&room, "Indeed").await;
-            for _ in 0..4 {
-                cleo.say(&room, "Beside").await;
-            }
+            tokio::join!(ada.say(&room, "Indeed"), cleo.say(&room, "Beside"));
+        }
+        for _ in 0..3 * self.answers.min(25) {
+            cleo.say(&room, "Beside").await;
         }
 
         let bob = home.user("bob").await;
@@ -90,5 +90,11 @@ async fn a_join_of_ours_that_is_older_than_the_database_shows_a_lost_disk() {
 #[tokio::test]
 async fn a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallower_than_our_join() {
     let story = Story { key_version: None, resident_has: ResidentHas::HisJoin, answers: 25 };
+    assert!(story.next_message_follows_the_lost_one().await);
+}
+
+#[tokio::test]
+async fn a_lost_message_is_found_behind_over_a_thousand_answers_that_our_resident_lacks() {
+    let story = Story { key_version: None, resident_has: ResidentHas::HisJoin, answers: 1050 };
     assert!(story.next_message_follows_the_lost_one().await);
 }
