@@ -2,6 +2,7 @@
 
 use ruma::{OwnedEventId, server_name};
 use serde_json::json;
+use wade_graph::Membership;
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
@@ -342,6 +343,30 @@ fn a_user_whose_leave_is_undone_leaves_again() {
 
     let status = server.engine.status();
     assert_eq!((status.local_members, status.outbox_end.0), (0, outbox_end.0 + 1));
+}
+
+/// Her join was thought lost, so she left on top of it. Bob's resident has had the join after all.
+#[test]
+fn a_user_who_has_left_is_not_shown_as_joined_while_we_may_not_sign_another_leave() {
+    const BOB: &str = "@bob:newcomer";
+    let (mut server, mut model) = scene();
+    let heard = model.heads();
+    server.engine.refute_join(server.engine.status().unconfirmed.unwrap());
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let lost = model.add_after(message(ADA, "Lost with a disk"), &heard, &[]);
+    server.push(&model, &lost);
+    let join = model.add_after(member(BOB, BOB, "join"), &[lost], &[]);
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    assert_eq!([ADA, BOB].map(|it| server.membership(it)), [Membership::Leave, Membership::Join]);
+    server.engine.end_catching_up(server.engine.status().catching_up.unwrap()).unwrap();
+    server.run();
+    assert_eq!(
+        (server.membership(ADA), server.engine.status().local_members),
+        (Membership::Leave, 1)
+    );
 }
 
 #[test]

@@ -12,7 +12,7 @@ use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt, api::Direction,
     owned_server_name,
 };
-use wade_graph::{Body, Draft, EventHash, Graph, Prefix, State, Trust, Verified};
+use wade_graph::{Body, Draft, EventHash, Graph, Membership, Prefix, State, Trust, Verified};
 use wade_store::{
     Store,
     rooms::{RoomNumber, Verdict},
@@ -405,6 +405,12 @@ impl Server {
     pub(super) fn serves(&self, server: &str, id: &EventId) -> bool {
         let copy = self.view().find_copy_for(server.try_into().unwrap(), id).unwrap();
         copy.is_some_and(|copy| copy.content().get() != "{}")
+    }
+
+    /// What the clients of our `user` are told.
+    pub(super) fn membership(&self, user: &str) -> Membership {
+        let cache = self.engine.cache();
+        cache.store.membership(user.try_into().unwrap(), &cache.id).unwrap().unwrap().membership
     }
 
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {

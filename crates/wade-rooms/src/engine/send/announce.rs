@@ -123,6 +123,9 @@ impl Engine {
                 return Ok(());
             }
             self.departures.check(user);
+            if self.departures.has_ended(&event) {
+                return Ok(());
+            }
         }
         if change.new.is_some()
             && !was_joined

@@ -2,7 +2,7 @@
 //!
 //! We go on resolving a room that we are out of, so a user whose ban is undone is simply back. But
 //! resolution can undo a user's own leave too, or a resident may never have had it. Then we sign
-//! their leave again, in the same commit.
+//! their leave again, in the same commit if we may sign. Their clients never hear of the join.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,6 +64,11 @@ impl Departures {
         }
     }
 
+    /// Whether the user has left since `join`.
+    pub(crate) fn has_ended(&self, join: &Event) -> bool {
+        self.users.get(join.sender()).is_some_and(|it| !it.is_undone_by(join))
+    }
+
     /// `user` has asked to join.
     pub(crate) fn forget(&mut self, user: &UserId) {
         if self.users.contains_key(user) {
@@ -106,7 +111,7 @@ impl Engine {
             let member = self.current.state().event(&self.buffer, Slot::member(&user))?;
             let join = member.filter(|event| event.membership() == Some(Membership::Join));
             let Some(join) = join else { continue };
-            if self.departures.users.get(&user).is_none_or(|it| it.is_undone_by(&join)) {
+            if !self.departures.has_ended(&join) {
                 match self.weigh_kick(&user, &join)? {
                     Outcome::EndsIt => {}
                     Outcome::IsVoid => {
