@@ -27,6 +27,7 @@ mod false_words;
 mod forged_gaps;
 mod forks;
 mod full_pool;
+mod further_joins;
 mod gaps;
 mod greatest_depth;
 mod grounds;

@@ -8,6 +8,7 @@ pub(super) mod gather;
 mod guesses;
 pub(super) mod join;
 mod known_parents;
+mod late_parents;
 mod leftovers;
 mod passed_over;
 pub(super) mod reauthorize;

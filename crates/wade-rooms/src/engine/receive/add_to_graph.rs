@@ -124,6 +124,7 @@ impl Engine {
             // Its descendants stand for it only once their states have been corrected.
             self.heads.forget_behind(event.hash());
         }
+        self.carry_past_bridges(event, auth_result.after)?;
         let is_accepted = auth_result.verdict == Verdict::Accepted;
         // A resident with the wrong state accepts a join that we reject.
         let is_plausible_join = event.membership() == Some(Membership::Join)
