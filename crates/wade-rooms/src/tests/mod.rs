@@ -12,6 +12,7 @@ mod backfill_auth;
 mod busy_writer;
 mod cases;
 mod cited_backdating;
+mod contested_joins;
 mod copy;
 mod crowds;
 mod dating;

@@ -63,7 +63,7 @@ impl Engine {
         Ok(())
     }
 
-    /// At the end of a resync. Anything may have happened while we were out of the room.
+    /// For a new join rule, or the end of a resync: anything may have happened while we were out of the room.
     pub(crate) fn reconsider_all_who_were_out(&mut self) -> Result<()> {
         let senders = self.soft_failures.while_out.iter().flat_map(|rows| rows.0.keys().copied());
         Vec::from_iter(senders).into_iter().try_for_each(|it| self.reconsider_if_out(it, None))
@@ -102,7 +102,7 @@ impl Engine {
                     || !may_be_behind && self.have_levels_lost(state)?)
                 && self.would_pass_if_joined(&message, current)?
                 // Whoever is kept out can make up any line (ruling 25: what was hidden stays so).
-                && (self.is_open_to(sender)? || self.precedes_senders_exit(&message, state)?)
+                && (self.is_open_to(sender, &cited)? || self.precedes_senders_exit(&message, state)?)
             {
                 self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
                 self.soft_failures.while_out.get_or_insert_default().remove(sender, index);
@@ -111,12 +111,16 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether `user` is joined or invited, or could join unasked.
-    fn is_open_to(&self, user: Slot) -> Result<bool> {
+    /// Whether `user` is joined or invited, or could join unasked. In a restricted room that takes a
+    /// member's signature, which the `cited` stay may have.
+    fn is_open_to(&mut self, user: Slot, cited: &Line) -> Result<bool> {
         let state = self.current.state();
         let membership = state.get(&self.buffer, user)?.and_then(|it| it.membership);
-        Ok(matches!(membership, Some(Membership::Join | Membership::Invite))
-            || self.is_public_in(state)?)
+        let mut is_open = matches!(membership, Some(Membership::Join | Membership::Invite));
+        for join in cited.0.iter().take_while(|it| it.membership() == Some(Membership::Join)) {
+            is_open = is_open || !self.soft_fails_against(join, state)?;
+        }
+        Ok(is_open)
     }
 
     /// Whether `user` was out by a removal in `state`. Their own knock or leave cites what they like, so

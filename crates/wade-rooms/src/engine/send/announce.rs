@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{OwnedUserId, ServerName, events::StateEventType, serde::Raw};
-use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, State};
+use wade_graph::{Change, Event, Graph, Membership, Prefix, RoomState, ServerAcl, Slot, State};
 use wade_store::rooms::{Mark, MembershipRecord};
 
 use crate::{Result, cache::ReadCache, engine::Engine};
@@ -62,6 +62,10 @@ impl Engine {
         if !old.is_partial() && !new.is_partial() {
             let heads = self.heads.indexes().collect();
             self.weigh_crossed_redactions(heads, old.known(), new.known())?;
+            let rules = Slot::of(StateEventType::RoomJoinRules);
+            if old.known().get(&self.buffer, rules)? != new.known().get(&self.buffer, rules)? {
+                self.reconsider_all_who_were_out()?;
+            }
         }
         // A join and the end of a resync replace all the destinations at once, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
