@@ -1,4 +1,4 @@
-//! Random rooms of honest servers, in which joins cross changes of the join rule on the two sides of a partition.
+//! Honest joins that cross a change of the join rule, and lose to it for a while or for good.
 
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
@@ -7,7 +7,7 @@ use wade_graph::{Draft, Membership};
 
 use super::{
     cases::{Case, for_seeds},
-    latecomers::{MALLORY, ada_joins, follow},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message},
     oracle::WholeState,
     returns::{descends, under_full_state},
@@ -122,4 +122,28 @@ fn a_message_is_shown_once_its_senders_restricted_join_no_longer_loses_though_he
     follow(&mut server, &model, start);
 
     assert!(server.shown(Display::Quiet).contains(&hello[0]));
+}
+
+/// No leave takes the place of her join: the slot is empty.
+#[test]
+fn a_user_is_not_shown_the_shared_message_at_which_her_join_has_lost() {
+    let mut model = room();
+    let fork = model.heads();
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let welcome = model.add(message(FOUNDER, "Welcome"));
+    model.add_after(rule(FOUNDER, "invite"), &fork, &[]);
+    let secret = model.add(message(FOUNDER, "Among ourselves"));
+
+    follow(&mut server, &model, start);
+    server.resync(&model);
+
+    let (view, ada) = (server.view(), ADA.try_into().unwrap());
+    let may_read = |id: OwnedEventId| {
+        let entry = view.log_entry(view.find(&id).unwrap().unwrap().index).unwrap().unwrap();
+        view.user_may_see(ada, view.joined_until(ada).unwrap(), &entry).unwrap()
+    };
+    assert_eq!([welcome, secret].map(may_read), [true, false]);
 }

@@ -149,10 +149,19 @@ impl View {
     /// have taken in later events before our current state had the departure.
     fn follows_departure(&self, user: &UserId, before: RoomState) -> Result<bool> {
         let slot = Slot::member(user);
-        let then = before.known().get(self, slot)?.filter(|it| !is_join(it));
-        Ok(match then.zip(self.status.state.known().get(self, slot)?) {
-            Some((then, now)) => self.joins_between(Some(then), now)?.is_empty(),
-            None => false,
-        })
+        match (before.known().get(self, slot)?, self.status.state.known().get(self, slot)?) {
+            (Some(then), _) if is_join(&then) => Ok(false),
+            (Some(then), Some(now)) => Ok(self.joins_between(Some(then), now)?.is_empty()),
+            _ => self.has_lost_their_join(user),
+        }
+    }
+
+    /// Whether `user` went out by having no member event any more. The room then looks the same after
+    /// their stay as before it, so they read only what a state shows them to have been there for.
+    fn has_lost_their_join(&self, user: &UserId) -> Result<bool> {
+        let Some(departure) = self.membership(user)?.and_then(|it| it.departure) else {
+            return Ok(false);
+        };
+        Ok(departure.state.known().get(self, Slot::member(user))?.is_none())
     }
 }
