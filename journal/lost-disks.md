@@ -207,7 +207,26 @@ If the resident has never heard of us, then an emptied server and a new one have
 ### A lost event behind others' answers
 
 We follow no branch that is older than our join, so a peer's head of that kind hid whatever of ours lay behind it, and cost 30 s of asking in vain. To cite such a head would take a witness's word, since it may be a planted fork.
-An event of our own needs nobody's, so we walk back up to 1,000 events to find one, and cite only that. The walk waits for the second attempt: just after a join most peers name older heads, merely because they lag.
+An event of our own needs nobody's, so we walk back to find one, and cite only that. The walk waits for the second attempt: just after a join most peers name older heads, merely because they lag.
+
+At first the walk ended after 1,000 events, and with 1,050 answers the next message did not follow the lost one. It cannot simply go on: behind a lagging peer's head lies the room's whole past, and we may never have spoken there.
+
+| where the walk ends | |
+|---|---|
+| Where it meets a second walk, from our join (not built) | Exact, but a peer that lags by a million events costs 50,000 pages. |
+| Where the state has no user of ours (not built) | A plain peer sends 19 MB for each question, and a silent user's join may be years back. |
+| **Where the resident has the events that it has reached** | One `/event` for each 1,000. The resident's own heads lead to the rest. |
+
+A Wade peer's word that it has an event of ours also keeps the walk going. A witness then has ten minutes and any other member 30 s, since a long branch and invented ancestors are the same answers.
+If the resident is silent, or is the peer that names the head, the walk has 15 s.
+
+### A leave that the state goes back on
+
+The audit's `restores` once had a sync go back from a user's leave to the join before it (seed 4201). The record was not kept. It was known that the join had been refuted, and that we had signed the leave on top of it.
+A test of the engine gives just that: another user joins through a resident that has had the join after all. We then sign a second leave in the same commit, but not while we catch up after a restore.
+
+To carry the first leave into the new participation would make it a head, and our events would cite a branch that nobody may be able to add. It would also mend only this way of losing a leave.
+Instead a join that its user has since ended is never written to their membership record. The room's state has it until we may sign, which is true of the room.
 
 ## Two reports that did not recur
 

@@ -66,6 +66,12 @@ In two of those, the word that was taken had the reader's later join in it. In t
 
 Outside a resync and an open room, a witness is now also asked for the parents of its own boundary event.
 
+## An entry of ours that seems the newer
+
+A topic does not cite the one that it replaces, so ours was kept against a told one whenever it was deeper and later. In seed 1105 of `--twists greatest-depth` one server then differed for good:
+the told topic was on a branch behind a lost event and cited later power levels, by which resolution orders first. The greatest depth had no part in it.
+To resolve every such pair would let a member drop whatever a since demoted moderator had set. So resolution decides only if our entry's levels do not include those that the told one cites.
+
 ## When nothing is left to wait for
 
 At first a message behind a lost parent was passed on after two timers: a minute of denials of the parent, and a minute of denials of the state, for each generation of its descendants.

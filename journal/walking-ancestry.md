@@ -64,6 +64,13 @@ No walk can tell, since the events between them and our join are not held. So if
 Any other still notifies, and clients find it in a gap. The price is that the same goes for a fetched backlog whose beginning is missing, until it cites an event that was pushed.
 An event that is pushed, or that follows our join, is still compared with its sender's last by time alone. So by the code, a clock that is set back between two messages of which the later overtakes the earlier still breaks their order.
 
+A sender's clock can be set back between two messages, and the earlier one then seems the deeper. Across a gap it came into a sync after the later one. So at the cap the graph must show that the sender's last event does not
+descend from a new one, and "unknown" keeps that out of the timeline, at the price of a `limited` sync. To walk from the sender's last event alone would answer "unknown" for everybody who has been silent for 1,024 events. Two things spare that.
+News is seen to be no ancestor of the heads, which takes only the events that crossed it. And no walk goes behind the first bridge whose gap is still open.
+
+One case is left: a message whose parent does not come, by a sender whose last event has all its ancestors since our join. It is news, unless it is a postdated ancestor of our join, and only its parents could tell.
+To hold back every such message would stall the timeline at each gap.
+
 ## What the simulator says
 
 | seeds | before | after |

@@ -36,3 +36,16 @@ Answers still count for an event that was only [held back](which-old-events-are-
 
 We deleted the rule that treats whatever an unlisted server pushes under partial state as unanchored, since the new test hides the same messages. But it also lets a resync end without the state
 before a banned user's backdated event (`full_state_does_not_wait_for_what_a_banned_user_has_backdated_and_followed_with_news`), so it is back.
+
+## Joins that cross a join rule
+
+In the audit's `clubs` (seed 4200) a server hid 47 messages of a user whose restricted join had crossed a change of the join rule. The record was not kept, so we played 600 random rooms of that kind
+through the engine, and judged them by the audit's rule. Seven hid a message. In all seven its sender had left again and the room was not public.
+
+| rooms | in the end | now |
+|---|---|---|
+| 4 | The state would allow his join, which a member had signed for a restricted room. | Shown. "Could join unasked" had meant a public room, and now means that the state allows a join of the stay which the message cites. |
+| 3 | It would not. His leave counts only because resolution falls back on an event's own auth events where a slot is empty. | Hidden (P1). These are the very events of W106, by which an outsider makes up a stay. |
+
+A test then showed a second hole. Messages were looked at again only when their sender's membership changed, so it mattered whether the room opened before or after the leave. A new join rule now has them all looked at.
+We cannot say which kind the audit met. It takes a join for lost only if the final member event does not cite it, so it would still report the second kind.

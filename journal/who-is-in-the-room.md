@@ -57,6 +57,22 @@ one meanwhile. A newcomer whom no member answers for four minutes now shows its 
 **After a rejoin, `/messages` had the first participation behind all older history.** A branch that left the trunk before the
 first join led the second backfill past it. Such events are now handed to the earlier gap.
 
+## Two exits that did not count
+
+**A kick behind a bridge.** Under partial state a second user's join is added on our current state if its parents are slow. When they came, nothing was authorized again, so a kick among them counted only at full state.
+
+| | |
+|---|---|
+| Authorize the bridge's descendants again (not built) | A second re-authorization, for a state that lasts seconds. |
+| Keep the late parent as a head that we do not cite (not built) | It resolves the present with its own past until full state, and a later closing would put the second user out. |
+| **Give the heads what the parent's state adds to theirs** | It only adds, so a lagging resident's parent undoes no ban. Topics and levels in the gap count too. |
+
+The events between keep the states that they had, so their messages are still withheld from the user who was removed.
+
+**A join that loses leaves nothing.** Shared history is closed to a user from where the state has their exit. But a join that loses to a join rule empties its slot, and the state is then as before they came.
+They were shown the message that merged the two branches, and whatever came in the same turn (seeds 3100159 and 3100276 of `--twists invented-parents,join-rules,quarrel`).
+A walk could tell before from after, for each event of each page. Instead such a user reads only where a state has them in, and loses the history from before a join that the room does not count.
+
 ## Whether it still stands
 
 Yes. If every other server is plain, nobody shows us a ban that is shallower than our join, until an event cites it.
