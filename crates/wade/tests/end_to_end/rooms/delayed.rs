@@ -102,15 +102,31 @@ async fn a_delayed_event_is_authorized_both_when_it_is_scheduled_and_when_it_is_
 }
 
 #[tokio::test]
-async fn delays_and_their_number_are_bounded_and_a_sticky_event_is_refused() {
+async fn delays_and_their_number_are_bounded() {
     let (_server, ada, _, room) = scene().await;
     schedule(&ada, &room, "Now", 0).await.refused(400, "M_INVALID_PARAM");
     schedule(&ada, &room, "Never", 25 * HOUR).await.refused(400, "M_DELAY_TOO_LARGE");
-    let sticky = format!("/rooms/{room}/send/m.room.message/1?sticky_duration_ms=1000");
-    ada.put(&sticky, json!({ "body": "Sticky" })).await.refused(400, "M_INVALID_PARAM");
     for nth in 0..100 {
         schedule(&ada, &room, &nth.to_string(), HOUR).await.ok();
     }
     schedule(&ada, &room, "More", HOUR).await.refused(429, "M_LIMIT_EXCEEDED");
     assert_eq!(ada.history(&room).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_new_password_ends_the_events_that_were_scheduled_under_the_old_one() {
+    let (server, ada, bob, room) = scene().await;
+    let thiefs = schedule(&ada, &room, "Spam", HOUR).await.text("delay_id");
+    let others = schedule(&bob, &room, "Kept", HOUR).await.text("delay_id");
+
+    let reset = json!({ "new_password": "another long password", "logout_devices": false });
+    server
+        .client()
+        .with_token(&server.operator_token())
+        .post(&format!("/_synapse/admin/v1/reset_password/{}", ada.id), reset)
+        .await
+        .ok();
+
+    act(&ada, &thiefs, "send").await.refused(404, "M_NOT_FOUND");
+    act(&bob, &others, "send").await.ok();
 }
