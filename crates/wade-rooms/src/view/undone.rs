@@ -57,7 +57,7 @@ impl View {
         Ok(if has_lost { regained } else { Edits::new() })
     }
 
-    /// `state`, with the entry of `present` wherever that forbids its own, unless that is merely old and has lost no race.
+    /// `state`, with the entry of `present` wherever that forbids its own, unless that is merely an earlier entry of the same branch.
     pub(super) fn without_beaten(
         &self,
         scratch: &mut Scratch<'_>,
@@ -65,11 +65,12 @@ impl View {
         present: State,
     ) -> Result<State> {
         let allowed = without_forbidden(scratch, self.version(), state, present, present)?;
-        let changes = allowed.diff(scratch, state, Prefix::ALL)?;
-        let mut old = Edits::from_iter(changes.iter().map(|it| (it.slot, it.new)));
-        let Some(ours) = self.status.state.full() else { return Ok(allowed) };
-        let unbeaten = self.unbeaten(&old, ours.state())?;
-        old.retain(|_, entry| entry.is_some_and(|it| unbeaten.contains(&it.event)));
+        let mut old = Edits::new();
+        for change in allowed.diff(scratch, state, Prefix::ALL)? {
+            if change.new.map_or(Ok(false), |it| self.was_made_on_top_of(change.old, it))? {
+                old.insert(change.slot, change.new);
+            }
+        }
         allowed.edited(scratch, old)
     }
 
