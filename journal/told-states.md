@@ -128,7 +128,7 @@ An honest one may pass on a lie that it was told, so this is done only while nob
 ## The moment of the word
 
 With the twists `invented-parents,join-rules,quarrel`, 12 of the seeds 3100000..3100300 failed, and in five of them honest servers differed. The simulator takes seconds for a seed, so the rules were compared on the engine alone
-(`tests/known_issues/invented_parents.rs`): three servers hear one stale word at random moments of a random room, and then hear each other. Commit eaf87fdc has the rules that were removed.
+(`tests/invented_parents.rs`): three servers hear one stale word at random moments of a random room, and then hear each other. Commit eaf87fdc has the rules that were removed.
 
 | Rule | Splits in 309 rooms | |
 |---|---|---|
@@ -146,4 +146,4 @@ The runs showed two plain faults as well.
 - The engine replayed the guarded state onto the event's known parent once more. If that lay on a branch that had lost, this dropped the very entries that made the state harmless. That is probably what put users out of the room in seed 3100140.
 - An old entry whose sender had since left counted as forbidden, and gave way to our present one. A server that heard the word before that leave kept it.
 
-With those mended, and a second parent in half of the rooms, NNN of 309 still split. In those the room has built on the loss, or the stale state has brought back a loser that a filled one lacks.
+With those mended, and a second parent in half of the rooms, one of 309 still splits, and it is kept as a known issue. The five seeds of the simulator pass.

@@ -38,6 +38,7 @@ mod history_order;
 mod history_states;
 mod hostile;
 mod import;
+mod invented_parents;
 mod kicks;
 mod kicks_across_a_gap;
 mod known_issues;

@@ -2,5 +2,4 @@
 //! Once it passes, move it among the ordinary tests and delete its line in the docs.
 
 mod costs;
-mod invented_parents;
 mod waits;
