@@ -90,6 +90,6 @@ fn servers_that_take_a_stale_state_at_different_moments_agree_once_they_have_hea
 
 #[test]
 #[should_panic(expected = "known issue: they differ")]
-fn servers_agree_though_the_room_has_built_on_what_a_stale_state_did_to_it() {
+fn servers_agree_though_a_stale_state_has_brought_back_the_loser_of_a_race() {
     assert_agreement(&Case::chosen(61, &[]));
 }

@@ -1,6 +1,10 @@
 //! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
-use axum::{Json, Router, http::Uri, routing::get};
+use axum::{
+    Json, Router,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
 use serde_json::json;
 use tokio::sync::watch;
@@ -15,6 +19,8 @@ use crate::{
     harness::{Puppet, Server, Speaks, World, escape, eventually},
     joining::{Pen, converge, pdu, promote, public_room, push},
 };
+
+const DENIAL: &str = r#"{"errcode":"M_NOT_FOUND","error":"Not found"}"#;
 
 /// Whether `server` says that its state before `event` is a guess. `None` while it has none.
 async fn is_guessed(asker: &Puppet, server: &Server, room: &str, event: &str) -> Option<bool> {
@@ -74,16 +80,20 @@ async fn a_witness_does_not_pass_a_members_word_off_as_its_own_and_the_room_goes
 async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_allows() {
     let world = World::new();
     let (listed, routes) = telling_a_state();
-    let (hub, bystander, author) =
-        tokio::join!(world.wade(), world.wade(), Puppet::serving(&world, routes));
-    let ((ada, room), bob) = tokio::join!(public_room(&hub), bystander.user("bob"));
-    bob.join(&room, hub.name()).await;
+    let denying = Router::new()
+        .route("/_matrix/federation/v1/state_ids/{room}", get((StatusCode::NOT_FOUND, DENIAL)));
+    let (hub, bystander, author) = tokio::join!(
+        world.wade(),
+        Puppet::serving(&world, denying),
+        Puppet::serving(&world, routes)
+    );
+    let (ada, room) = public_room(&hub).await;
+    bystander.join(&room, hub.name()).await;
     let levels = ada.content(&room, "m.room.power_levels").await.ok();
     promote(&ada, &room, author.user().as_str()).await;
     let pen = Pen::of(&author, &hub, &ada, &room).await;
     listed.send_replace(ada.state(&room).await.into_values().collect());
     ada.set_state(&room, "m.room.power_levels", levels).await;
-    converge(&bob, &ada, &room).await;
     let topic = pen.event("m.room.topic", Some(""), json!({ "topic": "Mine" }), &invented_id());
     let (pen, user) = (pen.citing_join_rules(&ada).await, author.user().to_string());
     let name = json!({ "membership": "join", "displayname": "Mal" });
@@ -101,15 +111,20 @@ async fn behind_a_lost_parent_a_members_own_word_counts_only_for_what_our_state_
 async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_denials_of_states()
 {
     let world = World::new();
-    let (hub, newcomer, (rogue, gate)) =
-        tokio::join!(world.wade(), world.wade(), world.gated(Speaks::PlainMatrix));
+    let ((hub, hubs_gate), newcomer, (rogue, gate)) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.wade(),
+        world.gated(Speaks::PlainMatrix)
+    );
     let ((ada, room), bob, mallory) =
         tokio::join!(public_room(&hub), newcomer.user("bob"), rogue.user("mallory"));
     mallory.join(&room, hub.name()).await;
     let (author, identity) = (Puppet::in_place_of(&world, &rogue), rogue.identity());
-    let serve = |event: &Verified| {
+    let mut forged = Vec::new();
+    let mut serve = |event: &Verified| {
         let answer = json!({ "origin": rogue.name(), "origin_server_ts": 1, "pdus": [pdu(event)] });
         gate.invent(&event.id().as_str()[1..], answer);
+        forged.push(event.id().as_str()[1..].to_owned());
     };
     let demoted = ada.content(&room, "m.room.power_levels").await.ok();
     promote(&ada, &room, &mallory.id).await;
@@ -125,6 +140,10 @@ async fn news_that_cites_old_forged_levels_is_withdrawn_without_waiting_out_the_
     }
     let forgery = pen.clone().at_depth(23).event("m.room.power_levels", Some(""), levels, &parent);
     serve(&forgery);
+    // Like Synapse, the hub tells no state before an event that it rejects.
+    hubs_gate.answer_some(move |asked| {
+        forged.iter().any(|id| asked.contains(id)).then_some((404, DENIAL))
+    });
     for _ in 0..20 {
         ada.say(&room, "And so on").await;
     }
