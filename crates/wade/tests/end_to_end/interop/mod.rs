@@ -25,6 +25,7 @@ mod restricted_joins;
 mod single_sign_on;
 mod sliding_sync;
 mod status_page;
+mod sticky;
 mod stories;
 mod synadm;
 mod synapse;

@@ -8,5 +8,5 @@ mod long_member_lists;
 mod membership;
 mod order;
 mod sending;
-mod sticky;
+pub(crate) mod sticky;
 mod upgrades;

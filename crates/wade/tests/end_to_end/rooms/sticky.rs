@@ -1,9 +1,11 @@
 //! Events that every member gets until they expire, whatever its timeline holds.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Answer, User, World, eventually, texts},
+    harness::{Answer, User, World, escape, eventually, texts},
     joining::{converge, is_partial, public_room, scroll_back},
 };
 
@@ -20,7 +22,7 @@ async fn stick(user: &User, room: &str, text: &str) -> String {
 }
 
 /// Pushes what came before out of a sync's timeline.
-async fn chatter(user: &User, room: &str) {
+pub(crate) async fn chatter(user: &User, room: &str) {
     for _ in 0..100 {
         user.say(room, "Chatter").await;
     }
@@ -38,16 +40,16 @@ fn section(sync: &Value, room: &str) -> Vec<String> {
         .map_or(Vec::new(), |it| texts(it, "/content/body"))
 }
 
-/// Follows the syncs until each of the `wanted` has come as sticky.
-async fn receives(user: &User, room: &str, mut since: String, wanted: &[String]) {
+/// Follows the syncs until each of the `wanted` has come as sticky. It reads the names that Synapse has too.
+pub(crate) async fn receives(user: &User, room: &str, mut since: String, wanted: &[String]) {
     let mut wanted = wanted.to_vec();
     eventually("all sticky events have come", async || {
         let sync = user.sync(Some(&since)).await;
         since = sync["next_batch"].as_str().unwrap().to_owned();
-        let sections =
-            ["timeline", "sticky"].map(|it| sync["rooms"]["join"][room][it]["events"].as_array());
+        let sections = ["timeline", "msc4354_sticky"]
+            .map(|it| sync["rooms"]["join"][room][it]["events"].as_array());
         for event in sections.into_iter().flatten().flatten() {
-            let is_sticky = event["unsigned"]["sticky_duration_remaining_ms"].is_u64();
+            let is_sticky = event["unsigned"]["msc4354_sticky_duration_ttl_ms"].is_u64();
             wanted.retain(|id| !is_sticky || event["event_id"] != *id);
         }
         wanted.is_empty().then_some(())
@@ -163,6 +165,36 @@ async fn a_newcomer_gets_many_scattered_sticky_events_under_partial_state_and_st
     gate.release();
     converge(&bob, &ada, &room).await;
     assert_eq!(scroll_back(&bob, &room).await, scroll_back(&ada, &room).await);
+}
+
+#[tokio::test]
+async fn a_client_misses_no_sticky_event_of_a_busy_room_while_its_server_keeps_crashing() {
+    let world = World::new();
+    let (hub, mut home) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&room, hub.name()).await;
+    let (mut since, mut received) = (bob.token_now().await, BTreeSet::new());
+    let no_timeline = escape(r#"{"room":{"timeline":{"types":[]}}}"#);
+
+    let speaking = async {
+        for nth in 0..300 {
+            let text = nth.to_string();
+            tokio::join!(stick(&ada, &room, &text), ada.say(&room, "Chatter"));
+        }
+    };
+    let listening = async {
+        for wanted in [20, 60, 120, 200, 300] {
+            eventually("further sticky events have come", async || {
+                let sync = bob.get(&format!("/sync?since={since}&filter={no_timeline}")).await.ok();
+                since = sync["next_batch"].as_str().unwrap().to_owned();
+                received.extend(section(&sync, &room));
+                (received.len() >= wanted).then_some(())
+            })
+            .await;
+            home.crash_and_restart().await;
+        }
+    };
+    tokio::join!(speaking, listening);
 }
 
 #[tokio::test]
