@@ -59,3 +59,4 @@ Other servers need the husks for the graph, and get them. The erased are kept in
 
 An invite to a room that we are in can come in a transaction, past the rate of `/invite`. Refusing it there does nothing, since it comes back as an ancestor, and rejecting it would split the state.
 So it counts, and the rate is applied where a user's rooms are listed, which both kinds of sync and the pushers share. It is by user, room and server, so a flood hides nobody else's invite.
+At first one over the rate was simply left out, and a running client's token passed it for good. Now it is noted on disk before any sync leaves it out, and gets a new position once the rate allows.

@@ -120,6 +120,9 @@ pub const INVITES_FROM_A_SERVER: Rate =
     Rate::each("invites_from_a_server", 10, Duration::from_mins(30));
 pub const INVITES_TO_A_USER: Rate = Rate::each("invites_to_a_user", 30, Duration::from_mins(30));
 
+/// Invites to one room from one server that a user is told of, by whatever way they have come.
+pub const SHOWN_INVITES: Rate = Rate::each("shown_invites", 10, Duration::from_mins(10));
+
 /// Bytes of the invites that one of our users has not answered, by the server that sent them. They
 /// are all in that user's first sync. An invite with its preview usually has about 3 KiB.
 pub const OPEN_INVITE_BYTES: Quota =

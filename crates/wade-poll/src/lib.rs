@@ -82,10 +82,10 @@ impl Poller {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let reads_per_room = (cores.min(READS_AT_ONCE) - 1).max(1);
         Self {
+            invite_rate: InviteRate::start(store.clone(), rooms.clone(), limits),
             store: store.with_own_reads(READS_AT_ONCE),
             rooms,
             subscriptions: Subscriptions::start(store.clone(), reads_per_room),
-            invite_rate: InviteRate::new(limits).into(),
             user_rooms: Cache::with_weighter(1024, USER_ROOMS_BYTES, ByBytes).into(),
         }
     }

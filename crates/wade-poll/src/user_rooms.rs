@@ -30,7 +30,7 @@ pub struct UserRoom {
     pub source: Source,
     /// The room, if we hold it. The user may have been in it before a membership from outside.
     pub graph: Option<Room>,
-    /// An invite that is over its server's rate, and that the user is not told of.
+    /// An invite that is over its server's rate, and that the user is told of later.
     pub is_excess_invite: bool,
 }
 
@@ -59,7 +59,7 @@ impl UserRooms {
                 (None, None) => return Ok(None),
             };
             let is_excess_invite = match &source {
-                Source::Graph(room) => invite_rate.is_exceeded(user, &record, room)?,
+                Source::Graph(room) => invite_rate.holds_back(store, user, &record, room)?,
                 Source::Outside(_) => false,
             };
             by_id.insert(

@@ -28,6 +28,7 @@ mod emails;
 pub mod encryption;
 mod error;
 mod external_ids;
+mod held_invites;
 pub mod imports;
 pub mod joins;
 mod keys;

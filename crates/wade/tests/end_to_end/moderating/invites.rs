@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::wade;
 use crate::{
-    harness::{Puppet, Server, User, World},
+    harness::{Puppet, Server, User, World, eventually},
     security::attacker::{Member, event, push},
 };
 
@@ -60,21 +60,17 @@ async fn a_wave_of_invites_is_cut_short_and_one_command_clears_it_though_its_ser
     assert_eq!(invites(&ada).await, [wanted]);
 }
 
-#[tokio::test]
-async fn invites_that_a_member_pushes_over_the_rate_count_in_the_state_and_are_not_shown() {
-    let world = World::new();
-    let mut home = Server::new(&world);
+/// Has a member of a room push invites for Ada until one is not shown. Gives her, the room and her token.
+async fn flooded_with_pushed_invites(world: &World, home: &mut Server) -> (User, String, String) {
     home.set("limits.rate_limits", true).start().await;
-    let (ada, bob, eves) = tokio::join!(home.user("ada"), home.user("bob"), Puppet::new(&world));
+    let (ada, bob, eves) = tokio::join!(home.user("ada"), home.user("bob"), Puppet::new(world));
+    let levels = json!({ "invite": 0 });
     let room = bob
-        .create_room(
-            json!({ "preset": "public_chat", "power_level_content_override": { "invite": 0 } }),
-        )
+        .create_room(json!({ "preset": "public_chat", "power_level_content_override": levels }))
         .await;
-    let Member { server: eves, join, rules } = Member::join_through(eves, &home, &bob, &room).await;
-
-    let (mut last, mut shown) = (join.clone(), Vec::new());
-    for _ in 0..15 {
+    let Member { server: eves, join, rules } = Member::join_through(eves, home, &bob, &room).await;
+    let mut last = join.clone();
+    for shown in 0..20 {
         let fields = json!({
             "type": "m.room.member", "state_key": ada.id, "content": { "membership": "invite" },
             "auth_events": [join, rules[0], rules[1]], "prev_events": [last],
@@ -83,11 +79,43 @@ async fn invites_that_a_member_pushes_over_the_rate_count_in_the_state_and_are_n
         last.clone_from(&invite.0);
         push(&eves, home.name(), [invite]).await.ok();
         bob.sees(&room, &last).await;
-        shown.extend(invites(&ada).await);
+        let sync = ada.sync(None).await;
+        if sync["rooms"]["invite"][&room].is_null() {
+            assert!(shown >= 10);
+            assert_eq!(bob.state(&room).await[&("m.room.member".to_owned(), ada.id.clone())], last);
+            return (ada, room, sync["next_batch"].as_str().unwrap().to_owned());
+        }
     }
+    panic!("every invite was shown");
+}
 
-    assert_eq!(shown.len(), 10);
-    assert_eq!(bob.state(&room).await[&("m.room.member".to_owned(), ada.id.clone())], last);
-    bob.act(&room, "invite", &ada).await.ok();
+async fn is_told_of_the_invite(user: &User, room: &str, since: &str) {
+    let invite = async || user.sync(Some(since)).await["rooms"]["invite"].get(room).map(drop);
+    eventually("the invite is news", invite).await;
+}
+
+#[tokio::test]
+async fn an_invite_that_a_member_pushes_over_the_rate_is_shown_once_the_rate_allows() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    let (ada, room, since) = flooded_with_pushed_invites(&world, &mut home).await;
+
+    is_told_of_the_invite(&ada, &room, &since).await;
+
+    // Her rooms are read again while the rate is spent.
+    ada.create_public_room().await;
+    assert_eq!(invites(&ada).await, [room]);
+}
+
+#[tokio::test]
+async fn a_crash_loses_neither_an_invite_that_is_held_back_nor_one_that_was_shown() {
+    let world = World::new();
+    let mut home = Server::new(&world);
+    let (ada, room, since) = flooded_with_pushed_invites(&world, &mut home).await;
+
+    home.crash_and_restart().await;
+    is_told_of_the_invite(&ada, &room, &since).await;
+
+    home.crash_and_restart().await;
     assert_eq!(invites(&ada).await, [room]);
 }
