@@ -18,5 +18,6 @@ The list holds 512 events or 2 MiB. Over that, the server that has most loses th
 ## Across a join
 
 Each server pushes its own to a newcomer, as the specification asks, and the newcomer takes them as any old event. They do not go through the outbox, whose stretches are owed to all members alike.
+We first took any 200 for delivery. A push that overtook the answer to the join was then lost, since Synapse ignores the events of a room that it does not know. Now the answer must list each as taken.
 Nothing is saved of that push. The room knows when each server came, so a start repeats it. An event that is a parent of the join gets no row until backfill reaches it, so it starts one.
 Every event is written with both `sticky` and `msc4354_sticky`, since today's Synapse and clients know only the second.

@@ -36,19 +36,22 @@ impl Remote {
     /// Goes on until `server` has them or has left, or they have expired.
     async fn push_sticky_events(self, room: Room, server: OwnedServerName) {
         let mut pause = Duration::ZERO;
-        while let Err(failure) = self.push_missed(&room, server.clone()).await {
-            tracing::debug!(%server, "sticky events will be pushed again: {failure}");
+        while let outcome @ (Ok(false) | Err(_)) = self.push_missed(&room, server.clone()).await {
+            tracing::debug!(%server, ?outcome, "sticky events will be pushed again");
             pause = BACKOFF.after(pause);
             sleep(pause).await;
         }
     }
 
-    async fn push_missed(&self, room: &Room, server: OwnedServerName) -> Result<()> {
+    /// Says whether they were taken. The first push may overtake the answer to the server's join.
+    async fn push_missed(&self, room: &Room, server: OwnedServerName) -> Result<bool> {
         let peer = self.peer_clients.source(room, server.clone());
         let missed = room.read(move |view| view.sticky_events_missed_by(&server)).await?;
         for events in missed.chunks(PDUS_IN_A_TRANSACTION) {
-            peer.hand_over_events(events.to_vec()).await?;
+            if !peer.hand_over_events(events.to_vec()).await? {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
     }
 }

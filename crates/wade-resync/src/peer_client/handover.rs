@@ -22,17 +22,19 @@ impl PeerClient {
             view.state_access(server, None)?.map_or(Ok(Vec::new()), |it| it.copies(events))
         })
         .await
+        .map(drop)
     }
 
     /// For a server that does not have our `join` in its graph. Whatever it came with may have been
     /// lost everywhere else, and the server may not know that we are there to be asked.
     pub async fn hand_over_join(&self, join: EventIndex) -> Result<()> {
         let latest = self.room.read(move |view| view.latest_around(join)).await?;
-        self.hand_over_events(latest.iter().map(|event| event.index).collect()).await
+        self.hand_over_events(latest.iter().map(|event| event.index).collect()).await.map(drop)
     }
 
     /// Pushes as much of `events` as the server may have, whether or not it has acknowledged them before.
-    pub async fn hand_over_events(&self, events: Vec<EventIndex>) -> Result<()> {
+    /// Says whether it has taken them all.
+    pub async fn hand_over_events(&self, events: Vec<EventIndex>) -> Result<bool> {
         self.push(move |view, server| {
             let mut copies = Vec::new();
             for event in events {
@@ -49,14 +51,16 @@ impl PeerClient {
         copies: impl FnOnce(&View, &ServerName) -> wade_rooms::Result<Vec<Box<RawValue>>>
         + Send
         + 'static,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (us, now) = (self.room.status().us, MilliSecondsSinceUnixEpoch::now());
         let mut request = send::Request::new(TransactionId::new(), us, now);
         let server = self.server.clone();
         request.pdus = self.room.read(move |view| copies(view, &server)).await?;
         if request.pdus.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
-        self.send(request).await.map(drop)
+        // Synapse leaves out of its answer the events of a room that it does not know yet.
+        let sent = request.pdus.len();
+        Ok(self.send(request).await?.pdus.values().filter(|it| it.is_ok()).count() >= sent)
     }
 }
