@@ -27,7 +27,7 @@ async fn newcomer_behind(
 }
 
 /// Scrolls until a page is empty. Gives the messages, newest first, and that page's `end`.
-async fn scroll_until_stopped(
+pub(super) async fn scroll_until_stopped(
     user: &User,
     room: &str,
     mut from: String,
@@ -44,7 +44,11 @@ async fn scroll_until_stopped(
     }
 }
 
-async fn scroll_to_the_start(user: &User, room: &str, mut from: Option<String>) -> Vec<String> {
+pub(super) async fn scroll_to_the_start(
+    user: &User,
+    room: &str,
+    mut from: Option<String>,
+) -> Vec<String> {
     let mut all = Vec::new();
     while let Some(token) = from {
         let (bodies, end) = scroll_until_stopped(user, room, token).await;
@@ -258,10 +262,17 @@ async fn an_old_message_that_was_pushed_as_news_waits_for_its_place_in_a_first_s
     first_scroll_places_an_old_message(Comes::Pushed).await;
 }
 
+#[tokio::test]
+async fn an_old_message_that_news_has_cited_keeps_waiting_for_its_place_while_the_resident_is_away()
+{
+    first_scroll_places_an_old_message(Comes::CitedBeforeAnOutage).await;
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Comes {
     Cited,
     CitedAfterRejoin,
+    CitedBeforeAnOutage,
     Pushed,
 }
 
@@ -271,14 +282,18 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
         tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let mut depths = 1000..2000;
+    if comes == Comes::CitedBeforeAnOutage {
+        ada.say(&room, "A parent that is not in the state").await;
+        depths = 400..2900;
+    }
     let mut old = ada.say(&room, if comes == Comes::Pushed { "Older" } else { "Old" }).await;
     let puppets = pen.clone().at_depth(999).message("Old", &old);
     if comes == Comes::Pushed {
         push(&puppet, &hub, &[pdu(&puppets)]).await.ok();
         old = puppets.id().to_string();
     }
-    let (said, mut last) =
-        (Vec::from_iter((1000..2000).map(|it: u64| it.to_string())), old.clone());
+    let (said, mut last) = (Vec::from_iter(depths.map(|it: u64| it.to_string())), old.clone());
     for bodies in said.chunks(50) {
         let pdus = Vec::from_iter(bodies.iter().map(|body| {
             let event = pen.clone().at_depth(body.parse().unwrap()).message(body, &last);
@@ -316,7 +331,16 @@ async fn first_scroll_places_an_old_message(comes: Comes) {
     gate.release();
 
     let (mut read, mut from) = (Vec::new(), Some(first.text("end")));
-    while let Some(token) = from {
+    // Within the first 2,000 events, a page would wait for the old message's place anyway.
+    let mut outage_after = (comes == Comes::CitedBeforeAnOutage).then_some(2100);
+    while let Some(mut token) = from {
+        if outage_after.take_if(|count| read.len() > *count).is_some() {
+            gate.shut_out(newcomer.name());
+            let (more, end) = scroll_until_stopped(&bob, &room, token).await;
+            gate.shut_out_nobody();
+            read.extend(more);
+            token = end.unwrap();
+        }
         let path = format!("/rooms/{room}/messages?dir=b&limit=50&from={}", escape(&token));
         let page = bob.get(&path).await.ok();
         read.extend(texts(&page["chunk"], "/content/body"));
@@ -587,4 +611,26 @@ async fn a_page_does_not_have_an_old_message_out_of_its_place_while_backfill_is_
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
 
     assert!(page["end"].is_string() && !page.to_string().contains("Shallow"), "{page}");
+}
+
+#[tokio::test]
+async fn a_non_members_scroll_is_forbidden_without_full_state_though_the_resident_is_away_at_first()
+{
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((_, room), bob, sam) = tokio::join!(public_room(&hub), home.user("bob"), home.user("sam"));
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    gate.hold("/make_join/");
+    let asked = || gate.requests().iter().filter(|it| it.contains("/make_join/")).count();
+    let (path, before) = (format!("/rooms/{room}/messages?dir=b"), asked());
+    let come_back = async {
+        eventually("it is asked again", async || (asked() > before + 1).then_some(())).await;
+        gate.stop_holding("/make_join/");
+        std::future::pending().await
+    };
+
+    let page = tokio::select! { page = sam.get(&path) => page, never = come_back => never };
+
+    page.refused(403, "M_FORBIDDEN");
 }
