@@ -253,6 +253,21 @@ Wade servers find such a difference by their digests, but this one had no extens
 An entry matters if a rejected event cites it, if it makes an event soft-fail, or if the current state loses it. A state may wrongly lack it if it has the same stale entry or none, and the entry is not both deeper
 and later than its event. So a forger who cites an old join raises no suspicion. An honest state does only if the entry crossed its event. Each state is suspected once at most, whatever a member sends.
 
+## A witness that was wrong for a moment
+
+In seed 2003886 a witness lacked an event's parent for a while, and ruling 9's guard had put its present history visibility into the state there. A newcomer asked it just then, and took that setting as a correction.
+Two honest witnesses then differed and could prove nothing, so the message stayed hidden for good, though the first witness soon knew better.
+
+| option | why not |
+|---|---|
+| Ignore a word that its teller marks as guessed or edited | A lying resident can make an honest witness's state a guess, by one invented parent. That witness could then not stop a forgery. |
+| Tell peers the state as it was told to us, without the guard's edits | It passes on the very omissions that the guard has put right. |
+| Let a later witness remove an addition | That lets the liar's accomplice remove the ban that the honest witness added. |
+| **Undo an addition once everyone who told it has told the same state without it** | Built, in `additions.rs`. |
+
+The additions are on disk until their state is checked, up to 1,024 in a room. While a difference is unresolved their tellers are asked again in each round, unless that costs a long list.
+An addition stays if another server has taken it up and tells it too. Then witnesses still disagree, which is limit 8.
+
 ## Whether it still stands
 
 Yes. Only the state at the join now waits for every witness. A later one is used on the first answer and checked

@@ -90,6 +90,7 @@ pub struct Status {
     pub unchecked: Unchecked,
     /// No descendant can stand for these in that comparison.
     pub suspects: Suspects,
+    pub additions: crate::engine::Additions,
     pub guesses: crate::Guesses,
     /// The events that the state [does without](crate::Room::forgo).
     pub forgone: Arc<BTreeSet<EventHash>>,

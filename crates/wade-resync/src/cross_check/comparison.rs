@@ -149,6 +149,7 @@ impl Hearing {
                 && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
                 && self.agrees(&event, theirs.clone()).await?
             {
+                self.room.confirm_additions(self.witness.clone(), theirs.clone()).await?;
                 return self.compare_if_decisive(&supplied[done..]).await;
             }
             self.compare(one).await?;
@@ -170,7 +171,9 @@ impl Hearing {
             let is_decisive = move |view: &View| -> Result<_> {
                 Ok(view.decides_who_reads(index)? || view.has_a_departed_moderator(index)?)
             };
-            match !self.is_spared(index) && self.room.read(is_decisive).await? {
+            let may_take_back = self.source.has_digests()
+                && self.room.watch().borrow().additions.rests_on(index, &self.witness);
+            match may_take_back || !self.is_spared(index) && self.room.read(is_decisive).await? {
                 true => decisive.push(one),
                 false => self.findings.answered.push(index),
             }

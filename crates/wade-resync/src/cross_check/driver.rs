@@ -168,6 +168,10 @@ impl Driver {
         }
 
         let effect = self.machine.poll(Instant::now(), &candidates);
+        if effect == Effect::SettleByHistory {
+            let additions = &status.additions;
+            self.machine.hear_again(|event, server| additions.rests_on(event, server));
+        }
         let may_hold_up_a_witness = status.awaits_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName};
 use wade_graph::{EventIndex, Trust};
 use wade_tasks::Backoff;
 
@@ -233,6 +233,16 @@ impl Machine {
     pub(super) fn left_unresolved(&mut self, events: &[EventIndex]) {
         for (event, case) in &mut self.cases {
             case.is_unresolved |= events.contains(event);
+        }
+    }
+
+    /// Where a difference is unresolved, each server that `has_added` to the state is heard again in the
+    /// next round, since it may know better by then.
+    pub(super) fn hear_again(&mut self, has_added: impl Fn(EventIndex, &ServerName) -> bool) {
+        let waiting = self.cases.iter_mut().filter(|(_, it)| it.is_unresolved && it.is_pausing);
+        for (&event, case) in waiting {
+            // Synapse never changes the state that it has for an event, and its lists are long.
+            case.heard.retain(|heard| heard.is_costly || !has_added(event, &heard.server));
         }
     }
 

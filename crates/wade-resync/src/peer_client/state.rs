@@ -135,7 +135,7 @@ impl PeerClient {
         let index =
             self.room.read(move |view| view.find(&id)?.ok_or(Error::Lacks(id))).await?.index;
         let improve = async |ours, trust| {
-            let improve = |state| self.room.improve(index, ours, state, trust);
+            let improve = |state| self.room.improve(index, ours, state, self.server.clone(), trust);
             self.supply_some(event, state.clone(), timeout, improve).await.map(|(state, _)| state)
         };
         let mut improved = second_hand;
@@ -167,7 +167,7 @@ impl PeerClient {
     ) -> Result<(Comparison, Heard)> {
         let index = event.index;
         let compare = async |trust| {
-            let compare = |state| self.room.compare(index, state, trust);
+            let compare = |state| self.room.compare(index, state, self.server.clone(), trust);
             self.supply_some(event.id(), state.clone(), timeout, compare).await
         };
         let trust = async || {

@@ -90,6 +90,7 @@ pub(crate) use self::{
     flags::outside_field,
     loader::Loader,
     partial_state::{
+        additions::Additions,
         supplied_state::{SUPPLIED_FIELD, SuppliedAt},
         unused_states::decides_who_reads,
     },
@@ -378,6 +379,7 @@ impl Engine {
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
             suspects: Arc::clone(&self.supplied.suspects),
+            additions: self.supplied.additions.clone(),
             guesses: self.supplied.guesses.clone(),
             forgone: Arc::clone(&self.supplied.forgone),
             has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),

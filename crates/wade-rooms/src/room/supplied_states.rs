@@ -93,13 +93,21 @@ impl Room {
         event: EventIndex,
         ours: FullState,
         theirs: Arc<StateIds>,
+        teller: OwnedServerName,
         trust: Trust,
     ) -> Result<Result<FullState, Lacking>> {
+        self.confirm_additions(teller.clone(), theirs.clone()).await?;
         let ours = ours.state();
-        Ok(match self.read(move |view| view.reconcile(event, ours, &theirs, trust)).await? {
-            Ok(Reconciled { edits, .. }) => Ok(full(self.write_state(ours, edits).await?)),
-            Err(lacking) => Err(lacking),
-        })
+        let new = match self.read(move |view| view.reconcile(event, ours, &theirs, trust)).await? {
+            Ok(Reconciled { edits, .. }) => self.write_state(ours, edits).await?,
+            Err(lacking) => return Ok(Err(lacking)),
+        };
+        if new != ours {
+            self.writer
+                .call(move |engine| engine.record_additions(event, &teller, ours, new))
+                .await?;
+        }
+        Ok(Ok(full(new)))
     }
 
     /// Takes peers' word on the states before some events, in one commit and only as far as it fills
@@ -203,8 +211,16 @@ impl Room {
         &self,
         supplied_at: EventIndex,
         state: Arc<StateIds>,
+        teller: OwnedServerName,
         trust: Trust,
     ) -> Result<Result<Comparison, Lacking>> {
+        let mut undone = 0;
+        if self.status.borrow().additions.has_any_at(supplied_at) {
+            let (teller, state) = (teller.clone(), state.clone());
+            let review =
+                move |engine: &mut Engine| engine.review_additions(supplied_at, &teller, &state);
+            undone = self.writer.call(review).await?;
+        }
         loop {
             self.until(|status| status.is_steady).await;
             let events = state.clone();
@@ -219,18 +235,32 @@ impl Room {
                     Ok(reconciled) => reconciled,
                     Err(lacking) => return Ok(Err(lacking)),
                 };
-            let corrected = edits.len();
-            let new = self.write_state(ours, edits).await?;
+            let (differing, corrected) = (differing + undone, edits.len() + undone);
+            let (new, teller) = (self.write_state(ours, edits).await?, teller.clone());
+            let correct = move |engine: &mut Engine| {
+                let is_done = engine.replace_supplied_state(supplied_at, ours, new)?;
+                if is_done {
+                    engine.record_additions(supplied_at, &teller, ours, new)?;
+                }
+                Ok(is_done)
+            };
             // Another comparison may have corrected it meanwhile.
-            if new == ours
-                || self
-                    .writer
-                    .call(move |engine| engine.replace_supplied_state(supplied_at, ours, new))
-                    .await?
-            {
+            if new == ours || self.writer.call(correct).await? {
                 return Ok(Ok(Comparison { differing, corrected, has_rejected, surplus }));
             }
         }
+    }
+
+    /// Counts `teller` among those who have told each addition to a supplied state that its `state` has.
+    pub async fn confirm_additions(
+        &self,
+        teller: OwnedServerName,
+        state: Arc<StateIds>,
+    ) -> Result<()> {
+        if self.status.borrow().additions.is_empty() {
+            return Ok(());
+        }
+        self.writer.call(move |engine| engine.confirm_additions(&teller, &state)).await
     }
 
     /// The events that we lack and that [`Self::derive_supplied_states`] needs next, or `None` if

@@ -15,6 +15,7 @@ use wade_store::{
     rooms::{Display, LogIndex, LogRow, Provisional},
 };
 
+use super::additions::Additions;
 use crate::{
     Error, Guesses, Result, Unchecked,
     cache::ReadCache,
@@ -42,6 +43,7 @@ pub(crate) struct SuppliedStates {
     /// Those that are [not checked until they are used](super::unused_states), each with its source.
     unused: Saved<BTreeMap<EventIndex, OwnedServerName>>,
     pub(crate) suspects: Saved<Suspects>,
+    pub(crate) additions: Saved<Additions>,
     /// Whether one has been corrected since the last re-authorization ended.
     was_corrected: Saved<bool>,
     /// Those that an earlier participation only assumed, and that no peer has supplied yet.
@@ -68,6 +70,7 @@ impl SuppliedStates {
             awaits_witnesses: Saved::load(cache, "awaits witnesses")?,
             unused: Saved::load(cache, "unused supplied states")?,
             suspects: Saved::load(cache, "suspect states")?,
+            additions: Saved::load(cache, "additions to supplied states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
             wanted: Saved::load(cache, "wanted states")?,
             has_grounds: Saved::load(cache, "supplied states have grounds")?,
@@ -187,6 +190,7 @@ impl Part for SuppliedStates {
         self.awaits_witnesses.save(cache, batch);
         self.unused.save(cache, batch);
         self.suspects.save(cache, batch);
+        self.additions.save(cache, batch);
         self.was_corrected.save(cache, batch);
         self.wanted.save(cache, batch);
         self.has_grounds.save(cache, batch);
@@ -348,6 +352,7 @@ impl Engine {
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
         Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
+        self.forget_additions(supplied_at);
     }
 
     /// Marks those of `checked` that have not become suspect since the check, which knew of these `suspects`.
@@ -411,6 +416,7 @@ impl Engine {
         let meta = self.buffer.meta(event)?;
         let is_no_worse = known.is_some() || meta.grounds.told.is_none();
         let Some(supplied) = meta.supplied_state.filter(|_| is_no_worse) else { return Ok(()) };
+        self.forget_additions(event);
         if !self.is_same_state(supplied, state)? {
             self.replace_supplied_state(event, supplied, state)?;
         }

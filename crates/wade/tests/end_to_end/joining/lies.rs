@@ -101,6 +101,43 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
     assert_eq!(bob.history(room).await, ["Nothing to see", "Hello"]);
 }
 
+#[tokio::test]
+async fn a_witness_takes_back_a_setting_that_it_wrongly_added_to_a_state_despite_a_crash() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &mut scene;
+    promote(ada, room, &cleo.id).await;
+    let said = ada.say(room, "For all to read").await;
+    cleo.sees(room, &said).await;
+    // In a small room the history would settle it.
+    [&liar, &witness].iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    witness.hold("/state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+    let kind = "m.room.history_visibility";
+    let shared = state_ids(ada, room, &[(kind, "")]).await;
+    let strict = ada.set_state(room, kind, json!({ "history_visibility": "joined" })).await;
+    bob.sees(room, &strict).await;
+    let mistake = Mutex::new(Some(json!({ "removed": shared, "added": [strict] })));
+    let (mistake, is_readable) =
+        (Arc::new(mistake), async || bob.event(room, &escape(&said)).await.status == 200);
+    assert!(is_readable().await);
+    let told = mistake.clone();
+    witness.falsify("/state_ids/", move |answer| {
+        if let Some(difference) = &*told.lock().unwrap() {
+            *answer = json!({ "org.riverbendcommons.difference": difference });
+        }
+    });
+    witness.stop_holding("/state");
+    newcomer.logs(CORRECTED).await;
+    eventually("the message is hidden", async || (!is_readable().await).then_some(())).await;
+
+    newcomer.crash_and_restart().await;
+    newcomer.logs("a witness differs from us").await;
+    mistake.lock().unwrap().take();
+
+    eventually("the message is shown", async || is_readable().await.then_some(())).await;
+}
+
 /// The lie has us reject the power levels that Bob's join cites, and so each join that he tries.
 #[tokio::test]
 async fn a_user_who_fails_to_join_again_while_a_lie_has_him_out_is_back_once_it_is_corrected() {
