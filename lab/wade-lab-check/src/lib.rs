@@ -17,7 +17,7 @@ use std::{
 use self::{history::History, judge::Case, oracle::Oracle, report::Measurements};
 pub use self::{
     judge::{CatchUp, Findings, Fork, Overload, Overturned, Promise, Tally, Violation},
-    oracle::{Confirmation, NamedState, Verdict, WholeRoom},
+    oracle::{Confirmation, GivenStates, NamedState, Verdict, WholeRoom},
     report::{Cost, Hospitality, JoinFigures, Outcome, Report, Role, Spread},
 };
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::sync::oneshot;
 use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Prefix, RoomState};
-use wade_lab_check::history::Id;
+use wade_lab_check::{GivenStates, history::Id};
 use wade_store::{
     Database, Error, Result, Sqlite, Store, Transaction, Value,
     rooms::{LogIndex, RoomRecord},
@@ -99,6 +99,22 @@ impl Disk {
         let states = [meta.state_for_reading().known(), row.flatten().map(|row| row.state)];
         let full = states.into_iter().flatten().find(|it| !it.is_partial());
         Ok(full.map(|state| copy.ids_in(state)).transpose()?)
+    }
+
+    /// The full states by which it has authorized `events`.
+    pub(crate) fn states_before(&self, room: &str, events: &BTreeSet<Id>) -> Result<GivenStates> {
+        let mut states = GivenStates::new();
+        let Some(copy) = self.room_at(room, Duration::MAX)? else { return Ok(states) };
+        for event in (0..).map_while(|n| copy.event(EventIndex(n)).ok()) {
+            let id = Id::of(event.id().as_str());
+            if events.contains(&id)
+                && let Some(state) = copy.store.meta(copy.room.number, event.index)?.state_before()
+                && !state.is_partial()
+            {
+                states.insert(id, copy.ids_in(state)?);
+            }
+        }
+        Ok(states)
     }
 
     fn room_at(&self, id: &str, at: Duration) -> Result<Option<RoomCopy>> {

@@ -25,7 +25,7 @@ pub(crate) use self::{
 };
 pub use self::{
     resolve::Confirmation,
-    whole_room::{NamedState, WholeRoom},
+    whole_room::{GivenStates, NamedState, WholeRoom},
 };
 use crate::{
     Error,
@@ -59,16 +59,23 @@ pub(crate) struct Oracle {
     /// The judged events, parents first.
     order: Vec<Ix>,
     resolver: Resolver,
+    /// States that stand before these events, whatever their parents have.
+    given: HashMap<Ix, State>,
 }
 
 impl Oracle {
     pub(crate) fn new(history: &History) -> Result<Self, Error> {
-        Self::of(Graph::read(history)?, history)
+        Self::of(Graph::read(history)?, history, &GivenStates::new())
     }
 
-    fn of(graph: Graph, history: &History) -> Result<Self, Error> {
-        let (first_heads, judged, order, resolver) = Default::default();
-        let mut oracle = Self { graph, first_heads, judged, order, resolver };
+    fn of(graph: Graph, history: &History, states: &GivenStates) -> Result<Self, Error> {
+        let (first_heads, judged, order, resolver, given) = Default::default();
+        let mut oracle = Self { graph, first_heads, judged, order, resolver, given };
+        for (&id, state) in states {
+            let given = oracle.graph.find(id).zip(oracle.state_of(state.iter().copied()));
+            let why = || Error::Malformed(format!("what is given before {id} is no state"));
+            oracle.given.extend([given.ok_or_else(why)?]);
+        }
         oracle.adopt_known_states(history)?;
 
         let graph = &oracle.graph;
@@ -153,7 +160,10 @@ impl Oracle {
         if node.cites_unknown_events() || cited.any(|&ix| self.verdict(ix) == Verdict::Pending) {
             return Ok((Verdict::Pending, State::default()));
         }
-        let mut state = self.resolve(&node.parents, Role::Intermediate)?;
+        let mut state = match self.given.get(&ix) {
+            Some(given) => given.clone(),
+            None => self.resolve(&node.parents, Role::Intermediate)?,
+        };
         let Ok(by_state) = authorize::by_state(graph, ix, &state) else {
             return Ok((Verdict::Unauthorized, state));
         };

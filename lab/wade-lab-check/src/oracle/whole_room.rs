@@ -13,6 +13,9 @@ use crate::{
 /// The event for each type and state key.
 pub type NamedState = BTreeMap<(String, String), Id>;
 
+/// For some events, the events of the state before each.
+pub type GivenStates = BTreeMap<Id, BTreeSet<Id>>;
+
 /// A room's events, each authorized by ruma's rules against the resolution of its parents' states.
 pub struct WholeRoom(Oracle);
 
@@ -22,21 +25,23 @@ impl WholeRoom {
         version: &str,
         pdus: impl IntoIterator<Item = Box<RawValue>>,
     ) -> Result<Self, Error> {
-        Self::bypassing(version, pdus, [])
+        Self::bypassing(version, pdus, [], &GivenStates::new())
     }
 
-    /// The same, except that a parent which is `lost` adds nothing to the state before an event that has others.
+    /// The same, except that a parent which is `lost` adds nothing to the state before an event that has others,
+    /// and that the `given` states are taken as they are.
     pub fn bypassing(
         version: &str,
         pdus: impl IntoIterator<Item = Box<RawValue>>,
         lost: impl IntoIterator<Item = Id>,
+        given: &GivenStates,
     ) -> Result<Self, Error> {
         let mut history = History::default();
         version.clone_into(&mut history.room.version);
         history.pdus.extend(pdus.into_iter().map(Pdu));
         let mut graph = Graph::read(&history)?;
         graph.bypass(&lost.into_iter().filter_map(|id| graph.find(id)).collect());
-        Oracle::of(graph, &history).map(Self)
+        Oracle::of(graph, &history, given).map(Self)
     }
 
     /// Every event, each after its parents and its auth events.

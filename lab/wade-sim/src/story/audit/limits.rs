@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, convert::identity, time::Duration};
 
 use anyhow::Result;
-use wade_lab_check::history::Id;
+use wade_lab_check::{Verdict, history::Id};
 
 use super::{
     audience::Audience,
@@ -110,12 +110,20 @@ pub(super) fn of_showing(
 }
 
 /// Whether one of the histories that the surviving events allow has `them` joined at `message`, or its history open
-/// to them where the true one has not.
+/// to them where the true one has not. Shared history is also opened by a join that only the true one rejects.
 pub(super) fn is_closed_by_a_lost_parent(
     record: &Record,
     them: Audience<'_>,
     message: &Pdu,
 ) -> Result<bool> {
+    let earlier = record.ancestry([message.id()]);
+    let has_joined = record.entries().filter(|it| it.verdict != Verdict::Accepted).any(|it| {
+        let id = it.pdu.id();
+        them.is_made(&["join"], &it.pdu) && !earlier.contains(&id) && record.may_be_accepted(id)
+    });
+    if has_joined && record.visibility(&record.state_before(message)?) == "shared" {
+        return Ok(true);
+    }
     let is_secret = !them.may_read(record, message)?;
     record.may_be(|history| {
         Ok(them.is(&["join"], history, &history.state_before(message)?)

@@ -178,7 +178,7 @@ fn final_state(
     });
     let (users, claims): (Vec<_>, Vec<_>) = claims.unzip();
     let mut best: Option<(usize, NamedState)> = None;
-    for state in record.histories().flat_map(Record::final_states) {
+    for state in record.histories_for_verdicts().flat_map(Record::final_states) {
         let state = state?;
         let votes = claims.iter().filter(|&&claim| *claim == state).count();
         if best.as_ref().is_none_or(|&(most, _)| votes > most) {
@@ -195,9 +195,11 @@ fn final_state(
     let (mut most, mut best) = best.context("the oracle allows no state")?;
     for claim in BTreeSet::from_iter(claims.iter().copied()) {
         let votes = claims.iter().filter(|&&it| it == claim).count();
-        if votes > most && record.may_be(|it| it.is_left_by_setting_aside(claim))? {
-            world.count("states without events from outside the room");
-            (most, best) = (votes, claim.clone());
+        for history in record.histories_for_verdicts() {
+            if votes > most && history.is_left_by_setting_aside(claim)? {
+                world.count("states without events from outside the room");
+                (most, best) = (votes, claim.clone());
+            }
         }
     }
     // If no server has a state that the oracle allows, it matters whether they differ among themselves.
@@ -209,7 +211,7 @@ fn final_state(
         let distance = |state: &NamedState| {
             state.keys().chain(claim.keys()).filter(|&key| state.get(key) != claim.get(key)).count()
         };
-        let allowed = record.histories().flat_map(Record::final_states).flatten();
+        let allowed = record.histories_for_verdicts().flat_map(Record::final_states).flatten();
         agree(record, claim, &allowed.min_by_key(distance).unwrap_or_default())
             .context("converge: all servers differ from the oracle's nearest state")?;
     }

@@ -3,6 +3,7 @@
 mod after_removal;
 mod audience;
 mod disclosed;
+mod filled;
 mod limits;
 mod members;
 mod record;
@@ -46,6 +47,7 @@ pub(super) fn rooms_are_full(world: &World) -> Result<Vec<&Person>> {
 /// `not_shown` is from [`rooms_are_full`].
 pub(super) async fn all(world: &World, not_shown: &[&Person]) -> Result<()> {
     let mut record = Record::read(world)?;
+    filled::add_histories(world, &mut record)?;
     let unreachable = unreachable::find(world, &record).await?;
     unreachable.values().for_each(|limit| limit.count(world));
     record.give_up(&Vec::from_iter(unreachable.keys().copied()));

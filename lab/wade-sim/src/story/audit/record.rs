@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use wade_lab_check::{NamedState, Verdict, WholeRoom, history::Id};
+use wade_lab_check::{GivenStates, NamedState, Verdict, WholeRoom, history::Id};
 
 use super::audience::Audience;
 use crate::{
@@ -44,6 +44,7 @@ pub(super) enum Fate {
     Lost,
 }
 
+#[derive(Clone)]
 pub(super) struct Entry {
     pub pdu: Pdu,
     pub verdict: Verdict,
@@ -61,6 +62,8 @@ pub(super) struct Record {
     /// The same events, where no destroyed parent had any bearing on the state. No server can tell that
     /// history from the true one (P8).
     seeming: Option<Box<Self>>,
+    /// The same, with the states that servers have [filled in](super::filled) behind those parents.
+    pub filled: Vec<Self>,
 }
 
 impl Record {
@@ -83,7 +86,7 @@ impl Record {
         let parents = copies.keys().flat_map(|id| pdus[id].prev_events.clone());
         let destroyed = Vec::from_iter(parents.filter(|id| !copies.contains_key(id)));
         if !destroyed.is_empty() {
-            let oracle = WholeRoom::bypassing(version, json(), destroyed)?;
+            let oracle = WholeRoom::bypassing(version, json(), destroyed, &GivenStates::new())?;
             record.seeming = Some(Self::by(oracle, &order, pdus, &copies, rogue)?.into());
         }
         for Entry { pdu, verdict, fate, holders, .. } in record.entries() {
@@ -95,6 +98,30 @@ impl Record {
     /// The true history, and then any other that the surviving events allow.
     pub(super) fn histories(&self) -> impl Iterator<Item = &Self> {
         [self].into_iter().chain(self.seeming.as_deref())
+    }
+
+    /// The histories by which events may count. Who reads never goes by a state that was filled in (ruling 16).
+    pub(super) fn histories_for_verdicts(&self) -> impl Iterator<Item = &Self> {
+        self.histories().chain(&self.filled)
+    }
+
+    pub(super) fn may_be_accepted(&self, id: Id) -> bool {
+        self.histories_for_verdicts().any(|it| it[id].verdict == Verdict::Accepted)
+    }
+
+    pub(super) fn is_destroyed(&self, id: Id) -> bool {
+        self[id].holders.is_empty()
+    }
+
+    /// The same events with the `given` states, where no destroyed parent has any bearing on another.
+    pub(super) fn with_states(&self, version: &str, given: &GivenStates) -> Result<Self> {
+        let json = self.entries().map(|it| it.pdu.json.clone());
+        let destroyed = self.order.iter().copied().filter(|&id| self.is_destroyed(id));
+        let oracle = WholeRoom::bypassing(version, json, destroyed, given)?;
+        let judged =
+            oracle.events().map(|(id, verdict)| (id, Entry { verdict, ..self[id].clone() }));
+        let (entries, order) = (judged.collect(), self.order.clone());
+        Ok(Self { oracle, entries, order, seeming: None, filled: Vec::new() })
     }
 
     /// Whether `test` holds in one of the [histories](Self::histories).
@@ -137,12 +164,13 @@ impl Record {
         }
         ensure!(pdus.is_empty(), "a server has stored an event under a wrong ID");
         oracle.confirm()?;
-        Ok(Self { oracle, entries, order, seeming: None })
+        Ok(Self { oracle, entries, order, seeming: None, filled: Vec::new() })
     }
 
     /// Demands nothing more for `events`, and of their descendants only that they spread.
     pub(super) fn give_up(&mut self, events: &[Id]) {
         self.seeming.iter_mut().for_each(|history| history.give_up(events));
+        self.filled.iter_mut().for_each(|history| history.give_up(events));
         for id in self.order.clone() {
             let is_cut_off = self[id].pdu.cited().any(|cited| self[cited].fate != Fate::Sound);
             self.entries.entry(id).and_modify(|entry| match entry.fate {
@@ -274,7 +302,7 @@ impl Record {
     }
 
     /// The current state of a server that has all sound events but these and their descendants.
-    fn state_without(&self, events: &[&Pdu]) -> Result<NamedState> {
+    pub(super) fn state_without(&self, events: &[&Pdu]) -> Result<NamedState> {
         let mut absent = BTreeSet::from_iter(events.iter().map(|pdu| pdu.id()));
         let mut heads = BTreeSet::new();
         for Entry { pdu, verdict, fate, .. } in self.entries() {

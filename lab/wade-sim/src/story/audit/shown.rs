@@ -136,8 +136,7 @@ impl Reader<'_> {
             shown.into_iter().filter_map(|id| self.record.get(id))
         {
             ensure!(pdu.kind != "org.matrix.dummy_event", "order: {me} is shown {pdu}");
-            let is_accepted =
-                self.record.may_be(|it| Ok(it[pdu.id()].verdict == Verdict::Accepted))?;
+            let is_accepted = self.record.may_be_accepted(pdu.id());
             ensure!(is_accepted, "converge: {me} is shown {pdu}, which is {verdict:?}");
             let is_secret =
                 pdu.kind == MESSAGE && !self.record.may_be(|it| self.may_see(it, pdu))?;

@@ -9,6 +9,7 @@ use wade_lab_check::history::Id;
 use super::{
     after_removal::{is_opened_by_resolution, said_after_removal},
     audience::Audience::{Server, User},
+    filled,
     limits::{is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open, lacks_what_closes},
     members::with_keyless,
     record::{Fate, Holding, Record, Surviving},
@@ -377,6 +378,42 @@ fn a_ban_behind_a_parent_may_go_unnoticed_only_if_that_parent_is_destroyed() {
     assert!(!is_excused(&room, &merge));
     room.destroyed.push(parent.id());
     assert!(is_excused(&room, &merge) && !is_excused(&room, &after));
+}
+
+#[test]
+fn a_state_behind_a_destroyed_parent_may_gain_only_accepted_events_from_beside_it_and_lose_none() {
+    let (mut room, join) = Room::found();
+    let (known, public) = (room.events.clone(), room.events[2].clone());
+    let parent = room.message(&join, &join);
+    let orphan = room.add(BOB, (MESSAGE, None), json!({}), &[&join, &parent], &[&join]);
+    let beside = room.member("@carol:s2", "@carol:s2", "join", &[&join], &[&public]);
+    let later = room.member("@dan:s2", "@dan:s2", "join", &[&orphan], &[&public]);
+    let forged = room.member(BOB, "@eve:s2", "ban", &[&join], &[&join]);
+    room.destroyed.push(parent.id());
+    let is_allowed = |state: &[Pdu]| {
+        let (mut record, given) = (room.record(), [(orphan.id(), holding(state).state)].into());
+        filled::add_history(&mut record, "11", &given).unwrap();
+        !record.filled.is_empty()
+    };
+
+    let gains = [beside, later, forged].map(|it| is_allowed(&[&known[..], &[it]].concat()));
+    assert_eq!(gains, [true, false, false]);
+    assert!(!is_allowed(&known[..3]), "every parent has Bob's join");
+}
+
+#[test]
+fn a_join_that_only_a_destroyed_ban_rejects_opens_shared_history() {
+    const CAROL: &str = "@carol:s2";
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    let said = room.message(&join, &join);
+    let ban = room.member(FOUNDER, CAROL, "ban", &[&said], &[&founder]);
+    room.member(CAROL, CAROL, "join", &[&said, &ban], &[&public]);
+    let is_excused =
+        |room: &Room, user| is_closed_by_a_lost_parent(&room.record(), User(user), &said).unwrap();
+    assert!(!is_excused(&room, CAROL));
+    room.destroyed.push(ban.id());
+    assert!(is_excused(&room, CAROL) && !is_excused(&room, "@dan:s2"));
 }
 
 #[test]
