@@ -137,6 +137,7 @@ impl Driver {
         }
         self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
+        self.machine.observe_additions(|event| status.additions.has_any_at(event));
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
             let is_member = status.destinations.contains(&server);

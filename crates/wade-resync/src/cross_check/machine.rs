@@ -236,6 +236,13 @@ impl Machine {
         }
     }
 
+    /// A state that `has_additions` is not its source's word, though they came before a restart or during the resync.
+    pub(super) fn observe_additions(&mut self, has_additions: impl Fn(EventIndex) -> bool) {
+        for (&event, case) in &mut self.cases {
+            case.source.take_if(|_| has_additions(event));
+        }
+    }
+
     /// Where a difference is unresolved, each server that `has_added` to the state is heard again in the
     /// next round, since it may know better by then.
     pub(super) fn hear_again(&mut self, has_added: impl Fn(EventIndex, &ServerName) -> bool) {

@@ -34,7 +34,7 @@ impl Additions {
         self.0.is_empty()
     }
 
-    pub(crate) fn has_any_at(&self, event: EventIndex) -> bool {
+    pub fn has_any_at(&self, event: EventIndex) -> bool {
         self.0.contains_key(&event)
     }
 
