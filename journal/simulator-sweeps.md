@@ -73,6 +73,31 @@ Seeds from 2000000 were played on four builds in turn, each with the fixes so fa
 
 A seed goes another way on the next build, so "mended" means that its story is a test.
 
+## A third history behind a destroyed parent
+
+In most of the untraced seeds all servers agreed, and the oracle allowed another state. It knew two histories: the true one, and that in which a destroyed parent adds nothing. In both, a stale branch can drop a topic or a join
+in resolution (P9). The servers lose nothing, because ruling 9's guard fills that state from their own. With `invented-parents,join-rules,quarrel`, 5 of the 300 seeds from 3100000 failed in that way.
+
+| option | why not |
+|---|---|
+| Demand only that the servers agree | It would pass a forgery, or a lost ban, that fools them all. |
+| Try every history that the parent may have had | There is one for each set of events. |
+| **Read those states from the disks, check each slot, and let the oracle derive the rest** | Built, in `audit/filled.rs`. Those five plots pass in four schedules each. |
+
+No such state decides who may read, since a server's own state standing in is how W33 leaked.
+
+| seed | cause |
+|---|---|
+| 2001817, 2001850, 2003489, 2003492, 2003807, 2004059, 2600190 | Probably the above. They have an invented parent, and their builds are gone. |
+| 2003689 | The resident put a banned moderator's forged levels into the state at a join. They win in resolution against the true ones that the witnesses tell, and at the greatest depth the history is not fetched (limit 8). |
+| 2004627 | Both witnesses were dead. The one member that knew the state at some old parents was never asked, so a kick and a setting never counted. |
+
+## A seed that failed on one machine only
+
+Seed 214 failed under `cargo test` and passed elsewhere, and we suspected the simulator. But the same build failed nine times of nine on the second machine, with the very same event IDs. The passing build had been another one.
+150 seeds gave the same traces in two batches on different cores. Even one more read at a room's start moves every later draw, so a seed that passes after a fix proves nothing.
+`--schedules` plays one plot with other timings and keys. The plot of 214 failed in 4 of 30 before [its fix](cross-checking-state.md#a-lie-that-has-lost-can-still-be-built-on), and in none after it.
+
 ## What a seed costs
 
 About 3 s of CPU on a busy machine: a third until the faults end, a quarter for the silent hour, and the rest for the audit and its second hour. The profile is flat. `malloc` and the switching of threads have about 15% each,
