@@ -20,6 +20,7 @@
 //! An event's state comes from its parents, except at a *boundary event*: one from before our join,
 //! whose parents we do not follow. There a peer must supply the state.
 
+mod additions;
 mod ancestry;
 mod blocking;
 mod by_server;

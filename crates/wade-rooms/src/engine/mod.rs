@@ -91,7 +91,6 @@ pub(crate) use self::{
     flags::outside_field,
     loader::Loader,
     partial_state::{
-        additions::Additions,
         supplied_state::{SUPPLIED_FIELD, SuppliedAt},
         unused_states::decides_who_reads,
     },

@@ -217,8 +217,9 @@ impl Room {
         let mut undone = 0;
         if self.status.borrow().additions.has_any_at(supplied_at) {
             let (teller, state) = (teller.clone(), state.clone());
-            let review =
-                move |engine: &mut Engine| engine.review_additions(supplied_at, &teller, &state);
+            let review = move |engine: &mut Engine| {
+                engine.review_additions(supplied_at, &teller, |graph, it| state.has(graph, it))
+            };
             undone = self.writer.call(review).await?;
         }
         loop {
@@ -260,7 +261,9 @@ impl Room {
         if self.status.borrow().additions.is_empty() {
             return Ok(());
         }
-        self.writer.call(move |engine| engine.confirm_additions(&teller, &state)).await
+        self.writer
+            .call(move |engine| engine.confirm_additions(&teller, |graph, it| state.has(graph, it)))
+            .await
     }
 
     /// The events that we lack and that [`Self::derive_supplied_states`] needs next, or `None` if

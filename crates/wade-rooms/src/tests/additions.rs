@@ -47,7 +47,10 @@ impl Scene {
     /// `teller` tells that state with one of the topics. Gives the one that it then has.
     fn hear(&mut self, teller: &str, topic: usize) -> Option<usize> {
         let (word, teller) = (self.word(topic), teller.try_into().unwrap());
-        self.server.engine.review_additions(self.at, teller, &word).unwrap();
+        self.server
+            .engine
+            .review_additions(self.at, teller, |graph, it| word.has(graph, it))
+            .unwrap();
         self.server.run();
         let state = self.server.view().state_before(self.at).unwrap().known().unwrap();
         let state = self.server.whole(&self.model, state.known());
@@ -68,7 +71,11 @@ fn an_addition_stays_while_a_second_server_tells_it_there_or_at_a_descendant() {
         let mut scene = Scene::new();
         if is_at_a_descendant {
             let word = scene.word(1);
-            scene.server.engine.confirm_additions("other".try_into().unwrap(), &word).unwrap();
+            scene
+                .server
+                .engine
+                .confirm_additions("other".try_into().unwrap(), |graph, it| word.has(graph, it))
+                .unwrap();
         } else {
             scene.hear("other", 1);
         }

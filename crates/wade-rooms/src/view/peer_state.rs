@@ -36,6 +36,14 @@ impl StateIds {
         events
     }
 
+    pub(crate) fn has<G: Graph>(&self, graph: &G, entry: Entry) -> Result<bool, G::Error> {
+        let is_named = self.named().contains(&entry.hash);
+        let Self::Relative { base, removed, .. } = self else { return Ok(is_named) };
+        Ok(is_named
+            || !removed.contains(&entry.hash)
+                && base.state().get(graph, entry.slot)? == Some(entry))
+    }
+
     pub fn without(&self, unneeded: &[EventHash]) -> Self {
         let mut ids = self.clone();
         let (Self::Whole(events) | Self::Relative { added: events, .. }) = &mut ids;

@@ -4,49 +4,15 @@
 //! be wrong until it has fetched a parent. So we remember who has told each addition, and undo it once
 //! they have all told the same state without it. A liar gains nothing that silence would not have given it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, ServerName};
-use serde::{Deserialize, Serialize};
-use wade_graph::{Edits, Entry, EventIndex, Graph, Prefix, State};
+use ruma::ServerName;
+use wade_graph::{Edits, Entry, EventIndex, Prefix, State};
 
-use crate::{Result, StateIds, engine::Engine};
+use crate::{Result, additions::Addition, cache::ReadCache, engine::Engine};
 
 /// The list is saved whole. What does not fit stays in its state.
 const MAX_ADDITIONS: usize = 1024;
-
-/// By the event before which the state was supplied.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Additions(Arc<BTreeMap<EventIndex, Vec<Addition>>>);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Addition {
-    entry: Entry,
-    replaced: Option<Entry>,
-    told_by: BTreeSet<OwnedServerName>,
-}
-
-impl Additions {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn has_any_at(&self, event: EventIndex) -> bool {
-        self.0.contains_key(&event)
-    }
-
-    /// Whether the state before `event` has an entry that its source lacked and that `server` has told.
-    pub fn rests_on(&self, event: EventIndex, server: &ServerName) -> bool {
-        self.0.get(&event).into_iter().flatten().any(|it| it.told_by.contains(server))
-    }
-
-    fn edit(&mut self) -> &mut BTreeMap<EventIndex, Vec<Addition>> {
-        Arc::make_mut(&mut self.0)
-    }
-}
 
 impl Engine {
     /// The word of `teller` has made `new` of the `old` state before `event`.
@@ -79,26 +45,26 @@ impl Engine {
         }
     }
 
-    /// Counts `teller` among those who have told each addition that its `state` has, at whatever event.
+    /// Counts `teller` among those who have told each addition that its state `has`, at whatever event.
     pub(crate) fn confirm_additions(
         &mut self,
         teller: &ServerName,
-        state: &StateIds,
+        has: impl Fn(&ReadCache, Entry) -> Result<bool>,
     ) -> Result<()> {
         for addition in self.supplied.additions.edit().values_mut().flatten() {
-            if has(&self.buffer, state, addition.entry)? {
+            if has(&self.buffer.cache, addition.entry)? {
                 addition.told_by.insert(teller.to_owned());
             }
         }
         Ok(())
     }
 
-    /// `teller` has told the `state` before `event`. Says how many additions that has taken back.
+    /// `teller` has told which entries the state before `event` `has`. Says how many additions that has taken back.
     pub(crate) fn review_additions(
         &mut self,
         event: EventIndex,
         teller: &ServerName,
-        state: &StateIds,
+        has: impl Fn(&ReadCache, Entry) -> Result<bool>,
     ) -> Result<usize> {
         let own = self.supplied.additions.edit().remove(&event).unwrap_or_default();
         let old = self.buffer.meta(event)?.supplied_state;
@@ -107,7 +73,7 @@ impl Engine {
         // The latest first, since it may have replaced an earlier one.
         for mut addition in own.into_iter().rev() {
             let Addition { entry, replaced, ref mut told_by } = addition;
-            match has(&self.buffer, state, entry)? {
+            match has(&self.buffer.cache, entry)? {
                 true => told_by.insert(teller.to_owned()),
                 false => told_by.remove(teller),
             };
@@ -128,11 +94,4 @@ impl Engine {
         }
         Ok(undone)
     }
-}
-
-fn has<G: Graph>(graph: &G, state: &StateIds, entry: Entry) -> Result<bool, G::Error> {
-    let is_named = state.named().contains(&entry.hash);
-    let StateIds::Relative { base, removed, .. } = state else { return Ok(is_named) };
-    Ok(is_named
-        || !removed.contains(&entry.hash) && base.state().get(graph, entry.slot)? == Some(entry))
 }

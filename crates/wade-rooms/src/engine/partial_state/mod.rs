@@ -1,6 +1,6 @@
 //! Joining before we have the room's state, and correcting our verdicts once we have it.
 
-pub(super) mod additions;
+mod additions;
 pub(super) mod bridges;
 pub(super) mod forgery;
 mod forgone;

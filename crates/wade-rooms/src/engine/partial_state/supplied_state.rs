@@ -15,9 +15,9 @@ use wade_store::{
     rooms::{Display, LogIndex, LogRow, Provisional},
 };
 
-use super::additions::Additions;
 use crate::{
     Error, Guesses, Result, Unchecked,
+    additions::Additions,
     cache::ReadCache,
     engine::{
         Engine,

@@ -106,9 +106,10 @@ async fn a_witness_takes_back_a_setting_that_it_wrongly_added_to_a_state_despite
     let mut scene = Scene::new(Speaks::Wade).await;
     let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &mut scene;
     promote(ada, room, &cleo.id).await;
+    // This is never fetched, or the history would settle the difference.
+    ada.say(room, "Long ago").await;
     let said = ada.say(room, "For all to read").await;
     cleo.sees(room, &said).await;
-    // In a small room the history would settle it.
     [&liar, &witness].iter().for_each(|gate| gate.forbid(&["/backfill/"]));
     witness.hold("/state");
     bob.join(room, hub.name()).await;
@@ -136,6 +137,7 @@ async fn a_witness_takes_back_a_setting_that_it_wrongly_added_to_a_state_despite
     mistake.lock().unwrap().take();
 
     eventually("the message is shown", async || is_readable().await.then_some(())).await;
+    assert!(!newcomer.log().contains("history has corrected"));
 }
 
 /// The lie has us reject the power levels that Bob's join cites, and so each join that he tries.
