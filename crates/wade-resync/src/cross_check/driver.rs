@@ -137,6 +137,7 @@ impl Driver {
         }
         self.machine.observe_suspects(&status.suspects);
         self.machine.observe(Instant::now(), &status.unchecked);
+        self.machine.observe_additions(|event| status.additions.has_any_at(event));
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();
             let is_member = status.destinations.contains(&server);
@@ -168,6 +169,10 @@ impl Driver {
         }
 
         let effect = self.machine.poll(Instant::now(), &candidates);
+        if effect == Effect::SettleByHistory {
+            let additions = &status.additions;
+            self.machine.hear_again(|event, server| additions.rests_on(event, server));
+        }
         let may_hold_up_a_witness = status.awaits_witnesses
             && matches!(&effect, Effect::Hear(it, _) | Effect::Settle(it) if it.role != Role::Vouched)
             && self.machine.next_witness(&candidates).is_some();
