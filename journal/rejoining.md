@@ -62,6 +62,8 @@ The handover was built and tested alone. The others were run together, and are t
   The lie had the message withdrawn, and backfill gave it a second row with its true state. The next re-authorization came by the first row, had only an estimate for that, and withdrew the second. An estimate now yields to a row with an exact state.
   The mistake lasted because of a second one, which ruling 16 had removed unnoticed: `known.or(*supplied.get(id)?)` returned early, so that a page forgot every state that we had derived ourselves.
 - A told state is filled up from its event's known parents. Once that took any parent with a known state, it took sealed ones too, and a made-up participation learned the true room's name. Every reader of a parent's state must ask about its seal.
+- A user's last event was the deepest in the outbox. But a spare join, which a second resident took while the first was slow, can come back after their first message and be as deep. It was then followed in place of that message
+  (the audit's `forgery`, seed 7101). A join now takes a message's place only if it is seen to descend from it.
 
 ## What cannot be decided
 

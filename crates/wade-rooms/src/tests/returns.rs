@@ -76,6 +76,25 @@ pub(super) fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
     (server, model, heard)
 }
 
+/// Her first resident was slow, so a second one took a join of hers too, which reaches us after her message.
+#[test]
+fn a_users_spare_join_does_not_pass_for_their_last_event() {
+    let (mut server, mut model, join) = under_full_state();
+    let fork = model[&join[0]].event.prev_events().to_vec();
+    let beside = model.add_after(message(FOUNDER, "Beside"), &fork, &[]);
+    let spare = [model.add_after(member(ADA, ADA, "join"), &[beside], &[])];
+    let first = says(&mut server, &mut model, ADA);
+    server.push(&model, &spare[0]);
+    server.resync(&model);
+    let heard = is_kicked(&mut server, &mut model, &[&join[..], &spare].concat());
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
+
 #[test]
 fn messages_that_crossed_a_kick_are_followed_even_after_a_restart() {
     let (mut server, mut model, heard) = under_full_state();

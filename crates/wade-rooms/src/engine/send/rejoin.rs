@@ -108,7 +108,10 @@ impl Engine {
         let replaced =
             replaced.in_slot(Slot::member(event.sender())).and_then(|it| it.membership());
         // A rejection goes by way of a resident, and can come back on any branch at any time.
-        if event.membership() == Some(Membership::Leave) && replaced != Some(Membership::Join) {
+        // So does a spare join, which a second resident took while the first was slow.
+        if event.membership() == Some(Membership::Leave) && replaced != Some(Membership::Join)
+            || event.membership() == Some(Membership::Join) && other.membership().is_none()
+        {
             return Ok(ancestry::descends(&mut self.buffer, event, other)? == Descent::Yes);
         }
         // A join, or an event that was lost with a disk, can be queued after its descendants. We
