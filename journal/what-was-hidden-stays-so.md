@@ -48,4 +48,4 @@ through the engine, and judged them by the audit's rule. Seven hid a message. In
 | 3 | It would not. His leave counts only because resolution falls back on an event's own auth events where a slot is empty. | Hidden (P1). These are the very events of W106, by which an outsider makes up a stay. |
 
 A test then showed a second hole. Messages were looked at again only when their sender's membership changed, so it mattered whether the room opened before or after the leave. A new join rule now has them all looked at.
-We cannot say which kind the audit met. It takes a join for lost only if the final member event does not cite it, so it would still report the second kind.
+We cannot say which kind the audit met. It took a join for lost only if the final member event did not cite it, and so reported the second kind too. It now allows for that kind alone.
