@@ -213,12 +213,12 @@ At first the walk ended after 1,000 events, and with 1,050 answers the next mess
 
 | where the walk ends | |
 |---|---|
-| Where it meets a second walk, from our join (not built) | Exact, but a peer that lags by a million events costs 50,000 pages. |
+| Where it meets a second walk, from our join | Exact, but a peer that lags by a million events costs 50,000 pages. It is used only if the resident is silent, or is the peer that names the head. |
 | Where the state has no user of ours (not built) | A plain peer sends 19 MB for each question, and a silent user's join may be years back. |
 | **Where the resident has the events that it has reached** | One `/event` for each 1,000. The resident's own heads lead to the rest. |
 
-A Wade peer's word that it has an event of ours also keeps the walk going. A witness then has ten minutes and any other member 30 s, since a long branch and invented ancestors are the same answers.
-If the resident is silent, or is the peer that names the head, the walk has 15 s.
+A witness has ten minutes and any other member 30 s, since a long branch and invented ancestors are the same answers.
+Without the resident's answer we first gave up after 15 s, which was only another bound.
 
 ### A leave that the state goes back on
 

@@ -95,7 +95,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W109 | X | A thread is counted short beyond 5,000 replies, or 200 on a crowded page. | Fixed | `a_newcomers_count_of_a_long_thread_has_every_reply_that_they_may_see_and_no_other` |
 | W115 | X | After an empty disk a returning user's sync once lacked two messages. | Struck: it has no record, and [did not recur](lost-disks.md#two-reports-that-did-not-recur) |  |
 | W116 | G | After an empty disk, a returning user's message does not follow their last, though a peer in reach has that. | Fixed, but for a key that the operator made together with a resident that has never heard of us, which is [a new server's very history](lost-disks.md#keys-that-wade-did-not-make) | `a_key_that_synapse_made_beside_no_database_is_taken_for_a_lost_disk`, `a_join_of_ours_that_is_older_than_the_database_shows_a_lost_disk`, `a_message_after_an_empty_disk_follows_its_senders_last` |
-| W117 | G | The same in a room that the restored backup lacks. | Fixed, but for [a branch that may have no end](lost-disks.md#a-lost-event-behind-others-answers) | `a_lost_message_is_found_behind_over_a_thousand_answers_that_our_resident_lacks`, `a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallower_than_our_join`, `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
+| W117 | G | The same in a room that the restored backup lacks. | Fixed; P7 for [a branch that may have no end](lost-disks.md#a-lost-event-behind-others-answers) | `a_lost_message_is_found_behind_over_a_thousand_answers_that_our_resident_lacks`, `a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallower_than_our_join`, `after_a_restore_a_message_follows_its_senders_last_though_that_is_shallower_than_the_new_join` |
 | W118 | G | After a restore, a peer whose answer failed is not asked again before we sign. | Fixed | `a_restored_server_asks_a_failed_peer_again_before_it_signs` |
 | W120 | X | A stranger's to-device message arrives twice if 4,096 other strangers write before its repeat. | Fixed: an ID is kept for 30 days at least, and further strangers wait | `a_strangers_repeat_is_recognized_however_many_strangers_there_are` |
 | W151 | A | History after an earlier stay ignores the states that we know, so it asks a peer or uses an estimate. | Fixed | `no_state_is_asked_for_where_history_follows_an_earlier_stay` |

@@ -15,3 +15,4 @@ pub mod report;
 pub mod snapshot;
 pub mod state_digest;
 pub mod waiting_quota;
+pub mod walk;

@@ -39,7 +39,6 @@ use self::{backlogs::Backlogs, overload::Overload};
 pub use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
     history::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE},
-    lost_events::Behind,
     question::{Answer, Copies, Question},
     sighting::Sighting,
     state::{Heard, Precedent},

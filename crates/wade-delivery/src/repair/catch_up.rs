@@ -15,7 +15,7 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future, stream::FuturesUnordered};
-use ruma::OwnedServerName;
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{
     sync::{Notify, Semaphore},
     task::JoinSet,
@@ -225,7 +225,7 @@ impl CatchUp {
                     true => None,
                     false => places.acquire().await.ok(),
                 };
-                fetch_heads(&round, &answer, occasion, timeout, seen_all).await
+                fetch_heads(&round, &answer.heads, occasion, timeout, seen_all).await
             };
             // Whatever another has shown or said, this one has its time, since it may have more.
             let has_ours = answer.lacks_own_events == Some(true);
@@ -364,10 +364,10 @@ async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
     room.read(move |view| view.is_in_graph(event)).await.unwrap_or(false)
 }
 
-/// Says whether we have all that we need of a peer's heads in the end.
+/// Says whether we have all that we need of `heads` in the end.
 async fn fetch_heads(
     round: &Round,
-    heads::Response { heads, lacks_own_events, .. }: &heads::Response,
+    heads: &[OwnedEventId],
     occasion: Occasion,
     timeout: Duration,
     seen_all: &Notify,
@@ -383,7 +383,7 @@ async fn fetch_heads(
             return Ok(is_level && old.is_empty());
         }
         let has_the_rest = round.lacking(heads).await?.iter().all(|head| old.contains(head));
-        round.recover_own_event_behind(old, *lacks_own_events == Some(true)).await?;
+        round.recover_own_event_behind(old).await?;
         Ok(has_the_rest)
     };
     loop {

@@ -1,22 +1,18 @@
 //! A peer's heads that seem older than our join. The room follows no such branch, so after a lost disk
 //! it may hide our users' last events.
 
-use std::time::Duration;
-
 use ruma::{EventId, OwnedEventId};
-use tokio::time::Instant;
 use wade_graph::Graph;
 use wade_resync::{
     failure::Result,
-    peer_client::{Behind, Copies, Question},
+    peer_client::{Copies, Question},
+    walk::Walk,
 };
 use wade_rooms::{HeadStatus, LogIndex, View};
 
 use super::round::Round;
 
 const MOST_FETCHED: usize = 8;
-/// How long a branch is followed that may be the room's whole past. It must end before an attempt does.
-const SEARCH_WITHOUT_A_SIGN: Duration = Duration::from_secs(15);
 
 impl Round {
     /// Those of `heads` that seem older than our join, and are not its parents.
@@ -48,41 +44,36 @@ impl Round {
         Ok(old)
     }
 
-    /// Gives the room our latest event among the ancestors of `heads`. The peer may have said that it `has_one`.
-    pub(super) async fn recover_own_event_behind(
-        &self,
-        mut heads: Vec<OwnedEventId>,
-        has_one: bool,
-    ) -> Result<()> {
-        let began = Instant::now();
+    /// Gives the room our latest event among those ancestors of `heads` that our join lacks.
+    pub(super) async fn recover_own_event_behind(&self, heads: Vec<OwnedEventId>) -> Result<()> {
+        let (peer, mut branch) = (self.source(&self.peer), Walk::back_from(heads));
+        let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
         loop {
-            heads = match self.source(&self.peer).own_event_behind(&self.shared.us, heads).await? {
-                Behind::OwnEvent(event) => {
-                    return Ok(self.room.recover_own_event(*event, self.peer.clone()).await?);
-                }
-                Behind::NoneOfOurs => return Ok(()),
-                Behind::More(oldest) => oldest,
+            if let Some(event) = peer.own_event_on(&mut branch, &self.shared.us).await? {
+                return Ok(self.room.recover_own_event(event, self.peer.clone()).await?);
+            }
+            let has_met_ours = match self.resident_has_all(&branch.oldest()).await {
+                Some(has_all) => has_all,
+                None => peer.leads_to(&mut ours, &branch).await.unwrap_or(false),
             };
-            let is_beside =
-                if has_one { Some(true) } else { self.resident_lacks_any(&heads).await };
-            if !is_beside.unwrap_or(began.elapsed() < SEARCH_WITHOUT_A_SIGN) {
+            if has_met_ours {
                 return Ok(());
             }
         }
     }
 
-    /// If it does, the branch has not yet met the ancestors of our join. If not, the resident's own heads
-    /// lead to the rest. `None` if it cannot be asked about that.
-    async fn resident_lacks_any(&self, events: &[OwnedEventId]) -> Option<bool> {
+    /// If so, the resident's own heads lead to the rest. To ask is cheap, however far the peer lags.
+    /// `None` if it is the peer itself, or does not answer.
+    async fn resident_has_all(&self, events: &[OwnedEventId]) -> Option<bool> {
         let resident = self.room.status().via.first().filter(|&it| *it != self.peer)?.clone();
         for id in events {
             let answer =
                 self.source(&resident).ask(Question::Event(id.clone(), Copies::Intact)).await;
             if let Err(failure) = answer {
-                return failure.denial().map(|_| true);
+                return failure.denial().map(|_| false);
             }
         }
-        Some(false)
+        Some(true)
     }
 }
 

@@ -1,29 +1,23 @@
 //! Looking for an event of our own on a branch that we would otherwise not follow.
 
-use std::collections::BTreeSet;
-
 use ruma::{
     OwnedEventId, OwnedUserId, ServerName, api::federation::event::get_missing_events,
     events::TimelineEventType,
 };
 use serde::Deserialize;
-use wade_graph::{Unverified, Verified};
+use serde_json::value::RawValue;
+use wade_graph::{Unverified, Verified, extended_depth};
 
 use super::{PeerClient, question::LIMITS};
-use crate::failure::Result;
+use crate::{
+    failure::Result,
+    walk::{Step, Walk},
+};
 
 /// Synapse gives no more at once.
 const EVENTS_IN_A_PAGE: usize = 20;
 /// A member can invent ancestors without end, so after this many the caller decides whether to go on.
 const PAGES_AT_A_TIME: usize = 50;
-
-/// What lies behind some events.
-pub enum Behind {
-    OwnEvent(Box<Verified>),
-    NoneOfOurs,
-    /// None of ours as far back as these.
-    More(Vec<OwnedEventId>),
-}
 
 #[derive(Deserialize)]
 struct Outline {
@@ -31,47 +25,68 @@ struct Outline {
     #[serde(rename = "type")]
     kind: TimelineEventType,
     prev_events: Vec<OwnedEventId>,
+    depth: u64,
+    origin_server_ts: u64,
 }
 
 impl PeerClient {
-    /// The latest event by a user of ours among the ancestors of `heads`, other than a member event.
-    pub async fn own_event_behind(
-        &self,
-        us: &ServerName,
-        heads: Vec<OwnedEventId>,
-    ) -> Result<Behind> {
-        let (room, version) = (self.room.id(), self.room.version());
-        let (mut seen, mut children) = (BTreeSet::from_iter(heads.iter().cloned()), heads);
+    /// Takes `walk` some way on, as far as the latest event by a user of ours other than a member event.
+    pub async fn own_event_on(&self, walk: &mut Walk, us: &ServerName) -> Result<Option<Verified>> {
+        let is_ours = |it: &Outline| {
+            it.sender.server_name() == us && it.kind != TimelineEventType::RoomMember
+        };
         for _ in 0..PAGES_AT_A_TIME {
-            let request = |limit| {
-                let mut request =
-                    get_missing_events::v1::Request::new(room.into(), Vec::new(), children.clone());
-                request.limit = limit;
-                request
-            };
-            let page = self.ask_for_page(EVENTS_IN_A_PAGE, request, LIMITS).await?.events;
-            let (mut ours, mut new) = (Vec::new(), Vec::new());
-            for pdu in page.into_iter().take(EVENTS_IN_A_PAGE) {
-                if let Ok(event) = Unverified::parse(version, &pdu)
-                    && let Ok(Outline { sender, kind, prev_events }) =
-                        serde_json::from_str(pdu.get())
-                    && seen.insert(event.id().to_owned())
-                {
-                    new.push((event.id().to_owned(), prev_events));
-                    if sender.server_name() == us && kind != TimelineEventType::RoomMember {
-                        ours.push(pdu);
-                    }
-                }
+            if walk.has_ended() {
+                break;
             }
-            let ours = self.clients.verifier.parse_and_verify(&self.way_in(), version, ours).await;
+            let page = self.next_page(walk).await?.into_iter();
+            let ours =
+                Vec::from_iter(page.filter_map(|(outline, pdu)| is_ours(&outline).then_some(pdu)));
+            let (way_in, version) = (self.way_in(), self.room.version());
+            let ours = self.clients.verifier.parse_and_verify(&way_in, version, ours).await;
             let ours = ours.into_iter().filter_map(|(_, outcome)| outcome.ok());
-            let latest = ours.max_by_key(|event| event.depth());
-            new.retain(|(_, parents)| parents.iter().any(|parent| !seen.contains(parent)));
-            if latest.is_some() || new.is_empty() {
-                return Ok(latest.map_or(Behind::NoneOfOurs, |it| Behind::OwnEvent(it.into())));
+            if let Some(latest) = ours.max_by_key(|event| event.depth()) {
+                return Ok(Some(latest));
             }
-            children = new.into_iter().map(|(id, _)| id).collect();
         }
-        Ok(Behind::More(children))
+        Ok(None)
+    }
+
+    /// Takes `walk` as far back as `other` has come, and says whether it leads to all the rest of that.
+    pub async fn leads_to(&self, walk: &mut Walk, other: &Walk) -> Result<bool> {
+        loop {
+            match walk.leads_to(other) {
+                Some(answer) => return Ok(answer),
+                None => drop(self.next_page(walk).await?),
+            }
+        }
+    }
+
+    async fn next_page(&self, walk: &mut Walk) -> Result<Vec<(Outline, Box<RawValue>)>> {
+        let request = |limit| {
+            let mut request = get_missing_events::v1::Request::new(
+                self.room.id().into(),
+                Vec::new(),
+                walk.oldest(),
+            );
+            request.limit = limit;
+            request
+        };
+        let pdus = self.ask_for_page(EVENTS_IN_A_PAGE, request, LIMITS).await?.events;
+        let (mut page, mut steps) = (Vec::new(), Vec::new());
+        for pdu in pdus.into_iter().take(EVENTS_IN_A_PAGE) {
+            if let Ok(event) = Unverified::parse(self.room.version(), &pdu)
+                && let Ok(outline) = serde_json::from_str::<Outline>(pdu.get())
+            {
+                steps.push(Step {
+                    id: event.id().to_owned(),
+                    depth: extended_depth(outline.depth, outline.origin_server_ts),
+                    parents: outline.prev_events.clone(),
+                });
+                page.push((outline, pdu));
+            }
+        }
+        walk.advance(steps);
+        Ok(page)
     }
 }

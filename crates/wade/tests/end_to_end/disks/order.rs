@@ -15,6 +15,8 @@ use crate::{
 enum ResidentHas {
     Nothing,
     HisJoin,
+    /// And it does not say what else.
+    HisJoinAndIsSilent,
 }
 
 struct Story {
@@ -42,7 +44,7 @@ impl Story {
         let onlooker = Puppet::new(&world).await;
         onlooker.join(&room, hub.name()).await;
         cleo.join(&room, hub.name()).await;
-        if self.resident_has == ResidentHas::HisJoin {
+        if self.resident_has != ResidentHas::Nothing {
             bob.join(&room, hub.name()).await;
         }
         converge(&cleo, &ada, &room).await;
@@ -56,8 +58,9 @@ impl Story {
         hubs_gate.hold("/send/");
         homes_gate.shut_out(hub.name());
         keep_only_the_key(&mut home).await;
+        let mut answers = Vec::new();
         for _ in 0..self.answers {
-            tokio::join!(ada.say(&room, "Indeed"), cleo.say(&room, "Beside"));
+            answers.push(tokio::join!(ada.say(&room, "Indeed"), cleo.say(&room, "Beside")).0);
         }
         for _ in 0..3 * self.answers.min(25) {
             cleo.say(&room, "Beside").await;
@@ -65,6 +68,9 @@ impl Story {
 
         let bob = home.user("bob").await;
         bob.join(&room, resident.name()).await;
+        if self.resident_has == ResidentHas::HisJoinAndIsSilent {
+            answers.iter().take(100).for_each(|id| residents_gate.hold(&id[1..]));
+        }
         let next = bob.say(&room, "Two").await;
         let next = onlooker
             .ask(home.name(), get_event::v1::Request::new(next.parse().unwrap()))
@@ -96,5 +102,12 @@ async fn a_lost_message_is_found_behind_the_answers_on_a_branch_that_is_shallowe
 #[tokio::test]
 async fn a_lost_message_is_found_behind_over_a_thousand_answers_that_our_resident_lacks() {
     let story = Story { key_version: None, resident_has: ResidentHas::HisJoin, answers: 1050 };
+    assert!(story.next_message_follows_the_lost_one().await);
+}
+
+#[tokio::test]
+async fn a_lost_message_is_found_behind_over_a_thousand_answers_though_our_resident_is_silent() {
+    let resident_has = ResidentHas::HisJoinAndIsSilent;
+    let story = Story { key_version: None, resident_has, answers: 1050 };
     assert!(story.next_message_follows_the_lost_one().await);
 }
