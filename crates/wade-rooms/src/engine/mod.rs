@@ -384,6 +384,7 @@ impl Engine {
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
             suspects: Arc::clone(&self.supplied.suspects),
+            additions: self.supplied.additions.clone(),
             guesses: self.supplied.guesses.clone(),
             forgone: Arc::clone(&self.supplied.forgone),
             has_doubtful_levels: !self.supplied.doubtful_levels.is_empty(),
