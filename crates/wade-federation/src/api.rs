@@ -56,7 +56,7 @@ use wade_resync::{
 
 use self::{about::Delegation, membership::Resident, peer::RequestChecker};
 pub(crate) use self::{
-    entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams,
+    entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams, pace::count_answer,
     read_limiter::ReadLimiter,
 };
 use crate::gate;

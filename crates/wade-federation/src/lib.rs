@@ -15,7 +15,7 @@ mod restricted;
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Router, middleware::map_response_with_state};
 use ruma::{OwnedServerName, serde::Base64};
 pub use wade_delivery::outbound::{PeerReport, PeerReports};
 use wade_delivery::{
@@ -114,6 +114,7 @@ impl Federation {
             ..
         } = settings;
         let servers = transport.servers().clone();
+        let streams = Streams::new(transport.uplink().clone());
         rooms.reach_policy_servers_through(policy_servers::Client(transport.clone()));
         let keys = KeyRing::open(
             identity.clone(),
@@ -213,7 +214,7 @@ impl Federation {
             push_to_all_up_to: settings.push_to_all_up_to,
         };
         let (delivery, delegate_service) = Delivery::start(parts).await?;
-        let (delegation, streams) = (Delegation(well_known), Streams::new());
+        let delegation = Delegation(well_known);
         Ok(Self {
             reports: Reports { delivery: delivery.clone(), resyncs },
             api: Api {
@@ -266,6 +267,7 @@ impl Federation {
 
     /// What the federation listener serves.
     pub fn router(&self) -> Router {
-        self.api.clone().routes().into_router()
+        let count = map_response_with_state(self.api.streams.uplink.clone(), api::count_answer);
+        self.api.clone().routes().into_router().layer(count)
     }
 }

@@ -27,6 +27,7 @@ mod tests;
 mod tls;
 mod tolerant;
 mod transport;
+mod uplink;
 mod web;
 mod well_known;
 mod x_matrix;
@@ -54,6 +55,7 @@ pub use self::{
     transport::{
         Begun, Download, FederationRequest, Limits, Listening, Location, SpoolLimits, Transport,
     },
+    uplink::Uplink,
     web::WebClient,
     x_matrix::XMatrix,
 };

@@ -33,7 +33,7 @@ use wade_limits::{Leases, has_too_many_items, members, sizes};
 
 pub use self::download::Download;
 use crate::{
-    Error, Network, Refusal, Settings, SetupError, body,
+    Error, Network, Refusal, Settings, SetupError, Uplink, body,
     connect::{Connection, Connector, Parked},
     discovery::{DefaultPorts, Discovery},
     dns::Search,
@@ -47,6 +47,9 @@ const MAX_REFUSAL_BYTES: u64 = sizes::SMALL_ANSWER as u64;
 
 /// A shorter answer takes no more memory than its connection does.
 const WORTH_CHARGING: usize = 16 * 1024;
+
+/// About what we send to open a connection.
+const HANDSHAKE_BYTES: usize = 2000;
 
 /// Parsing more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
@@ -126,6 +129,7 @@ struct Shared {
     discovery: Discovery,
     network: Option<Arc<dyn Network>>,
     pool: Pool,
+    uplink: Uplink,
     arriving: Leases<OwnedServerName>,
     last_answers: LastAnswers,
     on_answer: OnceLock<Listener>,
@@ -228,6 +232,7 @@ impl Transport {
                 discovery,
                 network,
                 pool,
+                uplink: Uplink::new(),
                 arriving,
                 last_answers: LastAnswers::new(),
                 on_answer: OnceLock::new(),
@@ -245,6 +250,11 @@ impl Transport {
     /// The servers with which the operator federates.
     pub fn servers(&self) -> &Arc<ServerAcl> {
         &self.0.servers
+    }
+
+    /// It has counted our requests. Whoever answers other servers adds that.
+    pub fn uplink(&self) -> &Uplink {
+        &self.0.uplink
     }
 
     fn has_answered(&self, server: &ServerName) {
@@ -449,6 +459,7 @@ impl Transport {
             return Err(Error::unreachable(DENIED));
         }
         let (turn, target) = (self.0.pool.turn(server, length).await?, request.uri().clone());
+        self.0.uplink.note_message(request.body().len());
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
         let (response, connection) = if let Some(parked) = self.idle_connection(&turn)
@@ -505,6 +516,7 @@ impl Transport {
 
     async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {
         let Shared { connector, discovery, network, .. } = &*self.0;
+        self.0.uplink.note(HANDSHAKE_BYTES);
         match network {
             Some(network) => connector.connect_over(&**network, server).await,
             None => discovery.connect(server).await,

@@ -23,11 +23,15 @@ pub struct Request {
     /// In URL-safe Base64.
     #[ruma_api(path)]
     pub digest: String,
+    /// The caller can expect the chunk from a seeder, and so wants it only if nobody else would wait.
+    #[ruma_api(query)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub if_idle: bool,
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, snapshot: u32, digest: String) -> Self {
-        Self { room_id, snapshot: snapshot.to_string(), digest }
+        Self { room_id, snapshot: snapshot.to_string(), digest, if_idle: false }
     }
 }
 

@@ -14,9 +14,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wade_graph::EventIndex;
 use wade_http::{JsonStream, Progress};
 use wade_limits::{Exceeded, members};
+use wade_net::Uplink;
 use wade_rooms::StateAccess;
 
-use super::pace::UploadRate;
+use super::pace::slow_down;
 
 /// A stream keeps this many events in memory while it waits for its reader.
 const EVENTS_AT_A_TIME: usize = 32;
@@ -37,7 +38,7 @@ pub(super) enum Length {
 #[derive(Clone)]
 pub(crate) struct Streams {
     lanes: Arc<[Lane; 3]>,
-    pub(super) pace: UploadRate,
+    pub(crate) uplink: Uplink,
 }
 
 /// The turns for one [`Length`].
@@ -52,7 +53,7 @@ struct Lane {
 pub(super) struct Turn {
     length: Length,
     limits: members::Streams,
-    pace: UploadRate,
+    uplink: Uplink,
     _of_server: OwnedSemaphorePermit,
     /// The room's and the total's, which others may be waiting for.
     shared: [OwnedSemaphorePermit; 2],
@@ -62,7 +63,7 @@ pub(super) struct Turn {
 pub(super) type Interrupted = Box<dyn std::error::Error + Send + Sync>;
 
 impl Streams {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(uplink: Uplink) -> Self {
         let lane = |limits: members::Streams| Lane {
             limits,
             by_server: Shares::new(limits.each_server),
@@ -72,7 +73,7 @@ impl Streams {
         let lanes = [members::SHORT_STREAMS, members::AUTH_CHAIN_STREAMS, members::STATE_STREAMS]
             .map(lane)
             .into();
-        Self { lanes, pace: UploadRate::new() }
+        Self { lanes, uplink }
     }
 
     /// Waits until an answer about `room` may be written to `server`.
@@ -80,7 +81,7 @@ impl Streams {
         let lane = &self.lanes[length as usize];
         let _of_server = lane.by_server.take(server.to_owned()).await;
         let shared = [lane.by_room.take(room.to_owned()).await, take(lane.total.clone()).await];
-        Turn { length, limits: lane.limits, pace: self.pace.clone(), _of_server, shared }
+        Turn { length, limits: lane.limits, uplink: self.uplink.clone(), _of_server, shared }
     }
 
     /// Waits for one of the few turns at whole states that `server` has to itself.
@@ -104,7 +105,7 @@ impl Turn {
             let turn = self;
             match turn.length {
                 Length::Modest | Length::AuthChain => write(out),
-                Length::WholeState => write(&mut turn.pace.clone().slow_down(out)),
+                Length::WholeState => write(&mut slow_down(out, turn.uplink.clone())),
             }
             .map_err(io::Error::other)
         });

@@ -104,7 +104,6 @@ pub(crate) async fn send_join(
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
     let (room, join) = rates.join(address, room, resident.admit(offer, &request.pdu)).await?;
-    streams.pace.make_way_for_a_join();
     let welcome = Welcome::prepare(&room, join).await?;
     if request.omit_members {
         let is_wade = resident.keys.shares(&origin, Extension::Snapshots);
