@@ -62,6 +62,11 @@ impl Background {
         }
     }
 
+    /// Has the work yield as if it began now.
+    pub fn yield_anew(&self) {
+        *self.spell.lock() = Spell::default();
+    }
+
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if !self.spell.lock().still_yields(Instant::now(), self.yields_for) {
             return on_one_of(&self.equal_threads, work).await;

@@ -32,7 +32,7 @@ use self::plan::Plan;
 pub use self::{
     chunk_file::ChunkFile,
     records::Reader,
-    seeders::{Seeders, Service},
+    seeders::{Recourse, Seeders, Service},
 };
 use crate::failure::Result;
 
@@ -45,8 +45,8 @@ const PURGE_EVERY: Duration = Duration::from_mins(2);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
 const SEEDER_WAIT: Duration = Duration::from_secs(1);
-/// Packing gives way to the joins that have set it off. On a saturated core it then gets next to nothing
-/// done, so that must end well before a newcomer gives up on its first chunk.
+/// Packing gives way for this long after each manifest, whose asker's join and first message are still
+/// on their way. On a saturated core it then gets little done.
 const PACKING_YIELDS_FOR: Duration = Duration::from_secs(3);
 
 /// Those that this server made, and those that it fetched. Cheap to clone.
@@ -103,6 +103,7 @@ impl Snapshots {
         state: FullState,
         asker: OwnedServerName,
     ) -> Result<Option<Manifest>> {
+        self.0.packer.yield_anew();
         let turn = self.0.desk.clone().lock_owned().await;
         let (this, id) = (self.clone(), room.id().to_owned());
         room.read(move |view| {

@@ -15,7 +15,7 @@ use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     snapshot::{
-        ChunkFile, Seeders, Service,
+        ChunkFile, Recourse, Seeders, Service,
         chunk::{self, MAX_JSON_BYTES, Name},
     },
 };
@@ -25,6 +25,8 @@ const SEEDER_TIMEOUT: Duration = Duration::from_millis(2500);
 const SEEDERS_PER_CHUNK: usize = 2;
 
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
+/// How soon a chunk that nobody can be asked for looks for a seeder again.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A state source that is busy for this long is no better than a silent one.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -74,11 +76,26 @@ impl<'a> Download<'a> {
             if let Some(needs) = self.ask_seeders(digest).await? {
                 return Ok(needs);
             }
-            match self.ask_source(digest).await {
+            if Instant::now() > deadline {
+                return Err(Failure::at(&self.source.server)(wade_net::Error::TimedOut));
+            }
+            let (asked, request) = (Instant::now(), self.request_for(digest));
+            let recourse = self.seeders.lock().recourse(asked);
+            let outcome = match recourse {
+                Recourse::InTurn => self.ask_source(request, digest).await,
+                Recourse::IfIdle => {
+                    let outcome =
+                        self.ask_source(Request { if_idle: true, ..request }, digest).await;
+                    self.seeders.lock().source_ended(Instant::now(), asked, service(&outcome));
+                    outcome
+                }
+                Recourse::NotNow => {
+                    time::sleep(LOOK_EVERY).await;
+                    continue;
+                }
+            };
+            match outcome {
                 Err(busy) if busy.anybodys_refusal().is_some_and(|it| it.status == 429) => {
-                    if Instant::now() > deadline {
-                        return Err(Failure::at(&self.source.server)(wade_net::Error::TimedOut));
-                    }
                     time::sleep(PAUSE_WHEN_BUSY).await;
                 }
                 // As for a chunk that would be too large. The state may still be had whole, unless
@@ -98,9 +115,9 @@ impl<'a> Download<'a> {
     }
 
     /// It packs one chunk at a time, so it is not late with this one while others keep coming.
-    async fn ask_source(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
+    async fn ask_source(&self, request: Request, digest: Digest) -> Result<Vec<KeyNeed>> {
         let (source, mut since) = (&self.source.server, Instant::now());
-        let mut answer = pin!(self.ask(source, digest, BUSY_TIMEOUT.max(self.timeout)));
+        let mut answer = pin!(self.ask(source, request, digest, BUSY_TIMEOUT.max(self.timeout)));
         loop {
             if let Ok(answer) = time::timeout_at(since + self.timeout, &mut answer).await {
                 return answer.inspect(|_| *self.heard.lock() = Instant::now());
@@ -117,13 +134,8 @@ impl<'a> Download<'a> {
         while tried.len() < SEEDERS_PER_CHUNK {
             let asked = Instant::now();
             let Some(seeder) = self.seeders.lock().choose(asked, &tried) else { break };
-            let outcome = self.ask(&seeder, digest, SEEDER_TIMEOUT).await;
-            let service = match &outcome {
-                Ok(_) => Service::Gave,
-                Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => Service::Lied,
-                Err(_) => Service::Failed,
-            };
-            self.seeders.lock().ended(Instant::now(), &seeder, asked, service);
+            let outcome = self.ask(&seeder, self.request_for(digest), digest, SEEDER_TIMEOUT).await;
+            self.seeders.lock().ended(Instant::now(), &seeder, asked, service(&outcome));
             match outcome {
                 Err(failure @ Failure::Peer(..)) => tracing::debug!("no chunk from {failure}"),
                 outcome => return outcome.map(Some),
@@ -133,15 +145,20 @@ impl<'a> Download<'a> {
         Ok(None)
     }
 
+    fn request_for(&self, digest: Digest) -> Request {
+        let room = self.source.room.id().to_owned();
+        Request::new(room, self.snapshot, EncodedDigest::from(digest).to_string())
+    }
+
     async fn ask(
         &self,
         server: &ServerName,
+        request: Request,
         digest: Digest,
         timeout: Duration,
     ) -> Result<Vec<KeyNeed>> {
         let PeerClient { clients, room, .. } = self.source;
         let (id, snapshot) = (room.id().to_owned(), self.snapshot);
-        let request = Request::new(id.clone(), snapshot, EncodedDigest::from(digest).to_string());
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
         let answer = clients.transport.send_for_bytes(server, request, limits).await;
         let sealed = answer.map_err(Failure::at(server))?.into_body();
@@ -156,5 +173,13 @@ impl<'a> Download<'a> {
             Ok(needs)
         })
         .await
+    }
+}
+
+fn service<T>(outcome: &Result<T>) -> Service {
+    match outcome {
+        Ok(_) => Service::Gave,
+        Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => Service::Lied,
+        Err(_) => Service::Failed,
     }
 }
