@@ -2,10 +2,10 @@
 //!
 //! A newcomer lacks the member event of nearly everyone who speaks, and a request to each sender's
 //! server costs several times what the message does (journal/a-newcomer-short-of-cpu.md). So each such
-//! event has one chance in a batch. Whatever that does not bring is [sought singly](super::missing_events).
+//! event is asked for in a batch first. Whatever that does not soon bring is [sought singly](super::missing_events).
 
 use std::{
-    collections::{BTreeSet, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -16,8 +16,11 @@ use wade_protocol::auth_events::MAX_ASKED;
 /// The slower we are, the larger the batches become.
 const MAX_IN_FLIGHT: usize = 3;
 const BETWEEN_BATCHES: Duration = Duration::from_millis(40);
-/// The servers take turns, so that a storm of newcomers does not fall on its residents alone.
-const TURN: Duration = Duration::from_secs(10);
+/// The servers take turns, so that a storm of newcomers does not fall on its residents alone. A turn is
+/// long, since the next server that is drawn may be a newcomer too, and refuse.
+const TURN: Duration = Duration::from_mins(1);
+/// The resident has more joins to answer, and after this long the others know of ours too.
+const RESIDENTS_TURN: Duration = Duration::from_secs(1);
 /// Looking for a server takes time in proportion to those that we know.
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(1);
 /// A server has this long to answer, and [`SLOWDOWN`] times what our room took over the last batch. If
@@ -43,8 +46,8 @@ pub(super) enum Effect {
 
 #[derive(Default)]
 pub(super) struct AuthBatches {
-    /// The events that are queued or asked for, and still missing.
-    wanted: HashSet<OwnedEventId>,
+    /// The events that are queued or asked for, and still missing, with when each was first asked for.
+    wanted: HashMap<OwnedEventId, Option<Instant>>,
     queue: VecDeque<OwnedEventId>,
     in_flight: usize,
     not_before: Option<Instant>,
@@ -57,13 +60,14 @@ pub(super) struct AuthBatches {
 
 impl AuthBatches {
     pub(super) fn want(&mut self, event: OwnedEventId) {
-        if self.wanted.insert(event.clone()) {
+        if !self.wants(&event) {
+            self.wanted.insert(event.clone(), None);
             self.queue.push_back(event);
         }
     }
 
     pub(super) fn wants(&self, event: &EventId) -> bool {
-        self.wanted.contains(event)
+        self.wanted.contains_key(event)
     }
 
     /// The room has the event, or no longer needs it.
@@ -90,9 +94,13 @@ impl AuthBatches {
         let server = self.whose_turn(now, resident, servers);
         let queued = std::iter::from_fn(|| self.queue.pop_front());
         let Some(server) = server else {
-            return Some(Effect::SeekSingly(queued.filter(|it| self.wanted.remove(it)).collect()));
+            return Some(Effect::SeekSingly(
+                queued.filter(|it| self.wanted.remove(it).is_some()).collect(),
+            ));
         };
-        let events = Vec::from_iter(queued.filter(|it| self.wanted.contains(it)).take(MAX_ASKED));
+        let ask =
+            |it: &OwnedEventId| self.wanted.get_mut(it).map(|at| at.get_or_insert(now)).is_some();
+        let events = Vec::from_iter(queued.filter(ask).take(MAX_ASKED));
         if events.is_empty() {
             return None;
         }
@@ -112,15 +120,20 @@ impl AuthBatches {
             self.resting.retain(|&(until, _)| now < until);
             let mut servers = servers();
             servers.retain(|server| self.resting.iter().all(|(_, resting)| resting != server));
-            let first = resident.filter(|it| self.not_before.is_none() && servers.contains(it));
-            let server = first.or_else(|| servers.iter().choose(&mut rand::rng()));
-            let length = if server.is_some() { TURN } else { BETWEEN_SEARCHES };
+            let resident = resident.filter(|it| servers.contains(it));
+            let other = servers.iter().filter(|&it| Some(it) != resident).choose(&mut rand::rng());
+            let server = resident.filter(|_| self.not_before.is_none()).or(other).or(resident);
+            let length = match server {
+                None => BETWEEN_SEARCHES,
+                Some(_) if server == resident => RESIDENTS_TURN,
+                Some(_) => TURN,
+            };
             self.turn = Some((server.cloned(), now + length));
         }
         self.turn.as_ref()?.0.clone()
     }
 
-    /// Gives the events of `batch` that are still missing. Those that the room now has must have
+    /// Gives the events of `batch` that are to be sought singly. Those that the room now has must have
     /// been [forgotten](Self::forget). `storing` is how long that took, or `None` if the server failed.
     pub(super) fn end(
         &mut self,
@@ -134,8 +147,11 @@ impl AuthBatches {
         if storing.is_none() {
             self.turn.take_if(|(whose, _)| whose.as_ref() == Some(&server));
             self.resting.insert((now + REST, server));
+            // In a storm most servers are newcomers too, and refuse at once.
+            let has_time = |it: &mut OwnedEventId| matches!(self.wanted.get(it), Some(&Some(asked)) if now < asked + TIMEOUT);
+            self.queue.extend(events.extract_if(.., has_time));
         }
-        events.retain(|event| self.wanted.remove(event));
+        events.retain(|event| self.wanted.remove(event).is_some());
         events
     }
 }
@@ -174,6 +190,28 @@ mod tests {
         batches.end(now, first, Some(TIMEOUT));
         let rest = ask(&mut batches, now);
         assert_eq!((rest.events.len(), rest.timeout), (100 - MAX_IN_FLIGHT, 4 * TIMEOUT));
+    }
+
+    #[test]
+    fn the_resident_is_asked_only_until_others_can_be() {
+        let (mut batches, mut now) = (AuthBatches::default(), Instant::now());
+        for number in 0..100 {
+            batches.want(id(number));
+            let batch = ask(&mut batches, now);
+            assert_eq!(batch.server == "resident", number == 0);
+            batches.end(now, batch, Some(Duration::ZERO));
+            now += RESIDENTS_TURN;
+        }
+    }
+
+    #[test]
+    fn a_batch_that_is_refused_at_once_goes_to_the_next_server() {
+        let (mut batches, now) = (AuthBatches::default(), Instant::now());
+        batches.want(id(0));
+        let (batch, later) = (ask(&mut batches, now), now + BETWEEN_BATCHES);
+        assert!(batches.end(later, batch, None).is_empty());
+        let next = ask(&mut batches, later);
+        assert_eq!((next.server.as_str(), next.events), ("other", vec![id(0)]));
     }
 
     #[test]
