@@ -3,7 +3,7 @@
 //! It is only a short cut. Whatever it fails to bring is missed by some later event, and fetched.
 //!
 //! It also shows whether the resident is still there. The room hears of a join from its resident, and
-//! pushes us nothing until then. So if the feed falls silent, we tell the room ourselves.
+//! pushes us nothing until then. So if the feed falls silent before that, we tell the room ourselves.
 
 use std::{collections::VecDeque, mem::take, pin::pin, time::Duration};
 
@@ -119,7 +119,7 @@ impl Feed {
     }
 }
 
-/// `silent` is told when a page is overdue, or does not come at all.
+/// `silent` is told when a page is overdue, or does not come at all, while the join is little known.
 fn pages<'a>(
     peer_clients: &'a PeerClients,
     join: &'a Signed,
@@ -127,13 +127,13 @@ fn pages<'a>(
 ) -> impl Stream<Item = Page> + 'a {
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
-    let next = move |(mut from, silent): (usize, mpsc::Sender<()>)| async move {
+    let next = move |(mut from, mut silent): (usize, Option<mpsc::Sender<()>>)| async move {
         for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
             let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
             let mut answer = pin!(peer_clients.transport.send_within(server, request, LIMITS));
             let wait = if from == 0 { 2 * SILENCE } else { SILENCE };
             let prompt = time::timeout(wait, &mut answer).await;
-            if !matches!(prompt, Ok(Ok(_))) {
+            if let Some(silent) = silent.as_ref().filter(|_| !matches!(prompt, Ok(Ok(_)))) {
                 silent.try_send(()).ok();
             }
             let page = match prompt {
@@ -141,6 +141,7 @@ fn pages<'a>(
                 Err(_overdue) => usable(answer.await)?.page,
             };
             from = page.next;
+            silent.take_if(|_| !page.is_little_known);
             if !page.news.is_empty() || !page.support.is_empty() {
                 return Some((page, (from, silent)));
             } else if empty >= EMPTY_PAGES && !page.is_little_known {
@@ -150,7 +151,7 @@ fn pages<'a>(
         }
         None
     };
-    stream::unfold((0, silent), next)
+    stream::unfold((0, Some(silent)), next)
 }
 
 async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {

@@ -119,6 +119,23 @@ async fn a_newcomer_pushes_its_own_join_when_the_resident_falls_silent() {
     newcomer.logs("so we push our join").await;
 }
 
+#[tokio::test]
+async fn a_feed_that_breaks_off_once_the_join_is_well_known_sets_off_no_second_broadcast() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((_, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    gate.falsify(".feed/", |page| match page["history"][0].is_string() {
+        true => page["is_little_known"] = json!(false),
+        false => page["next"] = json!("no number"),
+    });
+
+    bob.join(&room, hub.name()).await;
+
+    newcomer.logs("the feed has ended").await;
+    bob.say(&room, "Hello").await;
+    assert!(!newcomer.log().contains("so we push our join"));
+}
+
 /// Gives a message other content and the right hash for it, so that only its signature is wrong.
 fn forge(event: &mut Value) {
     event["content"]["body"] = json!("Forged");
