@@ -112,6 +112,8 @@ pub(crate) struct Servers {
     pub(crate) size: Size,
     /// How many cores each joiner has, if not as many as its size says.
     pub(crate) joiner_cores: Option<NonZeroUsize>,
+    /// Each one's uplink, if it is not what its size says.
+    pub(crate) uplink_mbit: Option<NonZeroUsize>,
     /// Whether the residents and the joiners are on home lines, whatever the size.
     #[serde(default)]
     pub(crate) home_lines: bool,
@@ -300,11 +302,13 @@ impl Servers {
     }
 
     pub(crate) fn link_of(&self, role: Role) -> Link {
-        match self.size {
+        let link = match self.size {
             _ if self.is_at_home(role) => Link::HOME,
             Size::Small => Link::SMALL,
             Size::TwoCores | Size::Unlimited => Link::PERFECT,
-        }
+        };
+        let up_bit_s = self.uplink_mbit.map(|it| (it.get() as u64).saturating_mul(1_000_000));
+        Link { up_bit_s: up_bit_s.or(link.up_bit_s), ..link }
     }
 
     fn is_at_home(&self, role: Role) -> bool {

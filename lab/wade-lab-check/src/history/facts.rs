@@ -64,6 +64,8 @@ pub struct Aims {
     pub history_within_ms: Option<u64>,
     /// A joiner's first message may take this long to be heard, in place of 3 s.
     pub heard_within_ms: Option<u64>,
+    /// A joiner has full state within this, in place of ten minutes.
+    pub full_within_ms: Option<u64>,
 }
 
 /// A machine that took part.

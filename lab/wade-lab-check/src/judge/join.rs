@@ -243,7 +243,8 @@ impl Judge<'_> {
                 "the run ended with {server} still partial, after {connected:.0?} of its 10 minutes"
             ));
         }
-        if connected > FULL_STATE {
+        let aim = case.history.run.aims.full_within_ms.map_or(FULL_STATE, Duration::from_millis);
+        if connected > FULL_STATE.min(aim) {
             self.violation(format!(
                 "was still without full state after {connected:.0?} of connectivity"
             ));

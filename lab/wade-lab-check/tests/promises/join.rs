@@ -129,6 +129,19 @@ fn a_resync_that_misses_ten_minutes_is_caught() {
 }
 
 #[test]
+fn a_resync_that_misses_the_scenarios_own_aim_is_caught() {
+    let mut story = slow_resync();
+    story.fault(
+        FaultKind::Partition { others: vec!["hub".into(), "far".into()] },
+        "newcomer",
+        100_000,
+        120_000,
+    );
+    story.aims.full_within_ms = Some(90_000);
+    story.assert_breaks(Promise::Join, "still without full state after 590s");
+}
+
+#[test]
 fn only_time_with_connectivity_counts_against_a_resync() {
     let cut_from = |others: &[&str]| {
         let mut story = slow_resync();

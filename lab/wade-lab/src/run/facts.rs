@@ -81,8 +81,10 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
             .to_owned()
     });
     let cores = scenario.servers.joiner_cores.map(|it| format!("Cores for each joiner: {it}."));
+    let uplink =
+        scenario.servers.uplink_mbit.map(|it| format!("Uplinks have {it} Mbit/s instead."));
     let conditions =
-        [Some(size.to_owned()), cores, fsync, notary, replicated].into_iter().flatten();
+        [Some(size.to_owned()), cores, uplink, fsync, notary, replicated].into_iter().flatten();
     let left_out = LINK_MODEL_OMITS.iter().chain(SERVER_MODEL_OMITS);
     lab.recorder.record(Run {
         scenario: scenario.name.clone(),
