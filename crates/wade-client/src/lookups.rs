@@ -9,6 +9,7 @@ use ruma::{
         auth_scheme::{AccessToken, AuthScheme},
         federation::query::get_room_information::v1 as alias,
     },
+    serde::JsonObject,
 };
 use wade_federation::{Remote, RemoteError};
 use wade_http::{Anyone, Caller, Incoming, Result, Satisfies};
@@ -74,12 +75,16 @@ impl Lookups {
     }
 
     pub(crate) async fn profile(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
+        self.whole_profile(enquirer, user_id).await.map(Profile::from)
+    }
+
+    pub(crate) async fn whole_profile(
+        &self,
+        enquirer: Enquirer,
+        user_id: &UserId,
+    ) -> Result<JsonObject> {
         let fields = self.charge(enquirer, self.remote.profile(user_id, None)).await?;
-        let text = |name| Some(fields.get(name)?.as_str()?.to_owned());
-        Ok(Profile {
-            displayname: text("displayname"),
-            avatar_url: text("avatar_url").map(Into::into),
-        })
+        Ok(fields.into_iter().collect())
     }
 
     pub(crate) async fn alias(
