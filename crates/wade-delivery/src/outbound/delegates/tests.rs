@@ -62,7 +62,8 @@ fn a_clump_needs_no_connection_that_the_usual_traffic_has_not_opened() {
 fn among_a_thousand_an_origin_uses_few_delegates_and_a_delegate_serves_few_peers() {
     let (mut wade, peers) = (names("wade", 1000), names("plain", 1400));
     let mut served = HashMap::<_, HashSet<_>>::new();
-    for _origin in 0..16 {
+    // Enough origins to use every lane.
+    for _origin in 0..64 {
         wade.rotate_left(1);
         let plan = plan(&wade, Lane::Usual, &peers);
         assert!(plan.iter().collect::<HashSet<_>>().len() <= GROUPS);
