@@ -272,7 +272,8 @@ impl Peer {
             return Some(Contents::Edus);
         }
         self.edus_went_after_shares = false;
-        let shares = Some(take_for_a_transaction(&mut self.shares)).filter(|it| !it.is_empty())?;
+        let shares =
+            Some(take_for_a_transaction(now, &mut self.shares)).filter(|it| !it.is_empty())?;
         self.link.start_without_a_batch();
         Some(Contents::Carried(shares))
     }

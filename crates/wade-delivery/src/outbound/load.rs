@@ -20,6 +20,9 @@ use crate::transaction::MAX_PDUS;
 /// Time for a busy peer to fetch a few newcomers' keys. After it the origin pushes for itself.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(8);
 
+/// Time for a few keys. A queue that is further behind is short of CPU, and needs fewer transactions.
+pub(super) const PUT_OFF_AT_MOST: Duration = Duration::from_secs(1);
+
 /// Events as canonical JSON, parents first.
 pub(super) type Payload = Arc<[(EventHash, Box<RawValue>)]>;
 
@@ -41,7 +44,7 @@ impl Author {
 struct Load {
     payload: Payload,
     author: Author,
-    expires: Instant,
+    began: Instant,
     taken: Arc<[AtomicBool]>,
     _ends: oneshot::Sender<()>,
 }
@@ -62,7 +65,7 @@ pub(super) fn divide(
 ) -> (Vec<(OwnedServerName, Share)>, impl Future<Output = Vec<bool>> + use<>) {
     let taken: Arc<[_]> = peers.iter().map(|_| AtomicBool::new(false)).collect();
     let ((_ends, ended), expires) = (oneshot::channel(), now + TIMEOUT);
-    let load = Arc::new(Load { payload, author, expires, taken: taken.clone(), _ends });
+    let load = Arc::new(Load { payload, author, began: now, taken: taken.clone(), _ends });
     let share = |(place, peer)| (peer, Share { load: load.clone(), place });
     let outcome = async move {
         time::timeout_at(expires.into(), ended).await.ok();
@@ -75,12 +78,16 @@ pub(super) fn divide(
 ///
 /// A peer fetches the keys that it lacks one after another, and answers only after the last. So a
 /// transaction has one stranger at most, and the messages in it wait for no more than one key.
-pub(super) fn take_for_a_transaction(queue: &mut VecDeque<Share>) -> Vec<Share> {
+/// Strangers that have [waited long](PUT_OFF_AT_MOST) all go together.
+pub(super) fn take_for_a_transaction(now: Instant, queue: &mut VecDeque<Share>) -> Vec<Share> {
     let (mut taken, mut pdus) = (Vec::new(), 0);
     let (mut stranger, mut put_off) = (None, HashSet::new());
     for share in mem::take(queue) {
         let Author { server, is_stranger } = &share.load.author;
-        if *is_stranger && stranger.get_or_insert_with(|| server.clone()) != server {
+        if *is_stranger
+            && stranger.get_or_insert_with(|| server.clone()) != server
+            && now < share.load.began + PUT_OFF_AT_MOST
+        {
             put_off.insert(server.clone());
         }
         if !put_off.contains(server) {
@@ -101,7 +108,7 @@ impl Share {
     }
 
     pub(super) fn has_expired(&self, now: Instant) -> bool {
-        self.load.expires <= now
+        self.load.began + TIMEOUT <= now
     }
 
     pub(super) fn was_taken(self) {

@@ -193,6 +193,18 @@ fn a_transaction_waits_for_one_strangers_key_at_most_and_no_message_overtakes_it
 }
 
 #[test]
+fn strangers_that_have_piled_up_for_a_peer_go_in_one_transaction() {
+    let mut story = Story::new();
+    story.outbox(1, &["a"]);
+    for stranger in ["x", "y", "z"] {
+        drop(story.is_given_event("a", 0, Author::new(&name(stranger), &name("resident"))));
+    }
+    story.wait(load::PUT_OFF_AT_MOST);
+    story.answer("a", Taken);
+    assert_eq!(story.carried().len(), 3);
+}
+
+#[test]
 fn a_coordinator_leaves_out_only_the_peers_that_have_failed_and_never_answered() {
     let mut story = Story::new();
     story.outbox(1, &["dead", "down", "slow"]);
