@@ -147,4 +147,4 @@ It ran once, at `953d20dd` without link-time optimization. The seed put all five
 Full state now waits for the resident's uplink. The twenty newcomers of one resident were full after about 70 s. Those of the other got under three chunks a second each, with none waiting to be checked,
 while it sent 1,833 MB at its full 100 Mbit/s. The median newcomer sent 71 MB in all. A resident names as seeders only its last five askers, who in a clump have no more chunks than the next has, and the eighteen other founders serve none.
 That is our reading of the logs, and has not been tested. Why newcomers are heard late is not traced. The same full uplink carries the delegations and the first pages, and 34 newcomers logged that their resident was silent.
-The next things to try are chunks from servers that have the state already, and a share of the uplink that chunks cannot take.
+[What came of that](the-storm.md) has its own page.

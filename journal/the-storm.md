@@ -1,10 +1,85 @@
 # A storm must fit into six small witnesses
 
+**It does not yet.** Full state is three times sooner than it was, and newcomers are heard no sooner.
+
 ## The problem
 
 In [the full-size storm](falling-behind.md#the-full-size-storm) of seed 61001, 39 of 50 newcomers were heard after over 3 s, and full state took 175 s.
 
-## The question for twenty machines
+**Full state.** All newcomers wait for the chunk that the first of them is waiting for, and a seeder keeps a request for one second. After any pause at the source they all queued there, which made
+its queue longer than that second for good. One source sent about 29 copies. The floor is one: 58 MB, or 7 s. A newcomer then needs 60 s of CPU on those machines, half of it for live events.
 
-On a slowed clock, with each server held to 1.5 cores, all six delegates are at that limit while a clump is broadcast. Are they so on real cores too,
-once they need no new connections and the residents carry no share? And does each resident then send about one copy of the state?
+**Being heard.** Since `c3cbb325` only witnesses are delegates, which are six here, where 736b8f4 had twenty. A newcomer's join and message are 3,320 deliveries, of about 1.6 kB and 0.2 ms each.
+Twenty newcomers so cost each of six 18 MB and 2.2 s of CPU, if no two events share a transaction. The room's own traffic takes 0.7 cores of each already. The first clump also cost each 1.2 s of handshakes,
+since its connections were those of one lane. And a peer fetches one key at a time for each delegate, in 0.25 s at best.
+
+## What we changed
+
+| | |
+|---|---|
+| While seeders give, the source is asked only for what it can spare, one chunk at a time unless it is prompt. | The first newcomer then has the source's queue to itself. |
+| Whole states get what other traffic leaves of 8 MB/s, and packing yields after every join. | Before, each join booked a guessed megabyte. |
+| Member events come from the resident for one second, not ten. A refused batch goes to the next server. | Ten newcomers had asked it 240 times a second. Without the second half, each refusal by another newcomer became single requests. |
+| Each origin uses the lane of its own name. | Usual traffic keeps all lanes' connections open. In two profiles connecting took 0.93 s before and 0.41 s after; the second had 20 s longer to warm up. |
+| Detours go round evenly, and spare the residents while four delegates are left. A coordinator leaves dead peers to the origin. | |
+| A transaction has one stranger's join at most, unless they have waited a second. | One first message had waited 1.8 s, probably for other newcomers' keys. |
+| A late page of the feed has us push our join only while that is little known. | No gain at full size: 34 newcomers did so in both runs. |
+
+Only the first row shows by itself, in `storm-small`, where the others have little to do. The rest were not measured apart.
+
+| `storm-small`, one run each on five cores | seed | the resident sent | full state, median | first screen, median and worst |
+|---|---|---|---|---|
+| e82b1ed2 | 62001 | 118 MB | 39 s | 3.6, 4.3 s |
+| a draft | 62001 | 49 MB | 29 s, bound by CPU | 3.0, 12.2 s |
+| half the servers on 0def56d0, the resident among them | 62002 | 89 MB | 34 s | 3.7, 13.4 s |
+| the other half | 62002 | 64 MB | 34 s | 4.9, 12.5 s |
+
+It shows nothing about being heard, since it has too few peers. For that we ran twenty joins in two clumps, in the full-size room with twelve founders, under a library that slows every clock.
+Each server was held to 1.5 cores of slowed time.
+
+| until a peer had a first message | clocks slower by | traffic before the joins | median | worst | over 3 s |
+|---|---|---|---|---|---|
+| e82b1ed2 | 13 | 11 s | 3.10 s | 5.40 s | 57% |
+| all but the lanes by name, the sparing and the retried batch | 13 | 11 s | 2.47 s | 5.34 s | 23% |
+| the same, with any number of strangers in a transaction | 13 | 11 s | 3.13 s | 7.22 s | 59% |
+| all | 13 | 11 s | 2.52 s | 4.51 s | 29% |
+| all, under `perf` | 17 | 31 s | 2.04 s | 4.36 s | 3.6% |
+| e82b1ed2 | 17 | 31 s | 1.98 s | 3.32 s | 2.2% |
+| all | 17 | 31 s | 1.64 s | 2.42 s | none |
+
+The machine was shared, and its noise is as large as these differences. With clocks only 8 times slower, so that a server had 0.8 cores, a draft was no better: 56% against 45%.
+
+## On twenty machines
+
+The question was whether the delegates are short of CPU on real cores too, and whether a resident then sends about one copy. The build was a draft of `e50583ec`, in which strangers never shared a transaction.
+These machines were slower: the import took 28 s, against 19.
+
+| seed 61001, median and worst | 953d20dd | the draft |
+|---|---|---|
+| heard | 4.2, 5.9 s; 39 late | **5.4, 10.6 s**; 37 late |
+| first screen | 10.6, 21 s | **13.5, 61 s** |
+| full state | 176, 189 s | 60, **116 s**; eight over 90 |
+| the busier resident sent | 1,833 MB | 594 MB |
+| visible everywhere, median | 0.6 s | **30 s** |
+| memory | 432 MiB | 459 MiB |
+| `saved` | kept | **broken**: one newcomer held 499 messages and did not show them |
+
+- The six delegates used only 1.0 to 1.3 cores while they fell behind, and mostly 5 to 8 MB/s. They share their two cores with the lab, which has priority, so that is probably all that they could get.
+  That leaves 0.4 cores each for deliveries, or under four newcomers a second. This seed brings fifty in 14 s.
+- Joins reached the median peer after 1.4 to 4.3 s in the first two clumps, and 4.4 to 7.3 s in the last. The slowest delivery took 28 s.
+- From the third clump on, a coordinator took 1 to 6 s to share a message out, where it had taken 0.05. It first waits until the message is in its own graph.
+- Lateness then made more work. Fifty messages were shared out 131 times, with pushed joins and second tries. Eleven newcomers sent a second join.
+- The eight that missed 90 s used 114 to 142 s of CPU and received about 200 MB, against a median of 77 s and 130 MB.
+
+## What failed
+
+**One stranger in each transaction makes a delegate that is behind no cheaper,** against ruling 22. That may be why the tail grew. Strangers that have waited a second now go together, which has not run at full size.
+
+**A shorter burst of transactions,** 4 ms for 10, was to let other requests through sooner. It was in the draft with 0.8 cores, showed no gain, and was never committed.
+
+## Not built
+
+- **More delegates.** It is the only change that would triple the capacity, and it gives up [the rule that only witnesses carry](bugs/any-member-could-be-a-delegate.md).
+- **A coordinator that shares out once the signature holds.** It must still know who may read the message.
+- **Chunks from the other founders.** Each would spend 9 s of CPU on packing, and newcomers now wait for their own cores.
+- **Faster signing of requests,** which is a tenth of a delegate's profile.
