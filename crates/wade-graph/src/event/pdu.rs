@@ -346,6 +346,14 @@ impl Pdu {
         size_of::<Parsed>() + 2 * self.json().get().len()
     }
 
+    pub(crate) fn shares_memory_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub(crate) fn is_same_copy_as(&self, other: &Self) -> bool {
+        self.0.json.get() == other.0.json.get() && self.0.is_vouched_for == other.0.is_vouched_for
+    }
+
     pub(crate) fn owned_id(&self) -> &OwnedEventId {
         &self.0.id
     }

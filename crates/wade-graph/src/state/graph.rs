@@ -42,6 +42,14 @@ impl Event {
         Self { index, pdu, auth, is_stripped: false, mainline, summary }
     }
 
+    /// This event in the memory of `copy`, unless the two differ.
+    pub fn sharing(self: &Arc<Self>, copy: &Pdu) -> Option<Arc<Self>> {
+        if self.pdu.shares_memory_with(copy) {
+            return Some(self.clone());
+        }
+        self.pdu.is_same_copy_as(copy).then(|| Arc::new(Self { pdu: copy.clone(), ..Self::clone(self) }))
+    }
+
     /// It is kept, since in a wide graph hundreds of resolutions ask for that of one event.
     pub(crate) fn summary(&self, version: RoomVersion) -> Arc<Summary> {
         self.summary.get_or_init(|| Summary::of(self, version).into()).clone()

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     num::NonZeroU64,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use quick_cache::unsync::Cache;
@@ -42,6 +42,8 @@ pub(crate) struct WriteBuffer {
     counters: Saved<Counters>,
     outside: Flags,
     draft: Uncommitted,
+    /// Pending events are in memory anyway, however many of them the room's cache has dropped.
+    pending_events: HashMap<EventIndex, Weak<Event>>,
     recent_ids: Cache<EventHash, EventIndex>,
     /// A pending event is compared with the stored copy each time that it is looked at.
     recent_bodies: Cache<EventIndex, Body>,
@@ -104,6 +106,7 @@ impl WriteBuffer {
             allowed: Cache::new(RECENT_SENDERS),
             outside: Flags::named(OUTSIDE),
             draft: Uncommitted::default(),
+            pending_events: HashMap::new(),
             recent_ids: Cache::new(recent),
             recent_bodies: Cache::new(recent),
             recent_rows: Cache::new(recent),
@@ -148,6 +151,11 @@ impl WriteBuffer {
     /// Spares the children of a stored event the search for its number.
     pub(super) fn expect_children(&mut self, event: &Event) {
         self.recent_ids.insert(event.hash(), event.index);
+    }
+
+    /// Does not read `event` from the store for as long as the caller holds it.
+    pub(super) fn keep_at_hand(&mut self, event: &Arc<Event>) {
+        self.pending_events.insert(event.index, Arc::downgrade(event));
     }
 
     /// The event's number and standing, if it is stored.
@@ -344,6 +352,7 @@ impl WriteBuffer {
         removed.values().for_each(|hash| _ = self.recent_ids.remove(hash));
         for index in erased.iter().map(|event| event.index).chain(removed.keys().copied()) {
             self.recent_bodies.remove(&index);
+            self.pending_events.remove(&index);
             self.cache.forget_event(index);
         }
         Ok(())
@@ -374,6 +383,7 @@ impl WriteBuffer {
         for (event, body) in draft.events.into_values() {
             self.recent_ids.insert(event.hash(), event.index);
             self.recent_bodies.insert(event.index, body);
+            self.pending_events.entry(event.index).and_modify(|it| *it = Arc::downgrade(&event));
             self.cache.remember_event(event);
         }
         draft.nodes.into_iter().for_each(|(id, node)| self.cache.remember_node(id, node));
@@ -395,6 +405,9 @@ impl WriteBuffer {
 impl Engine {
     /// Pending events are looked at again and again, and a backlog must not make each look a read from disk.
     pub(crate) fn fit_caches_to_pending(&mut self) {
+        if self.buffer.pending_events.len() > 2 * self.pending.len() {
+            self.buffer.pending_events.retain(|_, event| event.strong_count() > 0);
+        }
         let WriteBuffer { cache, recent_ids, recent_bodies, recent_metas, recent_rows, .. } =
             &mut self.buffer;
         let wanted = (2 * self.pending.len()).next_power_of_two();
@@ -416,7 +429,10 @@ impl Graph for WriteBuffer {
         match (uncommitted, self.draft.packed(index)) {
             (Some(event), _) => Ok(event),
             (None, Some(packed)) => Ok(packed.unpack(&self.cache.id)?.into()),
-            (None, None) => self.cache.event(index),
+            (None, None) => {
+                let pending = self.pending_events.get(&index).and_then(Weak::upgrade);
+                pending.map_or_else(|| self.cache.event(index), Ok)
+            }
         }
     }
 

@@ -41,13 +41,18 @@ impl Database for Counted {
     }
 }
 
+fn counted_store() -> (tempfile::TempDir, Store, Arc<AtomicUsize>) {
+    let (folder, reads) = (tempfile::tempdir().unwrap(), Arc::<AtomicUsize>::default());
+    let sqlite = Sqlite::open(&folder.path().join(Sqlite::FILE)).unwrap();
+    let store = Store::new(Counted(sqlite, reads.clone())).unwrap().within(Limits::TINY);
+    (folder, store, reads)
+}
+
 #[test]
 fn the_first_event_after_a_start_does_not_read_those_since_a_gap_one_by_one() {
     const MESSAGES: usize = 300;
     const RARE_FLUSHES: Tuning = Tuning { sender_order_flush_every: 8192, ..SMALL_STEPS };
-    let (folder, reads) = (tempfile::tempdir().unwrap(), Arc::<AtomicUsize>::default());
-    let sqlite = Sqlite::open(&folder.path().join(Sqlite::FILE)).unwrap();
-    let store = Store::new(Counted(sqlite, reads.clone())).unwrap().within(Limits::TINY);
+    let (_folder, store, reads) = counted_store();
     let mut model = Model::new(RoomVersion::V12, 1);
     let Server { engine, .. } = Server::founding(&store, "watcher", &model);
     let cache = ReadCache { tuning: &RARE_FLUSHES, ..engine.cache().clone() };
@@ -70,4 +75,28 @@ fn the_first_event_after_a_start_does_not_read_those_since_a_gap_one_by_one() {
 
     let reads = reads.load(Relaxed);
     assert!(reads < MESSAGES / 5, "{reads} reads");
+}
+
+#[test]
+fn pending_events_that_overflow_the_cache_are_not_read_back() {
+    const MESSAGES: usize = 200;
+    let (_folder, store, reads) = counted_store();
+    let mut model = Model::new(RoomVersion::V12, 1);
+    let mut server = Server::founding(&store, "watcher", &model);
+    model.order.iter().for_each(|id| server.push(&model, id));
+    let lost = model.add(message(FOUNDER, "served by nobody"));
+    let author = model[&lost].event.sender().server_name().to_owned();
+    for _ in 0..MESSAGES {
+        let id = model.add(message(FOUNDER, &"x".repeat(60_000)));
+        server.push(&model, &id);
+    }
+
+    for when in ["before", "after"] {
+        reads.store(0, Relaxed);
+        let ends = server.engine.cut_off_by(vec![(lost.clone(), author.clone())]).unwrap();
+        assert_eq!(ends.len(), 2);
+        let reads = reads.load(Relaxed);
+        assert!(reads < MESSAGES / 10, "{reads} reads {when} a restart");
+        server.restart();
+    }
 }

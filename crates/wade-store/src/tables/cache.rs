@@ -12,13 +12,12 @@
 //! that a row that was read before the flush cannot be put in after it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use quick_cache::{
     Weighter,
     sync::{Cache, GuardResult},
@@ -38,10 +37,8 @@ const SHORT_RECORDS_BYTES: u64 = 2 << 20;
 /// that came together are shown together, and a state's nodes are written together.
 const READ_TOGETHER: u64 = 16;
 
-/// Events of this size are rare, unless a member floods us with them. So only the latest are kept,
-/// which take 32 MiB at most.
-const LARGE_EVENT: usize = 16 << 10;
-const LARGE_EVENTS_KEPT: usize = 512;
+/// Larger events are rare, unless a member floods us with them. The room's own cache has those in use.
+const LARGEST_EVENT: usize = 16 << 10;
 
 /// About what an entry, or a row in it, costs beside its bytes.
 const OVERHEAD: usize = 64;
@@ -78,8 +75,7 @@ type Rows = Arc<[Vec<u8>]>;
 /// A row of a table, with its table, room and number. `None` if it has been removed.
 pub(crate) type Block = (Table, RoomNumber, u64, Option<Vec<u8>>);
 
-/// The rows, and the keys of the large events among them, oldest first.
-pub(crate) struct RowCache(Cache<Key, Rows, ByBytes>, Mutex<VecDeque<Key>>);
+pub(crate) struct RowCache(Cache<Key, Rows, ByBytes>);
 
 impl Default for RowCache {
     fn default() -> Self {
@@ -89,7 +85,7 @@ impl Default for RowCache {
 
 impl RowCache {
     fn of(bytes: u64) -> Self {
-        Self(Cache::with_weighter(bytes as usize / 1024, bytes, ByBytes), Mutex::default())
+        Self(Cache::with_weighter(bytes as usize / 1024, bytes, ByBytes))
     }
 
     pub(super) fn for_short_records() -> Self {
@@ -139,30 +135,17 @@ impl RowCache {
         let reserved = Vec::from_iter(runs.iter().cloned().flatten().filter_map(reserve));
         let read = BTreeMap::from_iter(read(runs)?);
         for (number, entry) in reserved {
-            let block =
-                read.get(&number).inspect(|it| self.make_way(Key::Block(table, room, number), it));
-            _ = entry.insert(block.cloned().into_iter().collect());
+            let block = read.get(&number);
+            if block.is_none_or(|block| is_worth_keeping(table, block)) {
+                _ = entry.insert(block.cloned().into_iter().collect());
+            }
         }
         Ok(read)
     }
 
     /// Keeps a block that was read while no flush could be under way.
     pub(super) fn put(&self, table: Table, room: RoomNumber, number: u64, block: Vec<u8>) {
-        let key = Key::Block(table, room, number);
-        self.make_way(key, &block);
-        self.0.insert(key, [block].into());
-    }
-
-    fn make_way(&self, key: Key, block: &[u8]) {
-        if matches!(key, Key::Block(Table::Events, ..)) && block.len() >= LARGE_EVENT {
-            let mut large = self.1.lock();
-            large.retain(|it| *it != key);
-            large.push_back(key);
-            let excess = large.len().saturating_sub(LARGE_EVENTS_KEPT);
-            for oldest in large.drain(..excess) {
-                self.0.remove(&oldest);
-            }
-        }
+        self.0.insert(Key::Block(table, room, number), [block].into());
     }
 
     /// Whether it can take more without pushing out what has really been asked for.
@@ -182,13 +165,20 @@ impl RowCache {
     /// Follows a flush that has written `blocks`, and has changed the answers to `queries`.
     pub(crate) fn follow(&self, blocks: Vec<Block>, queries: impl Iterator<Item = Query>) {
         for (table, room, number, block) in blocks {
-            self.0.remove(&Key::Block(table, room, number));
-            block.into_iter().for_each(|block| self.put(table, room, number, block));
+            let key = Key::Block(table, room, number);
+            self.0.remove(&key);
+            if let Some(block) = block.filter(|block| is_worth_keeping(table, block)) {
+                self.0.insert(key, [block].into());
+            }
         }
         for query in queries {
             self.0.remove(&Key::Query(query));
         }
     }
+}
+
+fn is_worth_keeping(table: Table, block: &[u8]) -> bool {
+    table != Table::Events || block.len() <= LARGEST_EVENT
 }
 
 #[derive(Clone)]

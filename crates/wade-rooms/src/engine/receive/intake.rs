@@ -292,6 +292,7 @@ impl Engine {
                 self.add_or_request_parents(&event, &origin, arrival)?;
                 if self.pending.get(id).is_some() {
                     self.record_unshown(&event);
+                    self.pending.keep_stored(&event).inspect(|it| self.buffer.keep_at_hand(it));
                 }
             }
             // Asking for the parents meanwhile saves a round trip.

@@ -1,9 +1,9 @@
 //! The events that wait for others, and what they wait for.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::{collections::{BTreeSet, HashMap, VecDeque}, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
-use wade_graph::{Body, EventHash, Pdu, Verified};
+use wade_graph::{Body, Event, EventHash, Pdu, Verified};
 use wade_store::{
     Batch,
     rooms::{HistoryIndex, PendingRecord},
@@ -45,7 +45,7 @@ pub(crate) struct Pending {
     /// and a fetched one for its author too.
     progress: HashMap<OwnedServerName, usize>,
     /// The events that have come for the graph or been added to it, for [open gaps](super::open_gaps).
-    moved_on: Vec<(std::sync::Arc<Verified>, Arrival)>,
+    moved_on: Vec<(Arc<Verified>, Arrival)>,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -60,7 +60,9 @@ pub enum KeySearch {
 }
 
 pub(crate) struct Waiting {
-    pub(crate) event: std::sync::Arc<Verified>,
+    pub(crate) event: Arc<Verified>,
+    /// The same copy with its numbers, once it is stored.
+    stored: Option<Arc<Event>>,
     pub(crate) origin: OwnedServerName,
     pub(crate) needed_as: NeededAs,
     pub(crate) arrival: Arrival,
@@ -139,6 +141,17 @@ impl Pending {
 
     pub(crate) fn get(&self, id: &EventId) -> Option<&Waiting> {
         self.events.get(id)
+    }
+
+    /// Keeps the `stored` form of a pending event while it waits, if that can share the pending copy's
+    /// memory. Gives it unless it was kept already.
+    pub(super) fn keep_stored(&mut self, stored: &Arc<Event>) -> Option<&Arc<Event>> {
+        let waiting = self.events.get_mut(stored.id())?;
+        if waiting.stored.as_ref().is_some_and(|kept| Arc::ptr_eq(kept, stored)) {
+            return None;
+        }
+        waiting.stored = stored.sharing(&waiting.event);
+        waiting.stored.as_ref()
     }
 
     /// Whether the event is pending, or is sought or waited for.
@@ -242,13 +255,14 @@ impl Pending {
         arrival: Arrival,
     ) {
         let id = event.id().to_owned();
-        let event = std::sync::Arc::new(event);
+        let event = Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
             self.moved_on.extend((needed_as == NeededAs::Parent).then(|| (event.clone(), arrival)));
             let (event, origin) = (event.clone(), origin.to_owned());
             Waiting {
                 event,
+                stored: None,
                 origin,
                 needed_as,
                 arrival,
@@ -267,7 +281,7 @@ impl Pending {
             }
         });
         if event.body() == Body::Intact {
-            waiting.event = event;
+            (waiting.event, waiting.stored) = (event, None);
         }
         waiting.needed_as = waiting.needed_as.max(needed_as);
         waiting.is_needed |= arrival == Arrival::Fetched && needed_as == NeededAs::Parent;
@@ -431,7 +445,7 @@ impl Pending {
     }
 
     /// The event, if it has been looked at and no state is being sought for it.
-    pub(super) fn idle(&self, id: &EventId) -> Option<std::sync::Arc<Verified>> {
+    pub(super) fn idle(&self, id: &EventId) -> Option<Arc<Verified>> {
         let waiting = self.get(id).filter(|it| !it.is_ready && it.needed_as == NeededAs::Parent)?;
         (!self.boundary_events.contains_key(id)).then(|| waiting.event.clone())
     }
@@ -515,7 +529,7 @@ impl Pending {
         &mut self,
         id: &EventId,
         place: HistoryIndex,
-    ) -> Option<std::sync::Arc<Verified>> {
+    ) -> Option<Arc<Verified>> {
         let waiting = self.events.get_mut(id).filter(|it| it.before.is_none_or(|it| place < it))?;
         waiting.before = Some(place);
         Some(waiting.event.clone())
@@ -580,7 +594,7 @@ impl Pending {
         })
     }
 
-    pub(super) fn take_moved_on(&mut self) -> Vec<(std::sync::Arc<Verified>, Arrival)> {
+    pub(super) fn take_moved_on(&mut self) -> Vec<(Arc<Verified>, Arrival)> {
         std::mem::take(&mut self.moved_on)
     }
 
@@ -593,7 +607,7 @@ impl Pending {
     pub(super) fn count_review(
         &mut self,
         patience: impl Fn(&ServerName) -> u8,
-    ) -> Vec<std::sync::Arc<Verified>> {
+    ) -> Vec<Arc<Verified>> {
         if let Some((hole, request)) = self.holes.count_review() {
             self.seek(&hole, request);
         }
