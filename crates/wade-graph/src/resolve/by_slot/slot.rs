@@ -11,8 +11,9 @@ use crate::{
     resolve::{conflict::Inputs, difference::Frontier, memo::Reader, replay::replay},
 };
 
-/// The slot is replayed with every subset of its doubtful versions, so they must be few.
-const MAX_DOUBTFUL: usize = 4;
+/// How many sets of its doubtful versions a slot is replayed with. Versions that replace one another in
+/// a line need one replay each.
+const MAX_REPLAYS: usize = 128;
 
 /// What the unconflicted state has in one slot.
 pub(super) type Assumption = (Slot, Option<EventIndex>);
@@ -74,7 +75,7 @@ impl Surroundings {
             if !inputs.is_full() && !conflicted.contains(&event) {
                 doubtful.push(event);
             }
-            if doubtful.len() > MAX_DOUBTFUL {
+            if doubtful.len() >= MAX_REPLAYS {
                 return Err(Stop::Entangled);
             }
             for &cited in &reader.summary(event)?.auth {
@@ -101,17 +102,40 @@ impl Surroundings {
             assumptions.borrow_mut().insert((other, event));
             Ok(event)
         };
-        let winner_with = |subset: usize| {
-            let chosen = doubtful.iter().enumerate().filter(|(nth, _)| subset >> nth & 1 == 1);
-            let events = conflicted.iter().chain(chosen.map(|(_, event)| event)).copied();
+        let winner_with = |chosen: &[EventIndex]| {
+            let events = conflicted.iter().chain(chosen).copied();
             replay(reader, &unconflicted, events.collect()).map(|mut passed| passed.remove(&slot))
         };
-        let winner = winner_with(0)?;
-        for subset in 1..1 << doubtful.len() {
-            if winner_with(subset)? != winner {
+        let winner = winner_with(&[])?;
+        for chosen in &possible_sets(reader, &doubtful)?[1..] {
+            if winner_with(chosen)? != winner {
                 return Err(Stop::Entangled);
             }
         }
         Ok(winner)
     }
+}
+
+/// The sets of the `doubtful` versions, which have the newest first, that the algorithm may replay. The
+/// first is empty. An auth chain that has a version has all that it cites, so those are left out with it.
+fn possible_sets<G: Graph>(
+    reader: &Reader<'_, G>,
+    doubtful: &[EventIndex],
+) -> Result<Vec<Vec<EventIndex>>, Stop<G::Error>> {
+    let (mut sets, mut citers) = (vec![Vec::new()], BTreeMap::<_, Vec<_>>::new());
+    for &version in doubtful {
+        let its_citers = citers.remove(&version).unwrap_or_default();
+        for nth in 0..sets.len() {
+            if its_citers.iter().all(|citer| sets[nth].contains(citer)) {
+                sets.push([&sets[nth][..], &[version]].concat());
+            }
+        }
+        if sets.len() > MAX_REPLAYS {
+            return Err(Stop::Entangled);
+        }
+        for &cited in &reader.summary(version)?.auth {
+            citers.entry(cited).or_default().push(version);
+        }
+    }
+    Ok(sets)
 }

@@ -244,3 +244,17 @@ fn merging_with_a_newcomer_who_knows_hardly_any_members_costs_no_more_as_others_
         assert_eq!(merged, Some(others), "it took over 1,000 reads by the time of {raider}");
     }
 }
+
+#[test]
+fn a_user_who_has_come_and_gone_many_times_on_one_branch_is_resolved_alone() {
+    for version in [RoomVersion::V11, RoomVersion::V12] {
+        let ((mut room, first), drifter) = (Room::new(version), user(0));
+        let behind = room.add(first, member(&drifter, &drifter, "join"));
+        let mut ahead = behind;
+        for membership in ["leave", "join"].repeat(30) {
+            ahead = room.add(ahead, member(&drifter, &drifter, membership));
+        }
+        let resolver = &mut SlotResolver::new(version);
+        assert_eq!(room.resolve_by_slot(resolver, &[behind, ahead], 0, 2000), Some(ahead));
+    }
+}
