@@ -283,7 +283,7 @@ impl Driver {
         let (queued, latest) = oneshot::channel();
         let earlier = OptionFuture::from(self.last_queued.replace(latest));
         self.consignments.push_back(spawn(async move {
-            let stretch = sender.stretches.for_delegates(&room, consignment.range.clone()).await;
+            let stretch = sender.stretches.for_delegates(&room, &consignment).await;
             earlier.await;
             let fates = match stretch {
                 Ok(stretch) if !stretch.events.is_empty() => {

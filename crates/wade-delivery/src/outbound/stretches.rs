@@ -5,7 +5,10 @@ use std::{collections::HashSet, ops::Range, sync::Arc};
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::{sync::Semaphore, time::Instant};
+use wade_keys::Witnesses;
 use wade_rooms::{Disclosed, OutboxIndex, Outgoing, Result, Room, Status, View};
+
+use super::outbox::DelegatedRange;
 
 const MAX_KEPT_BYTES: u64 = 4 << 20;
 
@@ -33,7 +36,7 @@ impl Stretch {
     }
 }
 
-/// A stretch that delegates are to pass on, and the members that may read all of it.
+/// A stretch that delegates are to pass on, and which of its peers and of the witnesses may read all of it.
 #[derive(Default)]
 pub(super) struct Delegable {
     pub(super) events: Vec<Disclosed>,
@@ -77,12 +80,15 @@ impl Stretches {
     pub(super) async fn for_delegates(
         &self,
         room: &Room,
-        range: Range<OutboxIndex>,
+        DelegatedRange { range, peers }: &DelegatedRange,
     ) -> Result<Delegable> {
-        let stretch = self.get(room, range).await?;
+        let stretch = self.get(room, range.clone()).await?;
+        // Peers that are behind are each at a place of their own, so there may be dozens of stretches at once.
+        let witnesses = Witnesses::of(room).await?;
+        let servers = Vec::from_iter(peers.iter().chain(witnesses.all()).cloned());
         let sift = move |view: &View| {
             let mut delegable = Delegable::default();
-            for server in view.status().destinations.servers() {
+            for server in servers.iter().filter(|it| view.status().destinations.contains(it)) {
                 let copies = stretch.events.iter().map(|news| view.news_for(server, news));
                 if let Some(events) = copies.collect::<Result<_>>()? {
                     delegable.events = events;
