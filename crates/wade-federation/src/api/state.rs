@@ -1,6 +1,6 @@
 //! Whole states and auth chains.
 
-use std::{collections::BTreeMap, io::Write, sync::Arc};
+use std::{io::Write, sync::Arc};
 
 use ruma::{
     EventId, OwnedEventId, RoomId, ServerName,
@@ -101,17 +101,20 @@ pub(crate) async fn states(
 ) -> wade_http::Result<states::Response> {
     let read = move |view: &View, _: &_| {
         view.status().state.full().ok_or(Error::PartialState)?;
-        let (mut alike, mut guessed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut alike, mut guessed) = (Vec::<(_, Vec<_>)>::new(), Vec::new());
         for id in events.into_iter().take(states::MAX_EVENTS) {
             let standing = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
             if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
                 if standing.is_some_and(|it| it.state_for_reading().known() != it.state_before()) {
                     guessed.push(id.clone());
                 }
-                alike.entry(state).or_default().push(id);
+                match alike.iter_mut().find(|(same, _)| *same == state) {
+                    Some((_, before)) => before.push(id),
+                    None => alike.push((state, vec![id])),
+                }
             }
         }
-        // The whole answer may cost about what one difference may.
+        // The whole answer may cost about what one difference may. The first that were asked for come first.
         let (mut states, mut changes) = (Vec::new(), 0);
         for (state, before) in alike {
             let mut difference = None;
