@@ -47,7 +47,9 @@ impl Event {
         if self.pdu.shares_memory_with(copy) {
             return Some(self.clone());
         }
-        self.pdu.is_same_copy_as(copy).then(|| Arc::new(Self { pdu: copy.clone(), ..Self::clone(self) }))
+        self.pdu
+            .is_same_copy_as(copy)
+            .then(|| Arc::new(Self { pdu: copy.clone(), ..Self::clone(self) }))
     }
 
     /// It is kept, since in a wide graph hundreds of resolutions ask for that of one event.

@@ -112,7 +112,7 @@ impl Engine {
         // A message only carries on its parents' states, so merging the heads anew can wait for the
         // next change of state or the end of the turn. That spares most merges of the heads.
         let is_in_a_turn = self.pending.get(event.id()).is_some();
-        if event.state_key().is_none() && is_in_a_turn && !self.crosses_boundary(event)? {
+        if event.state_key().is_none() && is_in_a_turn && self.may_resolve_later(event)? {
             self.current.background.is_stale = true;
             return Ok(());
         }
@@ -122,7 +122,7 @@ impl Engine {
             && fits
             && !self.current.is_interim()
             && let Some(target) = event.target()
-            && (self.heads.vacancies() == 0 || !self.crosses_boundary(event)?)
+            && (self.heads.vacancies() == 0 || self.may_resolve_later(event)?)
             && self.apply_unless_in_conflict(event, auth_result)?
             && self.state().known_on(&self.buffer, target.server_name())?.joined > 0
         {
@@ -144,6 +144,12 @@ impl Engine {
             self.apply_unless_in_conflict(event, auth_result)?;
         }
         Ok(())
+    }
+
+    /// An event that crosses the boundary may bring a ban, by which the next must soft-fail. But nothing
+    /// soft-fails under partial state, and a join in a busy room has hundreds of those events.
+    fn may_resolve_later(&mut self, event: &Event) -> Result<bool> {
+        Ok(self.join.is_partial() || !self.crosses_boundary(event)?)
     }
 
     /// Says whether `event` has been put into the current state.

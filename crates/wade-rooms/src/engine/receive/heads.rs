@@ -153,13 +153,17 @@ impl Predecessors {
         };
         let (mut unvisited, mut seen) = (parents(event), BTreeSet::new());
         while let Some(hash) = unvisited.pop() {
+            // In a wide graph each event is reached ten times.
+            if !seen.insert(hash) {
+                continue;
+            }
             found.all.push(hash);
             let stored = buffer.find_meta_of(hash)?;
             match stored.filter(|(_, meta)| {
                 mode.auth_result(meta).is_some()
                     && meta.log_index.is_some_and(|its| its < log_index)
             }) {
-                Some((index, meta)) if seen.insert(index) => {
+                Some((index, meta)) => {
                     found.in_graph.push(index);
                     let is_from_outside = buffer.is_from_outside(index)?;
                     found.has_any_from_outside |= is_from_outside;
@@ -167,7 +171,6 @@ impl Predecessors {
                         unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
-                Some(_) => {}
                 None => found.not_in_graph.push(hash),
             }
         }

@@ -59,7 +59,9 @@ impl Engine {
             && (is_power_event(event, slot) || self.has_a_head_before_a_gap(heads)?)
         {
             for bridge in self.open_bridges_before(row, MOST_BRIDGES)? {
-                if descends(&mut self.buffer, event, &bridge)? != Descent::No {
+                if self.is_any_older_than(&bridge, heads.indexes())?
+                    && descends(&mut self.buffer, event, &bridge)? != Descent::No
+                {
                     self.drop_outlived_by(&bridge, event, heads, heads.with_states().collect())?;
                 }
             }
@@ -70,9 +72,16 @@ impl Engine {
     /// Such a head may be harmless beside a power event, until a later change puts one of its entries in conflict.
     fn has_a_head_before_a_gap(&self, heads: &Heads) -> Result<bool> {
         let Some(bridge) = self.last_bridge() else { return Ok(false) };
-        let bridge = self.buffer.event(bridge)?;
-        for head in heads.indexes().take(MOST_BRIDGES) {
-            if seems_newer(&bridge, &*self.buffer.event(head)?) {
+        self.is_any_older_than(&*self.buffer.event(bridge)?, heads.indexes().take(MOST_BRIDGES))
+    }
+
+    fn is_any_older_than(
+        &self,
+        bridge: &Event,
+        heads: impl Iterator<Item = EventIndex>,
+    ) -> Result<bool> {
+        for head in heads {
+            if seems_newer(bridge, &*self.buffer.event(head)?) {
                 return Ok(true);
             }
         }

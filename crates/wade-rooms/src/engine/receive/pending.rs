@@ -1,6 +1,9 @@
 //! The events that wait for others, and what they wait for.
 
-use std::{collections::{BTreeSet, HashMap, VecDeque}, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::Arc,
+};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, Event, EventHash, Pdu, Verified};
