@@ -45,6 +45,10 @@ const WAIT_FOR_MORE_QUEUES: Duration = Duration::from_secs(5);
 /// Beside one false depth, every live event looks like such a sign.
 const SIGNS_COUNT_FOR: Duration = Duration::from_secs(10);
 
+/// A newcomer with this many pending events is given only what is near. That is most of a minute of the
+/// busiest room. Any more would take the memory and the time of the resync, which brings what they lack.
+const CROWD_FOR_A_NEWCOMER: usize = 16_000;
+
 /// For the events that the room had no quota for.
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(1));
 
@@ -230,7 +234,9 @@ impl Feeder {
     fn patience(&self) -> Duration {
         let is_filling = Some(Instant::now()) < self.cursor.lock().filling_until;
         let is_behind = self.room.lag().lasts_until().is_some();
-        if is_filling || is_behind { Lag::LONGEST_WAIT } else { Duration::ZERO }
+        let status = self.room.status();
+        let is_crowded = status.state.is_partial() && status.pending >= CROWD_FOR_A_NEWCOMER;
+        if is_filling || is_behind || is_crowded { Lag::LONGEST_WAIT } else { Duration::ZERO }
     }
 
     async fn offer(self: &Arc<Self>, portion: Portion) -> Offered {
