@@ -101,6 +101,8 @@ pub struct Status {
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
+    /// How many of those only wait for the writer to look at them.
+    pub(crate) queued: usize,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
     /// The members that the resync has fetched in chunks so far. Nothing rests on them yet.

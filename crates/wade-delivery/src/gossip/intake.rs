@@ -126,6 +126,7 @@ impl Worker {
             let checked = self.parts.peer_clients.verifier.run_unless_small(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
+            self.room.until_ready_for_more().await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
             let added = added_by(count, log_end..self.log_end());
             if tick == LONGEST_TICK && added >= STRAINING.max(count / 2) {

@@ -189,6 +189,7 @@ impl Round {
         let Shared { inbox, peer_clients, .. } = &*self.shared;
         let last = page.pdus.last().cloned();
         let report = inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
+        self.room.until_ready_for_more().await;
         let rows = self.log_end().saturating_sub(before);
         self.room.record_batch(rows.min(count), began.elapsed());
         // Live events lengthen the log too, so a few rows prove nothing. Pushes may have come first.

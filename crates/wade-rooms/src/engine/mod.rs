@@ -385,6 +385,7 @@ impl Engine {
             unproven: Arc::clone(&self.unproven),
             seals: self.seals.clone(),
             pending: self.pending.len(),
+            queued: self.pending.ready(),
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),

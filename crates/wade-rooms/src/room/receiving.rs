@@ -13,6 +13,11 @@ use crate::{
 /// So many events cost more than the commit that they would wait to share.
 const WORTH_A_COMMIT: usize = 20;
 
+/// About what one turn of the writer takes.
+const SHORT_QUEUE: usize = 100;
+/// A member that keeps the queue long must not shut out the others.
+const LONGEST_WAIT_FOR_THE_QUEUE: std::time::Duration = std::time::Duration::from_secs(10);
+
 impl Room {
     /// Takes events from a peer. Those that must wait for others show up in [`crate::Status::missing`].
     /// A rejected event is not an error.
@@ -27,6 +32,13 @@ impl Room {
         let (events, refused) = self.screen(events).await?;
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, arrival);
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
+    }
+
+    /// Waits until the writer has looked at nearly all that it was given. It puts that off for our own
+    /// users, and any more events would meanwhile fill memory and be saved twice.
+    pub async fn until_ready_for_more(&self) {
+        let is_short = self.until(|status| status.queued < SHORT_QUEUE);
+        tokio::time::timeout(LONGEST_WAIT_FOR_THE_QUEUE, is_short).await.ok();
     }
 
     /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
