@@ -43,6 +43,8 @@ pub(crate) struct Puppet {
 #[derive(Default)]
 struct Inbox {
     events: Vec<Value>,
+    /// Their IDs, as far as a request for an event has needed them.
+    ids: Vec<Option<String>>,
     /// The server that pushed each of them.
     pushers: Vec<String>,
     edus: Vec<Value>,
@@ -333,15 +335,17 @@ async fn show(
     State(inbox): State<watch::Sender<Inbox>>,
     Path(id): Path<String>,
 ) -> Result<Json<Value>, (StatusCode, Json<Value>)> {
-    inbox.send_modify(|inbox| inbox.requests.push(format!("/event/{id}")));
-    let is_it = |event: &&Value| {
-        Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap())
-            .is_ok_and(|it| *it.id() == *id)
+    let id_of = |event: &Value| {
+        let event = Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap());
+        event.ok().map(|it| it.id().to_string())
     };
-    let Inbox { events, serves_no_events, .. } = &*inbox.borrow();
-    let event = events
-        .iter()
-        .find(is_it)
+    inbox.send_modify(|Inbox { requests, events, ids, .. }| {
+        requests.push(format!("/event/{id}"));
+        ids.extend(events[ids.len()..].iter().map(id_of));
+    });
+    let Inbox { events, ids, serves_no_events, .. } = &*inbox.borrow();
+    let event = (ids.iter().position(|it| it.as_ref() == Some(&id)))
+        .map(|at| &events[at])
         .filter(|_| !serves_no_events)
         .ok_or((StatusCode::NOT_FOUND, Json(json!(""))))?;
     Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
