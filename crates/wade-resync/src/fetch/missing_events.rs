@@ -25,7 +25,7 @@ const SLOWEST_SAMPLE: Duration = Duration::from_secs(2);
 /// How long the room has to take an event that we found, before we look for it again.
 pub(super) const STORING: Duration = Duration::from_secs(5);
 pub(super) const MAX_PER_SERVER: usize = 24;
-const MAX_IN_FLIGHT: usize = 256;
+pub(super) const MAX_IN_FLIGHT: usize = 256;
 /// When this many requests are open they are slow because of us, or of the keys that their answers
 /// need. Asking a stranger as well would add a cold connection to each.
 pub(super) const CROWD: usize = 16;
@@ -46,6 +46,10 @@ const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 const LOOK_AGAIN: Duration = Duration::from_millis(400);
 
 const REMEMBERED: usize = 4096;
+
+/// What a fetched event lacks takes that event's place in the queue, or each step of a chain would wait for
+/// the whole queue again. An endless chain must not keep the others waiting for longer than this.
+const LONGEST_HEAD_START: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) enum Input {
@@ -99,6 +103,7 @@ struct Trail {
     steps: u32,
     /// After this many steps, the rest is asked for in one request.
     longest_walk: u32,
+    began: Instant,
 }
 
 pub(super) struct Gaps {
@@ -235,16 +240,19 @@ impl Gaps {
     }
 
     fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {
-        let trail = self.trails.get(&want.cited_by).filter(|trail| trail.need == want.needed_as);
+        let trail = self.trails.get(&want.cited_by);
+        let head_start = trail.map_or(Duration::ZERO, |it| LONGEST_HEAD_START.min(now - it.began));
+        let trail = trail.filter(|trail| trail.need == want.needed_as);
         let is_before_join =
             want.needed_as == NeededAs::Parent && self.join.as_ref() == Some(&want.cited_by);
         let trail = trail.copied().unwrap_or(Trail {
             need: want.needed_as,
             steps: is_before_join.into(),
             longest_walk: STEPS_BEFORE_ASKING_FOR_ALL,
+            began: now - head_start,
         });
         let search = Search::new(now, want, trail, self.storing.0);
-        self.agenda.set(&event, search.since);
+        self.agenda.set(&event, if search.since > now { search.since } else { now - head_start });
         self.searches.insert(event, search);
     }
 
@@ -284,7 +292,10 @@ impl Gaps {
         let Some(server) = search.choose(sources, in_flight) else {
             if search.outstanding.is_empty() {
                 self.agenda.remove(&wanted);
-                self.crowded_out.push_back(wanted);
+                match now < search.trail.began + LONGEST_HEAD_START && search.trail.steps > 0 {
+                    true => self.crowded_out.push_front(wanted),
+                    false => self.crowded_out.push_back(wanted),
+                }
             }
             return None;
         };

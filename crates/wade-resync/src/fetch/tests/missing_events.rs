@@ -489,3 +489,24 @@ fn a_parent_is_lost_after_a_round_of_denials_but_not_while_its_origin_is_silent(
         assert_eq!(lost_by(story.now + STRANDING), [(event("parent"), server("origin"))]);
     }
 }
+
+#[test]
+fn the_next_step_of_a_chain_does_not_wait_for_the_whole_queue_again() {
+    // With one author the queue is for its server, and with many it is for all requests.
+    for authors in [1, 1000] {
+        let (mut story, mut open) = (Story::new(sources(&[], &["origin"])), Vec::new());
+        for nth in 0..2 * MAX_IN_FLIGHT {
+            story.now += Duration::from_micros(1);
+            let (wanted, author) = (format!("member{nth}"), format!("author{}", nth % authors));
+            open.extend(story.want_for(&wanted, NeededAs::Auth, "message", &author));
+        }
+        let mut end = |story: &mut Story, brought: &str| {
+            let answer = Outcome::Answered { size: 1, brought: vec![event(brought)] };
+            only_request(story.step(Input::Ended(only_request(vec![open.remove(0)]), answer)))
+        };
+        end(&mut story, "member0");
+        assert_eq!(story.want_for("earlier", NeededAs::Auth, "member0", "author0"), []);
+
+        assert_eq!(end(&mut story, "member1").question, one("earlier"));
+    }
+}
