@@ -117,14 +117,16 @@ impl Engine {
             return Ok(());
         }
         // So can a change of membership that conflicts with nothing, of which a raid brings a hundred a
-        // second. But one that leaves a server without members may have heads set aside.
+        // second. But one that leaves a server without members may have heads set aside. In a partial
+        // state most of them seem to, and the re-authorization settles that anyway.
         if is_in_a_turn
             && fits
             && !self.current.is_interim()
             && let Some(target) = event.target()
             && (self.heads.vacancies() == 0 || self.may_resolve_later(event)?)
-            && self.apply_unless_in_conflict(event, auth_result)?
-            && self.state().known_on(&self.buffer, target.server_name())?.joined > 0
+            && (self.apply_unless_in_conflict(event, auth_result)?
+                && self.state().known_on(&self.buffer, target.server_name())?.joined > 0
+                || self.join.is_partial() && target.server_name() != self.identity.server_name)
         {
             self.current.background.is_stale = true;
             self.current.background.unresolved += 1;
