@@ -41,9 +41,10 @@ pub struct Status {
     pub log_end: LogIndex,
     /// The earliest row that is shown, is in no timeline, and has had no gap notice yet.
     pub untold_from: Option<LogIndex>,
-    /// It grows whenever a row of the log is shown otherwise than before, or to other readers. What a
-    /// re-authorization withdraws counts only when that ends, or waits for a peer.
+    /// It grows whenever a row of the log is shown otherwise than before, or to other readers.
     pub revision: u64,
+    /// The last revision that did anything but [withdraw](crate::View::withdrawn) events.
+    pub last_correction: u64,
     /// How much of the log has expired.
     pub horizon: crate::Horizon,
     /// How many of our own users are joined.

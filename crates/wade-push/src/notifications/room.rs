@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use ruma::UserId;
+use ruma::{UserId, events::TimelineEventType};
 use serde_json::Value;
 use wade_graph::{EventIndex, Graph, Membership, RoomState, Slot};
 use wade_index::mentions;
-use wade_rooms::{LogIndex, Mark, Result, View};
+use wade_rooms::{Display, LogIndex, Mark, Result, View};
+use wade_store::StreamPosition;
 
 use super::{Notification, Preferences};
 use crate::{
@@ -30,6 +31,8 @@ pub(super) struct RoomProgress {
     /// The end of the rows that were passed over, if their mentions had not all been filed by then.
     unfiled_until: Option<LogIndex>,
     revision: u64,
+    /// What was withdrawn up to here is not among the unread.
+    position: StreamPosition,
     /// The state in which `member` was last looked up.
     state: RoomState,
     member: Option<EventIndex>,
@@ -37,7 +40,7 @@ pub(super) struct RoomProgress {
 }
 
 impl RoomProgress {
-    /// Goes on from `known`, unless a withdrawal or a new join has made that untrue, or the index
+    /// Goes on from `known`, unless a correction or a new join has made that untrue, or the index
     /// now has mentions that it lacked.
     pub(super) fn resume(
         known: Option<Self>,
@@ -45,8 +48,8 @@ impl RoomProgress {
         user: &UserId,
         mark: Mark,
     ) -> Result<Self> {
-        let revision = view.status().revision;
-        let mut known = known.filter(|known| known.revision >= revision);
+        let (revision, position) = (view.status().revision, view.status().position);
+        let mut known = known.map(|it| it.without_the_withdrawn(view, user)).transpose()?.flatten();
         if let Some(end) = known.as_ref().and_then(|known| known.unfiled_until)
             && mentions::filed_until(view, end)? >= end
         {
@@ -84,10 +87,39 @@ impl RoomProgress {
             last_late,
             unfiled_until,
             revision,
+            position,
             state: mark.state,
             member,
             display_name: name.map(Glob::literal),
         })
+    }
+
+    /// `None` if the log has changed in a way that bears on other events too.
+    fn without_the_withdrawn(mut self, view: &View, user: &UserId) -> Result<Option<Self>> {
+        let status = view.status();
+        if self.revision >= status.revision {
+            return Ok(Some(self));
+        } else if self.revision < status.last_correction {
+            return Ok(None);
+        }
+        for id in view.withdrawn(self.position, status.position)? {
+            let Some(event) = view.find(&id)? else { return Ok(None) };
+            if event.is_redaction()
+                || [Some(event.sender()), event.target()].contains(&Some(user))
+                || *event.kind() == TimelineEventType::RoomHistoryVisibility
+            {
+                return Ok(None);
+            }
+            let meta = view.meta(event.index)?;
+            // It may have been given another row since, in which it is shown.
+            for row in meta.shown_early.into_iter().chain(meta.log_index) {
+                let row = view.store().log_row(view.number(), row)?;
+                if let Some(row) = row.filter(|row| row.display == Display::Hidden) {
+                    self.unread.remove(row.log_index);
+                }
+            }
+        }
+        Ok(Some(Self { revision: status.revision, position: status.position, ..self }))
     }
 
     /// Adds the mentions among the rows that are `passed_over`, and all later events up to `mark`.

@@ -21,8 +21,8 @@ pub(crate) struct Log {
     marked: (StreamPosition, Mark),
     /// See [`crate::Status::revision`].
     revision: u64,
-    /// Whether a withdrawal is yet to count in that.
-    is_revision_due: bool,
+    /// See [`crate::Status::last_correction`].
+    last_correction: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,7 +44,12 @@ impl Log {
         let extent: Saved<Extent> = Saved::load(cache, "log")?;
         let marked = cache.store.mark(cache.number, StreamPosition(u64::MAX))?;
         let marked = marked.unwrap_or((StreamPosition::default(), extent.mark(state)));
-        Ok(Self { revision: extent.withdrawals, is_revision_due: false, extent, marked })
+        Ok(Self {
+            revision: extent.withdrawals,
+            last_correction: extent.withdrawals,
+            extent,
+            marked,
+        })
     }
 
     /// Where the next row goes.
@@ -84,20 +89,13 @@ impl Log {
 
     /// Changes the mark, for something that adds no row.
     pub(crate) fn count_correction(&mut self) {
-        self.count_notice();
-        (self.revision, self.is_revision_due) = (self.extent.withdrawals, false);
+        self.count_withdrawal();
+        self.last_correction = self.revision;
     }
 
-    /// The same, but the revision follows only with [`Self::revise_if_due`].
     pub(crate) fn count_withdrawal(&mut self) {
         self.count_notice();
-        self.is_revision_due = true;
-    }
-
-    pub(crate) fn revise_if_due(&mut self) {
-        if self.is_revision_due {
-            self.count_correction();
-        }
+        self.revision = self.extent.withdrawals;
     }
 
     /// Changes the mark, and not the revision.
@@ -107,6 +105,10 @@ impl Log {
 
     pub(crate) fn revision(&self) -> u64 {
         self.revision
+    }
+
+    pub(crate) fn last_correction(&self) -> u64 {
+        self.last_correction
     }
 
     pub(crate) fn end_import(&mut self) {

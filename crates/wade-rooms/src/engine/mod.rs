@@ -45,7 +45,6 @@ use self::{
         filled_gaps::FilledGaps,
         heads::{Bound, RoomHeads},
         held_restrictions::HeldRestrictions,
-        merge_queue::Payer,
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
         outsiders::Outsiders,
@@ -327,10 +326,6 @@ impl Engine {
         self.refresh_policy()?;
         self.close_filled_gaps();
         self.give_gap_notice_if_due();
-        // It may withdraw something in each of its turns, and each revision has unread messages counted afresh.
-        if !self.reauth.has_work() && self.merges.is_idle(&Payer::Reauthorization) {
-            self.log.revise_if_due();
-        }
         self.stop_awaiting_witnesses_if_checked();
         self.save_parts();
         let mark = self.mark();
@@ -354,6 +349,7 @@ impl Engine {
             log_end: self.log.end(),
             untold_from: self.gap_notices.untold_from(),
             revision: self.log.revision(),
+            last_correction: self.log.last_correction(),
             horizon: *self.horizon,
             local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),

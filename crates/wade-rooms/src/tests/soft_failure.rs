@@ -310,7 +310,7 @@ fn under_partial_state_what_evades_a_ban_is_withdrawn_until_the_ban_loses() {
 }
 
 #[test]
-fn a_reauthorization_that_withdraws_much_has_unread_messages_counted_afresh_only_once() {
+fn a_reauthorization_that_only_withdraws_does_not_have_unread_messages_counted_afresh() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     let start = model.order.len();
@@ -320,15 +320,15 @@ fn a_reauthorization_that_withdraws_much_has_unread_messages_counted_afresh_only
         last = model.add_after(message(BOB, "Spam"), &[last], &[]);
     }
     follow(&mut server, &model, start);
-    let mut revisions = BTreeSet::from([server.engine.status().revision]);
+    let mut revisions = BTreeSet::from([server.engine.status().last_correction]);
 
     server.urgency = Urgency::OneTurn;
     server.supply_state(&model, &model.order[start - 2]);
     while server.engine.status().state.is_partial() {
         server.take_a_turn();
-        revisions.insert(server.engine.status().revision);
+        revisions.insert(server.engine.status().last_correction);
     }
 
     assert!(!server.shown(Display::Quiet).contains(&last));
-    assert_eq!(revisions.len(), 2);
+    assert_eq!(revisions.len(), 1);
 }
