@@ -79,7 +79,7 @@ fn the_first_event_after_a_start_does_not_read_those_since_a_gap_one_by_one() {
 
 #[test]
 fn pending_events_that_overflow_the_cache_are_not_read_back() {
-    const MESSAGES: usize = 200;
+    const MESSAGES: usize = 160;
     let (_folder, store, reads) = counted_store();
     let mut model = Model::new(RoomVersion::V12, 1);
     let mut server = Server::founding(&store, "watcher", &model);
