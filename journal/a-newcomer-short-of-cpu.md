@@ -98,3 +98,37 @@ One newcomer was still re-authorizing 230 s after a raid of 40 s (seed 52002). P
 | Each withdrawal had its user's unread messages counted afresh. | up to 51% | That is done once, at the end. The notice of a late message causes none. |
 | For each of a banned raider's messages it walked 1,024 events, to see whether the ban followed it. | up to 39% | It walks 16 if the message is both deeper and later than the ban. |
 | A resolution compared every state with the oldest, which was that of a server far behind. | up to 26% | It compares them with the median. |
+
+## The first seconds of a raid
+
+The full `raid` (seed 83001, `e82b1ed2`, ten cores of a busy machine) still reached no verdict. None of the three newcomers that came during the raid had full state
+a minute after its end. A profile from then showed walks over ancestors, and little of the cause. That was in the first five seconds: the graph took 30 to 100 events a second
+of 600, the writer's turns lasted up to a second, and each search for a parent waited for three such turns. So we profiled those seconds in a raid with two founders.
+
+| | share of its CPU | now |
+|---|---|---|
+| Each event with a parent below the join had all heads tested and resolved. Partial states lack most servers, so each head was authorized against each other's state. | 21% | Once a turn. That left 14%. |
+| So did nearly each ban, since its target seemed to be their server's last member. | those 14% | Once a turn, unless the target is our own user. |
+| The walk through the events below the join looked each up once for each of its ten children. | 8% | Once. That left 6%. |
+| A re-authorization walked from each ban to each open bridge. | 7%, later | Only if a head is older than that bridge. |
+| An answer with many states spent its budget in the order of our own numbers, and often left out the one that was needed. One newcomer then asked for 60 singly. | none, but a second each | In the order asked. |
+
+With all but the second, the same seed (83004) had the graph level after 5 s, where it was still behind after 20 s. With all five, the newcomers of a full `raid` (seed 83011) had full state in 25 s at most.
+The last two were not measured alone.
+
+Resolving later changed which heads our users cite, and a random test then found an older fault. Guessed states are replaced one at a time, and a merge of a true state with a guess
+could lose our user's join. Their messages were withdrawn, and came back with the next replacement. The old engine failed the same way on other seeds. Such a message now stands until its state is known.
+
+## `late-surprise`, again
+
+Two newcomers on five cores beside compilers (seed 83005) had 660 MiB after 150 s.
+
+| | share of their CPU | now |
+|---|---|---|
+| Peers that are behind are each at a place of their own in the outbox. Each such stretch was checked against all 2,400 members. | 42% | Against its own peers and the witnesses. It no longer shows in a profile. |
+| Each message that was shown early and then rejected had all unread messages counted afresh. | 8 to 12% | It is taken out of the count. That also removed the rule that put off the count during a re-authorization. |
+| Each earlier membership behind a member event went to the back of the queue of searches. Single events held up the graph for 13 s. | none | It keeps its place, for up to 10 s. |
+| A graph that moved slowly counted as standing still, so the spool gave the room all that came. | about 4 MiB a second | With 16,000 events pending, a newcomer is given only what is near. |
+
+The last has a price. If a parent is lost while the state is partial, and that many events come behind it, later messages wait until it is given up.
+Lowering the quota of pending events was the other way. But that refuses the busy servers' old events and takes the quiet ones' new events, whose parents are then searched for.
