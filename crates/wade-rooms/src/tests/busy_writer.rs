@@ -48,6 +48,7 @@ fn peers_events_are_left_for_the_next_turn_when_somebody_else_is_waiting() {
 
     server.engine.advance_within(|| false, || false).unwrap();
     assert_eq!(server.engine.status().pending, 10);
+    assert_eq!(server.engine.status().queued, 10);
     assert!(server.engine.has_work());
 
     server.engine.advance_within(|| false, || true).unwrap();

@@ -6,7 +6,10 @@
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use crate::{Arrival, NeededAs, Result, engine::Engine};
+use crate::{
+    Arrival, Display, NeededAs, Result,
+    engine::{Engine, receive::authorize::AuthMode},
+};
 
 impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
@@ -62,12 +65,33 @@ impl Engine {
     /// Our user's `event` follows a boundary event that is set aside, and must not wait with it
     /// (ruling 5). `state` resolves those of its ancestors whose state is known, and is replaced once
     /// its parents have theirs.
-    pub(crate) fn assume_state_for_own_event(
-        &mut self,
-        event: &Event,
-        mut state: State,
-    ) -> Result<()> {
-        // The sender's join may lose among only some of the branches. A later ban is another matter.
+    pub(crate) fn assume_state_for_own_event(&mut self, event: &Event, state: State) -> Result<()> {
+        let state = self.with_senders_membership(event, state)?;
+        self.buffer.amend(event.index, |meta| meta.supplied_state = Some(state))?;
+        self.supplied.insert(event.index);
+        self.bridge(event);
+        Ok(())
+    }
+
+    /// Whether our user's `message` fails the state `before` it only because their join has lost there, while
+    /// that state is a guess. Guesses are replaced one at a time, and clients must not lose it in between.
+    pub(crate) fn fails_only_by_a_guess(&mut self, message: &Event, before: State) -> Result<bool> {
+        if message.sender().server_name() != self.identity.server_name
+            || message.state_key().is_some()
+            || message.is_redaction()
+            || self.row_of(message.index)?.is_none_or(|row| row.display != Display::Live)
+            || self.buffer.meta(message.index)?.supplied_state.is_some()
+            || self.buffer.meta(message.index)?.grounds.told.is_some()
+            || self.known_from_parents(message, before)?.is_some()
+        {
+            return Ok(false);
+        }
+        let state = self.with_senders_membership(message, before)?;
+        Ok(self.check_at(AuthMode::Full, message, &message.auth, state)?.is_ok())
+    }
+
+    /// The sender's join may lose among only some of the branches. A later ban is another matter.
+    fn with_senders_membership(&mut self, event: &Event, mut state: State) -> Result<State> {
         let slot = Slot::member(event.sender());
         if let Some(cited) = AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot)
             && let Some(membership) = cited.entry()
@@ -75,9 +99,6 @@ impl Engine {
         {
             state = state.with(&mut self.buffer, membership)?;
         }
-        self.buffer.amend(event.index, |meta| meta.supplied_state = Some(state))?;
-        self.supplied.insert(event.index);
-        self.bridge(event);
-        Ok(())
+        Ok(state)
     }
 }

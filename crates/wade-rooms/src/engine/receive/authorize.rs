@@ -106,7 +106,11 @@ impl Engine {
                     }
                 }
                 Ok(_) => Verdict::Accepted,
-                Err(_) if mode == AuthMode::Full && self.stands_by_state_at_join(event)? => {
+                Err(_)
+                    if mode == AuthMode::Full
+                        && (self.stands_by_state_at_join(event)?
+                            || self.fails_only_by_a_guess(event, before)?) =>
+                {
                     Verdict::Accepted
                 }
                 Err(why) => {
