@@ -112,7 +112,8 @@ pub(crate) async fn messages(
     let (from, to, direction) = (request.from.as_deref(), request.to.as_deref(), request.dir);
     let (start, end) = if direction == Direction::Forward { (from, to) } else { (to, from) };
     let (start, end) = (Since::parse(start, &store)?, Token::parse(end, &store)?);
-    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room =
+        state_wait.find_for_reader((&rooms, &remote), &request.room_id, &session.user_id).await?;
     let start = room.read(move |view| start.map(|it| it.in_room(view)).transpose()).await?;
     let (mut from, to) = if direction == Direction::Forward { (start, end) } else { (end, start) };
     if let Some(Token::Excerpt(number, _)) = from {
@@ -353,6 +354,10 @@ impl Pager {
                 gap.map(|gap| view.floor_of(&gap, start)).transpose()
             });
             let gap = gap.await?;
+            // Another scroll may just have lowered that floor, and moved on the rows that waited at it.
+            if rest == range {
+                *order = self.order().await?;
+            }
             let floor = gap.unwrap_or(edge_of(participation)).clamp(rest.start, rest.end);
             let page =
                 self.page(floor..rest.end, *order, limit_of(&self.request) - entries.len()).await?;
@@ -382,9 +387,7 @@ impl Pager {
             };
             match outcome {
                 // What has come may show that some of the entries belong further back.
-                Some(Backfill::Grown) => {
-                    (rest, entries, *order) = (range.clone(), Vec::new(), self.order().await?);
-                }
+                Some(Backfill::Grown) => (rest, entries) = (range.clone(), Vec::new()),
                 // The next request tries again, and only then passes over the gap.
                 Some(Backfill::Lost) if is_full || !entries.is_empty() => break,
                 // The room's creation may lie beyond it.
