@@ -132,3 +132,11 @@ Two newcomers on five cores beside compilers (seed 83005) had 660 MiB after 150 
 
 The last has a price. If a parent is lost while the state is partial, and that many events come behind it, later messages wait until it is given up.
 Lowering the quota of pending events was the other way. But that refuses the busy servers' old events and takes the quiet ones' new events, whose parents are then searched for.
+
+With the first and the last of those four, the newcomers still reached 533 and 569 MiB (seed 83006), with 6,000 sockets each. No run has had all four, and none has reached a verdict.
+
+## A verdict on `raid`
+
+Seed 83011 ran on ten cores of a busy machine, and its audit took five minutes. Four promises held, and no server took over 267 MiB. **`join` broke.** The longest wait of each kind began after the room was closed,
+when the lab fell 9 s behind its own schedule and its stand-ins stopped answering. The invited newcomer reached one of them only after 39 s. The servers were then using about a third of a core each.
+Our guess is the stand-ins' own resolution of the joins that crossed the closing, which holds their lock. That is not traced, and a fault of the servers may be hidden behind it.

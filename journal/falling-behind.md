@@ -103,7 +103,7 @@ only 600 a second though the cores were full. That is not traced. The rest of wh
 - A server that keeps up, among others that do not, still shows messages past missing ones. The check counts each message that
   it so leaves out of a sync as never delivered. In a cut-down run that made "level again" 74 s, where the last late message
   came after 23 s.
-- A user who has come and gone more than four times within the lag makes a merge resolve the whole conflict.
+- A user who had come and gone more than four times within the lag made a merge resolve the whole conflict. That is [mended](#overload-reaches-a-verdict-when-cut-down).
 - A send waits for the writer's whole turn, which on a starved server can be seconds.
 
 ## Overload, with the spool
@@ -125,6 +125,22 @@ On five cores (seed 76002) 12 to 15% of all CPU went in reading the standings of
 and each event is then looked up by its ten children. So 2 MiB of such short records are now cached on SQLite too.
 
 One cost still grows with the lag. Servers that are all short of CPU trace each other's events for pulls, which took 23% of their CPU in a starved `away-mixed-120`. In a starved raid, tracing took over half.
+
+## Overload reaches a verdict when cut down
+
+Forty servers on five cores of a busy machine took a surge of 660 a second for 45 s (seed 83002, `e82b1ed2`). The room kept 85% of its throughput, in 280 MiB at most, and was level after 88 s.
+The busiest server's sends took up to 41 s, and a message in the side room 4.3 s. So `join` broke, and the other promises held.
+
+A delivery took 460 µs. To be level within a minute, the full scenario needs 38,500 deliveries a second from about seven cores, which is 190 µs each. Most of the profile is flat, and its largest
+parts are misses of the processor's cache, in the allocator and in our own caches. The busiest server has a fifth of the sends and a fortieth of the CPU, and the sends alone take most of that.
+
+| what grew with the lag | share of all CPU | now |
+|---|---|---|
+| Whole conflicts were resolved. By the code, that follows from a user with over four changes on one branch, since each subset of those was replayed. | 6%, and 12% after the surge | An auth chain that has a version has all that it cites. So a line of n versions needs n replays, and up to 128 are made. |
+| The writer puts peers' events off for its own users, and streams and pulls went on bringing more. | 18% of the busiest server's went in checking them | They wait until the writer's queue is short, for 10 s at most. |
+| Tracing a peer's events for a pull | 2% | Left. The push to a plain peer also traces again for each page, but showed in no profile. |
+
+Neither change has been measured in an overload, and together they cannot close that gap.
 
 ## The full-size storm
 

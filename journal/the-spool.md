@@ -116,5 +116,11 @@ When 24 members pushed events of 63 kB into the spool, a server on PostgreSQL gr
 | the latest 448 | 166 | 0.7 s |
 | the latest 576 | 178 | 0.7 s |
 
-We chose 512, so the margins are thin. The row cache had a further copy of every stored event. But a miss reads sixteen neighbours, so keeping none stalls the writer. That the writer reads pending events from the store at all is probably
-the search for branches behind lost parents, which could use the copies in memory. The honest peer's memory grows too, so the flood is probably passed on once its parents are given up. Neither is traced.
+The row cache had a further copy of every stored event. But a miss reads sixteen neighbours, so keeping none stalled the writer. We first kept 512 (`8305ba04`), which treated the symptom.
+
+The cause was that the writer read a pending event from the store whenever the room's cache had dropped it, though that event was in memory. Now a pending event keeps its stored form, in the same
+memory, and the row cache keeps no large events. One run on a busy machine grew by 140 MiB near the heads and by 165 MiB through the spool, and its slowest sends took 0.2 and 0.3 s.
+The honest peer heard a message after 4 s at worst, of 5 that are allowed, and that is not traced.
+
+The flood is still passed on, a few events in each comparison of heads. They are acknowledged events without children, and nothing tells them from an honest server's whose parents are lost.
+That also made the test endless on a busy machine, since a puppet parsed all that it had been pushed for each request.
