@@ -44,9 +44,10 @@ pub struct Status {
     pub log_end: LogIndex,
     /// The earliest row that is shown, is in no timeline, and has had no gap notice yet.
     pub untold_from: Option<LogIndex>,
-    /// It grows whenever a row of the log is shown otherwise than before, or to other readers. What a
-    /// re-authorization withdraws counts only when that ends, or waits for a peer.
+    /// It grows whenever a row of the log is shown otherwise than before, or to other readers.
     pub revision: u64,
+    /// The last revision that did anything but [withdraw](crate::View::withdrawn) events.
+    pub last_correction: u64,
     /// How much of the log has expired.
     pub horizon: crate::Horizon,
     pub(crate) sticky: Arc<crate::sticky::StickyEvents>,
@@ -108,6 +109,8 @@ pub struct Status {
     pub(crate) seals: crate::seal::Seals,
     /// How many events wait for others.
     pub pending: usize,
+    /// How many of those only wait for the writer to look at them.
+    pub(crate) queued: usize,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
     /// The members that the resync has fetched in chunks so far. Nothing rests on them yet.

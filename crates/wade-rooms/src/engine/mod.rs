@@ -46,7 +46,6 @@ use self::{
         filled_gaps::FilledGaps,
         heads::{Bound, RoomHeads},
         held_restrictions::HeldRestrictions,
-        merge_queue::Payer,
         open_gaps::OpenGaps,
         outlived_heads::Outlived,
         outsiders::Outsiders,
@@ -331,10 +330,6 @@ impl Engine {
         self.refresh_policy()?;
         self.close_filled_gaps();
         self.give_gap_notice_if_due();
-        // It may withdraw something in each of its turns, and each revision has unread messages counted afresh.
-        if !self.reauth.has_work() && self.merges.is_idle(&Payer::Reauthorization) {
-            self.log.revise_if_due();
-        }
         self.suspect_states_behind_losses()?;
         self.stop_awaiting_witnesses_if_checked();
         self.note_sticky_events()?;
@@ -360,6 +355,7 @@ impl Engine {
             log_end: self.log.end(),
             untold_from: self.gap_notices.untold_from(),
             revision: self.log.revision(),
+            last_correction: self.log.last_correction(),
             horizon: *self.horizon,
             sticky: Arc::clone(&self.sticky),
             local_members: self.announced.local_members(),
@@ -394,6 +390,7 @@ impl Engine {
             unproven: Arc::clone(&self.unproven),
             seals: self.seals.clone(),
             pending: self.pending.len(),
+            queued: self.pending.ready(),
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
