@@ -51,7 +51,11 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
   The same goes for a kick that is accepted behind a second user's join, which was added on our current state and so never learns of it (seed 185).
 - **A message that was shown early in a participation that has ended is not read without its state.** In a deep room backfill only estimates that, so 103 messages stayed unreadable after a rejoin (seed 2001045). Such a message now gets a row of history like any other.
 - **A message whose auth event is lost can never have a state.** To give nothing would keep it on one server for good. It is given redacted.
-- **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch may be passed over.
+- **The known ancestor was to be found by a walk.** That costs as many events as are unknown, for each reader. It is inherited instead, and only the latest is kept, so a reader whose join is on another branch was passed over.
+  So was one who joined while the state was unknown: in the audit's `liars`, such a user never got five messages that descended from their own join. A lost parent is no likelier to hide their removal than an older member's.
+  So where the known ancestor does not let a reader in, their join in the guessed state counts if a walk from the message reaches it. A lie can put a join into a state, but not among the ancestors.
+- **"Our users' events go by the state that we signed them on" was applied to our other users too.** In the audit's `clocks`, seed 7101, a user whose join had lost across a partition read a message from a user of the same server,
+  three seconds before the gap was filled. Another server checks again before it shows an event, but after us nobody does. Our users now wait for each other's messages as for anybody's.
 
 ## Measurements
 

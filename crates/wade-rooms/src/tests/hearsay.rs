@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::{
     cases::Case,
+    disclosure::ada_says,
     history_states::visibility,
     latecomers::{ADA, MALLORY, room},
     model::{FOUNDER, Model, draft, member, message, reissued},
@@ -71,6 +72,26 @@ fn a_later_join_invite_or_setting_in_a_false_state_opens_no_honest_message() {
 
         assert!(may_read(&server, ADA, &secret) && !may_read(&server, DEE, &secret));
         assert!(may_read(&server, DEE, &open));
+    }
+}
+
+#[test]
+fn whoever_joins_behind_a_guessed_state_reads_what_is_seen_to_follow_their_join() {
+    let (mut server, mut model) = among_members();
+    let (_, lie, before) = an_answer_to_a_lie(&mut model);
+    lie_about(&mut server, &model, &lie, &[]);
+    let start = model.number(&before);
+    model.add(member(DEE, DEE, "join"));
+    model.add(member("@eve:later", "@eve:later", "join"));
+    let after = model.add(message(BO, "Welcome"));
+    let beside = model.add_after(message(BO, "Quick"), std::slice::from_ref(&before), &[]);
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    server.settle_guesses();
+
+    assert!(may_read(&server, DEE, &after) && server.serves("later", &after));
+    for secret in [before, beside] {
+        assert!(!may_read(&server, DEE, &secret) && !server.serves("later", &secret));
     }
 }
 
@@ -186,6 +207,28 @@ fn reads_across_a_partition(join_rule: &str, source: &str) -> bool {
     assert!(may_read(&server, ADA, &secret));
 
     may_read(&server, DEE, &secret)
+}
+
+#[test]
+fn our_users_read_each_others_messages_by_the_true_state_and_not_by_the_one_that_we_signed_on() {
+    for (join_rule, is_dee_in) in [("invite", false), ("public", true)] {
+        let (mut server, mut model) = among_members();
+        let fork = model.heads();
+        let join = server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+        let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({ "join_rule": join_rule }));
+        let rule = model.add_after(rule, &fork, &[]);
+        let across = model.add_after(message(BO, "Over here"), &[join, rule], &[]);
+        server.push(&model, &across);
+        assert!(server.is_told_state(&model, &across, &model[&fork[0]].after, "far"));
+
+        let secret = ada_says(&mut model, &mut server);
+        assert!(model[&secret].event.prev_events().contains(&across));
+
+        assert!(may_read(&server, ADA, &secret) && server.serves("hub", &secret));
+        assert!(!may_read(&server, DEE, &secret));
+        server.fetch_all(&model);
+        assert_eq!(may_read(&server, DEE, &secret), is_dee_in);
+    }
 }
 
 /// The true state would undo her join, so ours stands in for it.

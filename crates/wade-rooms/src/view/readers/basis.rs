@@ -15,6 +15,13 @@ pub(in crate::view) struct Basis {
     pub(super) was_signed_here: bool,
 }
 
+impl Basis {
+    /// The state that gave the event its verdict, where [nobody can tell](Before::NeverTold) the true one.
+    pub(super) fn guess(&self) -> Option<RoomState> {
+        self.meta.state_before().filter(|it| !it.is_partial())
+    }
+}
+
 /// What we know of the state before an event.
 #[derive(Clone, Copy)]
 pub(super) enum Before {
@@ -39,13 +46,29 @@ impl Before {
 }
 
 impl View {
+    /// For another server.
     pub(in crate::view) fn basis(&self, event: &Event) -> Result<Basis> {
         let meta = self.meta(event.index)?;
         let backfilled = meta.log_index.filter(|&at| at < LogIndex::start_of(at.participation()));
         let row = backfilled.map(|at| self.store().log_row(self.number(), at)).transpose()?;
-        self.basis_from(event, meta, row.flatten().map(|row| row.state))
+        let mut basis = self.basis_from(event, meta, row.flatten().map(|row| row.state))?;
+        let known = basis.before.state();
+        let is_settled = known.is_some_and(|it| !it.is_partial())
+            && !self.status.state.is_partial()
+            && !self.status.awaits_witnesses;
+        basis.was_signed_here = !is_settled
+            && event.sender().server_name() == self.status.us
+            && self.transaction_of(event.index)?.is_some();
+        if let Some(state) =
+            meta.state_before().filter(|_| basis.was_signed_here && known.is_none())
+        {
+            basis.before = Before::SignedOn(state);
+        }
+        Ok(basis)
     }
 
+    /// For one of our users. A server checks again before it shows an event, but nobody does after us.
+    /// So the state that we [signed one on](Before::SignedOn) counts for no more than any other guess.
     pub(super) fn basis_of_entry(&self, entry: &LogEntry) -> Result<Basis> {
         let meta = self.meta(entry.event.index)?;
         self.basis_from(&entry.event, meta, entry.is_backfilled().then_some(entry.state))
@@ -61,18 +84,8 @@ impl View {
         let (own, exact) =
             (meta.state_for_reading().known(), backfilled.filter(|it| !it.is_partial()));
         let known = own.filter(|it| !it.is_partial() || backfilled.is_none()).or(exact);
-        let is_settled = known.is_some_and(|it| !it.is_partial())
-            && !self.status.state.is_partial()
-            && !self.status.awaits_witnesses;
-        let was_signed_here = !is_settled
-            && event.sender().server_name() == self.status.us
-            && self.transaction_of(event.index)?.is_some();
         let before = if let Some(state) = known {
             Before::Known(state)
-        } else if let Some(state) = meta.state_before()
-            && was_signed_here
-        {
-            Before::SignedOn(state)
         } else if let Some(ancestor) = meta.grounds.known_ancestor
             && (meta.under_full_state.is_none() || self.no_witness_can_tell(event.index)?)
         {
@@ -82,7 +95,7 @@ impl View {
         } else {
             Before::Unknown
         };
-        Ok(Basis { meta, before, was_signed_here })
+        Ok(Basis { meta, before, was_signed_here: false })
     }
 
     /// A change of visibility is itself visible under the more open of its two sides.

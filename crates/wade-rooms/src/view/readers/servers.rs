@@ -4,7 +4,7 @@
 //! know better, a message is neither given whole nor redacted.
 
 use ruma::{ServerName, events::StateEventType};
-use wade_graph::{Event, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot};
+use wade_graph::{Entry, Event, HistoryVisibility, Membership, Pdu, Prefix, RoomState, Slot};
 use wade_store::rooms::{OutboxIndex, Verdict};
 
 use super::{
@@ -155,13 +155,17 @@ impl View {
             Before::Known(state) | Before::SignedOn(state) => {
                 all_or(self.allows_provisionally(server, event, basis, state)?, Share::Undecided)
             }
-            Before::NeverTold(Some(ancestor)) => {
-                all_or(self.has_been_in_since(server, ancestor)?, Share::Redacted)
-            }
+            Before::NeverTold(ancestor) => all_or(
+                self.has_been_in_since(server, ancestor, |_| Ok(true))?
+                    || self.has_been_in_since(server, basis.guess(), |join| {
+                        self.is_seen_to_follow(event, join)
+                    })?,
+                Share::Redacted,
+            ),
             Before::Slow(_) => Share::Undecided,
             Before::Unknown if self.was_given_as_shared(event)? => Share::All,
             Before::Unknown if !basis.meta.fails_auth_events => Share::Undecided,
-            Before::NeverTold(None) | Before::Unknown => Share::Redacted,
+            Before::Unknown => Share::Redacted,
         })
     }
 
@@ -260,11 +264,19 @@ impl View {
         acls.any(|(nth, acl)| nth == MOST_EXAMINED || !self.cache.caches.acl_allows(acl, server))
     }
 
-    /// Whether a user of `server` is joined, by the same join, both in the state `then` and by all that we hold.
-    fn has_been_in_since(&self, server: &ServerName, then: RoomState) -> Result<bool> {
+    /// Whether a user of `server` is joined, by one join that `counts`, both in the state `then` and by all that we hold.
+    fn has_been_in_since(
+        &self,
+        server: &ServerName,
+        then: Option<RoomState>,
+        counts: impl Fn(Entry) -> Result<bool>,
+    ) -> Result<bool> {
+        let Some(then) = then else { return Ok(false) };
         let lists = self.status.restrictions.unsettled();
         let has_stayed = |join| {
-            Ok(self.has_stayed(join, self.status.state)? && !self.may_be_ended(join, &lists)?)
+            Ok(self.has_stayed(join, self.status.state)?
+                && !self.may_be_ended(join, &lists)?
+                && counts(join)?)
         };
         Ok(!self.may_be_denied(server, &lists) && self.any_member(server, then, has_stayed)?)
     }
@@ -274,7 +286,7 @@ impl View {
         &self,
         server: &ServerName,
         state: RoomState,
-        test: impl Fn(wade_graph::Entry) -> Result<bool>,
+        test: impl Fn(Entry) -> Result<bool>,
     ) -> Result<bool> {
         let members = state.known().entries(self, Prefix::server(server));
         for join in members.filter(|it| it.as_ref().map_or(true, is_join)).take(MOST_EXAMINED) {

@@ -6,6 +6,7 @@ use wade_graph::{Entry, Event, Graph, Membership, RoomState};
 
 use crate::{
     Result, View,
+    ancestry::{self, Descent},
     restrictions::{MOST_EXAMINED, Unsettled},
     view::visibility::MAX_PROFILE_CHANGES,
 };
@@ -24,6 +25,11 @@ impl View {
         let line = self.member_line(now, MAX_PROFILE_CHANGES)?;
         let mut stay = line.iter().take_while(|it| it.membership() == Some(Membership::Join));
         Ok(stay.any(|join| join.index == then.event))
+    }
+
+    /// Whether stored events lead from `message` back to `join`. A guessed state does not show that by having it.
+    pub(super) fn is_seen_to_follow(&self, message: &Event, join: Entry) -> Result<bool> {
+        Ok(ancestry::descends(self, message, &self.event(join.event)?.pdu)? == Descent::Yes)
     }
 
     /// A user's joins after the member event `then`, going by the one that they have `now`.

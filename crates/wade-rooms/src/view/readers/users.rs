@@ -101,12 +101,20 @@ impl View {
         {
             return Ok(true);
         }
-        let (Before::Slow(Some(ancestor)) | Before::NeverTold(Some(ancestor))) = basis.before
-        else {
+        let (Before::Slow(ancestor) | Before::NeverTold(ancestor)) = basis.before else {
             return Ok(false);
         };
-        let then = ancestor.known().get(self, slot)?;
-        then.map_or(Ok(false), |then| self.has_stayed(then, entry.state))
+        let lasting_join_in = |state: Option<RoomState>| -> Result<_> {
+            Ok(match state.map(|it| it.known().get(self, slot)).transpose()?.flatten() {
+                Some(join) if self.has_stayed(join, entry.state)? => Some(join),
+                _ => None,
+            })
+        };
+        if lasting_join_in(ancestor)?.is_some() {
+            return Ok(true);
+        }
+        let later_join = lasting_join_in(basis.guess())?;
+        later_join.map_or(Ok(false), |join| self.is_seen_to_follow(&entry.event, join))
     }
 
     /// Whether `entry` came after a removal of `user` which the provisional `state` lacks, perhaps for a forgery.
