@@ -62,6 +62,27 @@ silence so far, without the usual limit. That is under 60 rounds on the first da
 **The only copy of a change of state can come with a join,** whose resident then dies with the events in between. It is no tip, and the
 others may not even know that we are there. So a server that denies our join is pushed the join, our heads and the last 20 changes of state before it.
 
+## A tip from before our join
+
+Once [who reads followed from a state](who-reads.md), the audit's `backdating` broke `held` on four runs of four. A message on old parents had reached a newcomer alone, and never reached the older servers.
+We blamed one circle: no peer can tell the state before an event that it lacks, and none is given an event whose state is unknown. Asking at the message's parents (`53a294a8`) left three events of six.
+The debug logs then showed that all of the lost events had got their states, from the room's short history. There were four causes, and that circle was the least of them.
+
+| cause | cure |
+|---|---|
+| Backfill took each event that it passed off the list of tips, even one to which nothing leads. | Only an ancestor of our join leaves the list. |
+| Only the answer to a comparison named tips. So an older server heard of one when its own round came to the newcomer, and in a quiet room each round waits up to five minutes. | The request names them too. The holder's rounds are quick, since a new tip is news to it. Such a claim does not hurry the other side's rounds, or two servers that each withhold a tip would never fall quiet. |
+| In a long history, the circle. | The parents of a boundary event whose state all deny are followed, and asked about at doubling distances, as for [an old auth event](told-states.md#old-auth-events-whose-state-nobody-tells). It is not served redacted while that may still succeed, since Synapse keeps its first copy. |
+| Some tips are stored without a state: what was pending at a rejoin, a backlog, and a peer's old tip. | The state is sought once a server that was there proves to lack the tip. |
+
+| for the last of those | |
+|---|---|
+| Seek the state of every such tip | Not built. Nearly all are ancestors of our join, each costs a plain peer 19 MB in the full-size room, and Complement's rejoins expect no such request. |
+| Give it to any server that was there by depth and time | Not built. That is the guess which leaked. |
+| Seek it on demand | Built. A Wade server shows its need by asking for the tip. A plain one is asked for it, eight tips a round, and once for each. |
+
+A Wade server's request counts only for the short list. For any stored event, a member could fill an honest author's quota with them.
+
 ## Whether it still stands
 
 Yes. An event whose only copy came in the answer to a join that never completed becomes a tip when a later join has full state. Finding it means reading

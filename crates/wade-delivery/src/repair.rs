@@ -44,13 +44,19 @@ const MAX_CLAIMS: usize = 64;
 /// A restart makes every room due at once.
 const MAX_ASKING: usize = 64;
 
-/// A peer, and what it says its heads are.
-type Claim = (OwnedServerName, Vec<OwnedEventId>);
+/// What a peer has named, if we lack some of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claim {
+    pub heads: Vec<OwnedEventId>,
+    pub tips: Vec<OwnedEventId>,
+}
+
+type PeersClaim = (OwnedServerName, Claim);
 
 /// A handle on the repair that runs in the background.
 #[derive(Clone)]
 pub struct Repair {
-    claims: mpsc::Sender<(Room, Claim)>,
+    claims: mpsc::Sender<(Room, PeersClaim)>,
     shared: Arc<Shared>,
 }
 
@@ -90,10 +96,10 @@ impl Repair {
         (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
     }
 
-    /// Notes that `peer` has heads which we lack.
-    pub fn hint(&self, room: Room, peer: OwnedServerName, heads: Vec<OwnedEventId>) {
+    /// Notes that `peer` has events which we lack.
+    pub fn hint(&self, room: Room, peer: OwnedServerName, claim: Claim) {
         // A difference that is dropped here lasts, and so comes up again.
-        self.claims.try_send((room, (peer, heads))).ok();
+        self.claims.try_send((room, (peer, claim))).ok();
     }
 
     fn round(&self, room: &Room, peer: &OwnedServerName) -> Round {
@@ -134,9 +140,13 @@ impl PullBacklog for Repair {
     }
 }
 
-async fn supervise(rooms: Rooms, shared: Arc<Shared>, mut claims: mpsc::Receiver<(Room, Claim)>) {
+async fn supervise(
+    rooms: Rooms,
+    shared: Arc<Shared>,
+    mut claims: mpsc::Receiver<(Room, PeersClaim)>,
+) {
     spawn(greetings::greet_peers(rooms.all(), shared.clone()));
-    let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<Claim>>::new();
+    let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<PeersClaim>>::new();
     let mut driver_of = |room: Room| {
         let entry = drivers.entry(room.id().to_owned());
         entry.or_insert_with(|| Driver::spawn(room, shared.clone())).clone()

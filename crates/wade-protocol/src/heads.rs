@@ -19,6 +19,9 @@ pub struct Request {
     #[ruma_api(path)]
     pub room_id: OwnedRoomId,
     pub heads: Vec<OwnedEventId>,
+    /// As [`Response::tips`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tips: Vec<OwnedEventId>,
     /// The caller has just started, and wants to know [`Response::lacks_own_events`].
     #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
     pub has_restarted: bool,
@@ -26,7 +29,7 @@ pub struct Request {
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, heads: Vec<OwnedEventId>) -> Self {
-        Self { room_id, heads, has_restarted: false }
+        Self { room_id, heads, tips: Vec::new(), has_restarted: false }
     }
 }
 

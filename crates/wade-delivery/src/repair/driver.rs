@@ -17,7 +17,7 @@ use wade_rooms::{LogIndex, MAX_MODERATORS, Result, Room, Status, TipCursor, View
 use wade_tasks::{spawn, spawn_worker};
 
 use super::{
-    Claim, Shared,
+    PeersClaim, Shared,
     forgeries::seek_keys_of_forgeries,
     machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
     merge,
@@ -43,7 +43,7 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<Claim> {
+    pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<PeersClaim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
@@ -62,7 +62,7 @@ impl Driver {
         handle
     }
 
-    async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
+    async fn run(mut self, mut claims: mpsc::Receiver<PeersClaim>) {
         let (mut status, mut end, mut last) = (self.room.watch(), LogIndex::MIN, None);
         let (mut was_comparable, mut removed) = (false, status.borrow().removed.clone());
         status.mark_changed();
@@ -89,7 +89,7 @@ impl Driver {
                     }
                     Input::Grew(end)
                 }
-                Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
+                Some((peer, claim)) = claims.recv() => Input::Claimed(peer, claim),
                 Some(Ok((peer, outcome, pushed))) = self.rounds.join_next() => {
                     self.record_pushed_tips(&peer, outcome, pushed);
                     Input::Ended(peer, outcome)
@@ -204,7 +204,8 @@ impl Driver {
 
 /// All in a status that peers may need to hear of.
 fn news_in(status: &Status) -> impl PartialEq + use<> {
-    (status.log_end, status.state.is_partial(), status.tips.clone(), status.removed.clone())
+    let withholds = (status.state.is_partial(), status.awaits_witnesses);
+    (status.log_end, withholds, status.tips.clone(), status.removed.clone())
 }
 
 /// If `peer` has a moderator, has it sign for the keys of the room's servers. Both may be gone by the

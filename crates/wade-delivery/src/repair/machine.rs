@@ -6,10 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::OwnedServerName;
 use wade_rooms::LogIndex;
 
-use super::schedule::Schedule;
+use super::{Claim, schedule::Schedule};
 
 pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
@@ -38,8 +38,8 @@ pub(super) const DISBELIEF: Duration = Duration::from_mins(1);
 pub(super) enum Input {
     /// The room has news, and its log now ends here.
     Grew(LogIndex),
-    /// A peer has named heads that we lack.
-    Claimed(OwnedServerName, Vec<OwnedEventId>),
+    /// A peer has named events that we lack.
+    Claimed(OwnedServerName, Claim),
     /// A Wade server has dropped out of the room, and we are among those who tell it at once.
     Removed(OwnedServerName),
     Ended(OwnedServerName, Outcome),
@@ -61,8 +61,8 @@ pub(super) enum Outcome {
 pub(super) enum RoundKind {
     /// Swap heads with a Wade server, and get what we lack.
     Compare,
-    /// Get what we lack of the heads that it has named.
-    Follow(Vec<OwnedEventId>),
+    /// Get what we lack of the events that it has named.
+    Follow(Claim),
     /// Ask a plain peer for its heads, get what we lack, and push what it lacks of this stretch.
     PushToPlain(Range<LogIndex>),
 }
@@ -141,7 +141,7 @@ impl Machine {
     ) -> Option<(OwnedServerName, RoundKind)> {
         match input {
             Input::Grew(end) => self.grew(now, end),
-            Input::Claimed(peer, heads) => return self.claimed(now, peer, heads),
+            Input::Claimed(peer, claim) => return self.claimed(now, peer, claim),
             Input::Removed(peer) => return self.removed(now, peer),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
         }
@@ -216,20 +216,22 @@ impl Machine {
         &mut self,
         now: Instant,
         peer: OwnedServerName,
-        heads: Vec<OwnedEventId>,
+        claim: Claim,
     ) -> Option<(OwnedServerName, RoundKind)> {
         self.disbelieved.retain(|_, until| now < *until);
         if self.disbelieved.contains_key(&peer) {
             return None;
         }
-        // If this peer cannot give us the events, another may.
-        self.wade.schedule.stir(now);
+        // If this peer cannot give us its heads, another may. A tip may be withheld for good.
+        if !claim.heads.is_empty() {
+            self.wade.schedule.stir(now);
+        }
         let following = self.rounds.values().filter(|&&occasion| occasion == Occasion::Claim);
         if following.count() == MAX_FOLLOWING || self.rounds.contains_key(&peer) {
             return None;
         }
         self.rounds.insert(peer.clone(), Occasion::Claim);
-        Some((peer, RoundKind::Follow(heads)))
+        Some((peer, RoundKind::Follow(claim)))
     }
 
     fn removed(

@@ -96,7 +96,7 @@ impl Round {
 
     async fn compare(&self, kind: RoundKind) -> Result<Outcome> {
         let (heads, tips, counts_us_out) = match &kind {
-            RoundKind::Follow(heads) => (heads.clone(), Vec::new(), false),
+            RoundKind::Follow(claim) => (claim.heads.clone(), claim.tips.clone(), false),
             RoundKind::Compare | RoundKind::PushToPlain(_) => {
                 let _turn = self.shared.asking.acquire().await;
                 let answer = self.source(&self.peer).heads(&self.shared.us).await?;
@@ -297,21 +297,52 @@ impl Round {
     /// A plain peer cannot be told our tips, and nothing shows which it has, so it is pushed them: those
     /// that are `due`, and the next spare ones. Says what it has had.
     pub(super) async fn push_tips(&self, due: PushedTips) -> Result<PushedTips> {
-        let peer = self.peer.clone();
+        let PushedTips { mut tips, mut spare_until } = due;
+        let (peer, mut all) = (self.peer.clone(), tips.clone());
         let choose = move |view: &View| -> Result<_> {
-            let PushedTips { mut tips, mut spare_until } = due;
             let spare = view.spare_tips(spare_until)?;
-            let all = Vec::from_iter(tips.iter().copied().chain(spare.iter().map(|&(tip, _)| tip)));
-            let (copies, put_off) = view.tips_for(&peer, &all)?;
-            tips.retain(|tip| !put_off.contains(tip));
-            if let Some(&(_, past)) = spare.iter().take_while(|it| !put_off.contains(&it.0)).last()
-            {
-                spare_until = past;
-            }
-            Ok((copies, PushedTips { tips, spare_until }))
+            all.extend(spare.iter().map(|&(tip, _)| tip));
+            Ok((view.tips_for(&peer, &all)?, spare))
         };
-        let (copies, pushed) = self.room.read(choose).await?;
-        self.send(&copies).await.map(|()| pushed)
+        let ((copies, mut put_off), spare) = self.room.read(choose).await?;
+        self.send(&copies).await?;
+        let held = self.ask_about_withheld(put_off.clone()).await?;
+        put_off.retain(|tip| !held.contains(tip));
+        tips.retain(|tip| !put_off.contains(tip));
+        if let Some(&(_, past)) = spare.iter().take_while(|it| !put_off.contains(&it.0)).last() {
+            spare_until = past;
+        }
+        Ok(PushedTips { tips, spare_until })
+    }
+
+    /// Asks the peer for a few of the `tips` that we withhold for want of their states, and seeks the states
+    /// of those that it denies. Gives those that it has.
+    async fn ask_about_withheld(&self, mut tips: Vec<EventHash>) -> Result<Vec<EventHash>> {
+        tips.shuffle(&mut rand::rng());
+        let peer = self.peer.clone();
+        let list = move |view: &View| -> Result<_> {
+            let mut stateless = Vec::new();
+            for tip in tips {
+                if let Some(tip) = view.find(&tip.event_id())?
+                    && view.needs_state_for(&peer, &tip)?
+                {
+                    stateless.push(tip);
+                }
+            }
+            Ok(stateless)
+        };
+        let mut held = Vec::new();
+        for tip in self.room.read(list).await?.into_iter().take(MAX_FETCHED_HEADS) {
+            let question = Question::Event(tip.id().to_owned(), Copies::Any);
+            match self.source(&self.peer).ask(question).await {
+                Ok(_) => held.push(tip.hash()),
+                Err(failure) if failure.denial().is_some() => {
+                    self.room.seek_state_of_tip(tip.index).await?;
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(held)
     }
 
     /// Pushes what the peer lacks of `stretch`, parents first.

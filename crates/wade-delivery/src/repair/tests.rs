@@ -148,7 +148,7 @@ fn a_lone_wade_server_visits_a_few_of_many_plain_peers() {
 fn claims_are_followed_a_few_at_a_time_and_an_empty_one_is_held_against_its_maker() {
     let mut bench = Bench::new(10, 0, 0.0);
     let peers = bench.peers.wade.clone();
-    let claim = |peer: &OwnedServerName| Input::Claimed(peer.clone(), Vec::new());
+    let claim = |peer: &OwnedServerName| Input::Claimed(peer.clone(), super::Claim::default());
     assert_eq!(peers.iter().filter_map(|peer| bench.give(claim(peer))).count(), MAX_FOLLOWING);
 
     bench.give(Input::Ended(peers[0].clone(), Outcome::Fruitless));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, ServerName, UInt,
     api::federation::event::{get_event::v1 as event, get_missing_events::v1 as missing},
 };
 use serde_json::value::RawValue;
@@ -14,7 +14,7 @@ use wade_delivery::outbound::DelegateService;
 use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_protocol::backfill;
-use wade_rooms::{Disclosed, Removal, Rooms, View};
+use wade_rooms::{Disclosed, Removal, Room, Rooms, View};
 
 use super::{
     gate::{Result, check_covered, read_as_member, read_event, read_until_removal},
@@ -48,12 +48,34 @@ pub(crate) async fn event(
     for room in candidates {
         let read = |view: &View, server: &_, id: &_| Ok(view.find_copy_for(server, id)?);
         match read_event(&rooms, room.id(), &origin, event_id.clone(), read).await {
-            Ok(None) => denial = unknown(),
+            Ok(None) => {
+                // The answer is the same if the disk is full.
+                seek_state_if_owed(&room, origin.clone(), event_id.clone()).await.ok();
+                denial = unknown();
+            }
             Ok(Some(pdu)) => return Ok(answer(pdu)),
             Err(reason) => denial = reason.into(),
         }
     }
     Err(denial)
+}
+
+/// A Wade server asks for those of our tips that it lacks, and asks again until it has them.
+async fn seek_state_if_owed(
+    room: &Room,
+    server: OwnedServerName,
+    id: OwnedEventId,
+) -> wade_rooms::Result<()> {
+    let find = move |view: &View| -> wade_rooms::Result<_> {
+        let Some(tip) = view.find(&id)?.filter(|it| view.is_tip(it.hash())) else {
+            return Ok(None);
+        };
+        Ok(view.needs_state_for(&server, &tip)?.then_some(tip.index))
+    };
+    match room.read(find).await? {
+        Some(tip) => room.seek_state_of_tip(tip).await,
+        None => Ok(()),
+    }
 }
 
 pub(crate) async fn missing_events(

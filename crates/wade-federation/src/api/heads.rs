@@ -4,7 +4,7 @@
 
 use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, ServerName};
-use wade_delivery::repair::Repair;
+use wade_delivery::repair::{Claim, Repair};
 use wade_graph::EventHash;
 use wade_protocol::{heads, missed};
 use wade_resync::peer_client::MAX_HEADS;
@@ -23,9 +23,10 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 pub(crate) async fn heads(
     (rooms, repair, read_limiter): (Rooms, Repair, ReadLimiter),
     Peer(origin): Peer,
-    heads::Request { room_id, heads: mut theirs, has_restarted, .. }: heads::Request,
+    heads::Request { room_id, heads: mut theirs, tips: mut their_tips, has_restarted, .. }: heads::Request,
 ) -> wade_http::Result<heads::Response> {
     theirs.truncate(MAX_HEADS);
+    their_tips.truncate(MAX_HEADS);
     let read = move |view: &View, server: &_, removal: Option<Removal>| {
         let lacks_own_events = match has_restarted && removal.is_none() {
             true => lacks_own_events(view, server, &theirs)?,
@@ -36,6 +37,10 @@ pub(crate) async fn heads(
         for head in theirs.iter().filter(|_| removal.is_none()) {
             has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
         }
+        let claim = Claim {
+            heads: if has_news { theirs } else { Vec::new() },
+            tips: if removal.is_none() { view.lacking(their_tips)? } else { Vec::new() },
+        };
         let (status, is_caller_out) = (view.status(), removal.is_some());
         let (heads, tips) = match removal {
             Some(removal) => (view.hashes(removal.heads.into_iter().take(MAX_HEADS))?, Vec::new()),
@@ -48,15 +53,15 @@ pub(crate) async fn heads(
         let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
         let is_out = status.local_members == 0;
         let answer = heads::Response { heads, tips, is_out, is_caller_out, lacks_own_events };
-        Ok((answer, has_news.then_some(theirs)))
+        Ok((answer, (has_news || !claim.tips.is_empty()).then_some(claim)))
     };
     let read = read_until_removal(&rooms, &room_id, &origin, read);
     let (answer, news) = match has_restarted {
         true => read_limiter.in_turn(ReadKind::Large, read).await?,
         false => read.await?,
     };
-    if let (Some(room), Some(heads)) = (rooms.get(&room_id), news) {
-        repair.hint(room, origin, heads);
+    if let (Some(room), Some(claim)) = (rooms.get(&room_id), news) {
+        repair.hint(room, origin, claim);
     }
     Ok(answer)
 }

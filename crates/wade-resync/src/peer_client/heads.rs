@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::{
     OwnedEventId, OwnedUserId, ServerName,
     api::federation::membership::prepare_join_event::v1 as make_join,
@@ -43,8 +43,8 @@ impl PeerClient {
 
     async fn ask_for_heads(&self, us: &ServerName, has_restarted: bool) -> Result<heads::Response> {
         let mut answer = if self.clients.keys.shares(&self.server, Extension::Heads) {
-            let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
-            let mut request = heads::Request::new(self.room.id().to_owned(), ours);
+            let peer = self.server.clone();
+            let mut request = self.room.read(move |view| our_side_for(view, &peer)).await?;
             request.has_restarted = has_restarted;
             self.send_within(request, TEMPLATE_LIMITS).await?
         } else {
@@ -130,4 +130,15 @@ impl PeerClient {
         page.pdus.truncate(missed::MAX_EVENTS);
         Ok(page)
     }
+}
+
+/// It names our tips too, since in a quiet room it can be an hour until `peer` asks for them. Those that
+/// are pending are left out: most are about to be heads.
+fn our_side_for(view: &View, peer: &ServerName) -> Result<heads::Request> {
+    let mut request = heads::Request::new(view.id().to_owned(), view.head_ids(MAX_HEADS)?);
+    if view.is_open_to(peer)? {
+        let tips = view.status().tips.lasting().sample(&mut rand::rng(), MAX_HEADS);
+        request.tips = tips.iter().map(EventHash::event_id).collect();
+    }
+    Ok(request)
 }

@@ -37,6 +37,12 @@ impl Room {
         self.writer.call(|engine| engine.receive_screened(refused, receive)).await
     }
 
+    /// Has the state before a stored `tip` worked out, since a peer lacks it and [cannot be given it
+    /// without](crate::View::needs_state_for).
+    pub async fn seek_state_of_tip(&self, tip: EventIndex) -> Result<()> {
+        self.writer.call(move |engine| engine.seek_state_of_tip(tip)).await
+    }
+
     /// Takes those of the events `ids` that are stored, but not in the graph, as if `origin` had pushed them.
     pub async fn receive_held(
         &self,

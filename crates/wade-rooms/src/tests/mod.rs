@@ -49,6 +49,7 @@ mod merged_pasts;
 mod merging;
 mod model;
 mod old_parents;
+mod only_copies;
 mod open_gaps;
 mod oracle;
 mod other_rooms;

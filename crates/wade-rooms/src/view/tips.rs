@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use ruma::{OwnedEventId, ServerName};
-use wade_graph::{Event, EventHash, EventIndex, Graph, Membership, Prefix, RoomState};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
 
 use super::readers::Share;
 use crate::{Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View};
@@ -40,15 +40,16 @@ impl View {
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             let Some(copy) = self.find_copy_for(server, &tip.event_id())? else {
                 if let Some(event) = self.find(&tip.event_id())?
-// Nobody is asked for the state before a mere outlier.
- && (is_pending || self.meta(event.index)?.state_before().is_some())
- && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
+                    && (is_pending
+                        || was_there(&joins, &event)
+                        || self.meta(event.index)?.state_before().is_some())
+                    && self.share(server, &event, &self.basis(&event)?)? == Share::Undecided
                 {
                     put_off.push(*tip);
                 }
                 continue;
             };
-            if is_pending || joins.iter().any(|it| !JoinBoundary::at(it).is_after(&copy)) {
+            if is_pending || was_there(&joins, &copy) {
                 owed.push(copy);
             } else if let Some(event) = self.find(&tip.event_id())?
                 && (self.meta(event.index)?.is_rejected() || self.is_set_aside(&event)?)
@@ -60,6 +61,21 @@ impl View {
             }
         }
         Ok((owed, put_off))
+    }
+
+    /// Whether `event` is in the short list of the tips that are not pending.
+    pub fn is_tip(&self, event: EventHash) -> bool {
+        self.status.tips.lasting.server_of(event).is_some()
+    }
+
+    /// Whether `server` is owed `tip`, and we withhold it because we never learnt the state before it. Most such
+    /// tips are everywhere already, and a state is costly. So it is sought only once the server proves to lack it.
+    pub fn needs_state_for(&self, server: &ServerName, tip: &Event) -> Result<bool> {
+        Ok(!self.status.state.is_partial()
+            && self.meta(tip.index)?.under_full_state.is_none()
+            && self.cache.store.pending_event(self.cache.number, tip.hash())?.is_none()
+            && self.share(server, tip, &self.basis(tip)?)? == Share::Undecided
+            && was_there(&self.joins_of(server)?, tip))
     }
 
     /// The next tips that are not among [`crate::Tips::iter`], each with the cursor that is past it.
@@ -128,4 +144,9 @@ impl View {
         }
         Ok(joins)
     }
+}
+
+/// Whether one of a server's `joins` seems no later than `event`.
+fn was_there(joins: &[Arc<Event>], event: &Pdu) -> bool {
+    joins.iter().any(|join| !JoinBoundary::at(join).is_after(event))
 }

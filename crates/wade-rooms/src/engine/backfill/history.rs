@@ -389,7 +389,10 @@ impl Engine {
                     }
                 }
             }
-            self.tips.remove(event.hash());
+            // Our join leads peers to its ancestors. Nothing need lead them to a side branch.
+            if gap.ancestry.includes(&event) {
+                self.tips.remove(event.hash());
+            }
             self.extend_ancestry(&mut gap, &page.auth, &event, was_hidden)?;
             gap.frontier.retain(|id| id != event.id());
         }

@@ -1,12 +1,18 @@
 //! Getting past a boundary event whose state no peer will supply (journal/the-join-boundary.md).
 //!
 //! The room may still have built on such an event. Synapse gives no state at an event that it has
-//! rejected, and a server that was supplied the state at its child knows none either.
+//! rejected, and a server that was supplied the state at its child knows none either. Or ours may be the
+//! only copy, which we give to nobody until we know its state. So we follow its parents to states that
+//! peers can tell.
 
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use crate::{Arrival, NeededAs, Result, engine::Engine};
+use crate::{
+    Arrival, NeededAs, Result,
+    ancestry::{self, Next},
+    engine::{Engine, receive::known_ancestors::is_never_told},
+};
 
 impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
@@ -18,14 +24,22 @@ impl Engine {
         {
             self.close_boundary_event(index, id);
         }
-        // An unconfirmed auth event may have no children, but its parents give its state too.
+        let is_old = self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some();
+        if is_old && !self.join.is_partial() {
+            self.pending.put_behind(id, 0);
+        }
+        let sought = self.pending.len() + self.pending.missing.len();
         self.look_behind(&boundary_event)?;
+        let has_new_leads = self.pending.len() + self.pending.missing.len() > sought;
         self.add_auth_events_to_graph(&boundary_event)?;
-        if self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some() {
+        if is_old {
             // Its branch may be cut off by a lost event, and then nothing else leads to its parents.
             self.keep_as_history(&boundary_event)?;
         }
-        self.go_by_known_ancestors(&boundary_event)?;
+        // To give up is to serve it redacted, and Synapse keeps the first copy that it gets.
+        if !(is_old && (has_new_leads || self.asks_at_an_ancestor(&boundary_event)?)) {
+            self.go_by_known_ancestors(&boundary_event)?;
+        }
         self.ask_at_newest_descendant(id)?;
         if self.pending.get(id).is_some() {
             self.unshelve_children_of(&boundary_event)?;
@@ -39,6 +53,19 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether the peers may yet tell the state before one of the pending ancestors of `event`.
+    fn asks_at_an_ancestor(&mut self, event: &Event) -> Result<bool> {
+        let (pending, mut asks) = (&self.pending, false);
+        ancestry::walk(&mut self.buffer, [event.hash()], |_, it, meta| {
+            if asks || pending.get(it.id()).is_none() || is_never_told(meta) {
+                return Ok(Next::NoFurther);
+            }
+            asks = it.index != event.index && pending.boundary_events.contains_key(it.id());
+            Ok(Next::Parents)
+        })?;
+        Ok(asks)
     }
 
     /// The auth events of `event` are among its ancestors. If its parents are lost, nothing else

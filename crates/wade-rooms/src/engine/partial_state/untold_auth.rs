@@ -36,7 +36,7 @@ impl Engine {
         }
     }
 
-    /// Whether the pending `event` is needed only on the way back from an unconfirmed auth event, and lies
+    /// Whether the pending `event` is needed only on the way back from an event whose state is untold, and lies
     /// between two generations at which the peers are asked.
     pub(crate) fn is_passed_on_the_way_back(&mut self, event: &Event) -> bool {
         if self.generations_behind(event).is_none_or(|it| it == 0 || it.is_power_of_two()) {
@@ -58,9 +58,9 @@ impl Engine {
         Ok(())
     }
 
-    /// How far the pending `event` lies behind an unconfirmed auth event, if it does.
+    /// How far the pending `event` lies behind an unconfirmed auth event or a boundary event that was set aside.
     fn generations_behind(&mut self, event: &Event) -> Option<u32> {
-        if self.unconfirmed_auth.is_empty() {
+        if self.unconfirmed_auth.is_empty() && !self.is_boundary_event(event) {
             return None;
         }
         let generations = if self.unconfirmed_auth.cited_by(event.index).is_some() {

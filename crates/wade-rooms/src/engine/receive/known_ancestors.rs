@@ -17,7 +17,7 @@ use crate::{
 const MOST_VISITED: usize = 64;
 
 /// Whether a pending event goes by its known ancestor because nobody can tell its state.
-pub(super) fn is_never_told(meta: &EventMeta) -> bool {
+pub(crate) fn is_never_told(meta: &EventMeta) -> bool {
     meta.grounds.known_ancestor.is_some() && !meta.grounds.lacks_no_ancestor
 }
 

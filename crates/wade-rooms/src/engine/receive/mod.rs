@@ -15,7 +15,7 @@ pub(super) mod heads;
 pub(super) mod held_restrictions;
 mod holes;
 pub(super) mod intake;
-mod known_ancestors;
+pub(super) mod known_ancestors;
 pub(crate) mod lost_parents;
 pub(super) mod merge_queue;
 pub(super) mod open_gaps;

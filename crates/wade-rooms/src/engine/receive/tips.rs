@@ -4,11 +4,11 @@
 //! before we left. Ours may be its only copy, so repair names the tips beside the heads.
 
 use ruma::{ServerName, server_name};
-use wade_graph::{EventHash, Pdu};
+use wade_graph::{EventHash, EventIndex, Graph, Pdu};
 use wade_store::Batch;
 
 use crate::{
-    Result, Tips,
+    NeededAs, Result, Tips,
     cache::ReadCache,
     engine::{
         Engine,
@@ -104,6 +104,25 @@ impl Engine {
                 self.tips.spare.add_waiting(spare);
                 self.prune_spare_tips_if_doubled()?;
             }
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Room::seek_state_of_tip`].
+    pub(crate) fn seek_state_of_tip(&mut self, tip: EventIndex) -> Result<()> {
+        let (event, us) = (self.buffer.event(tip)?, self.identity.server_name.clone());
+        if self.join.is_partial()
+            || self.pending.get(event.id()).is_some()
+            || self.buffer.meta(tip)?.under_full_state.is_some()
+        {
+            return Ok(());
+        }
+        let Some(stored) = self.stored_as_received(tip)? else { return Ok(()) };
+        self.pending.add_tip(stored, &us, NeededAs::Parent);
+        // Its author's quota may be full. The peer will be found to lack it again.
+        if self.pending.get(event.id()).is_some() {
+            self.pending.put_behind(event.id(), 0);
+            self.follow_parents(&event, &self.author_or_us(&event))?;
         }
         Ok(())
     }

@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
+use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
 
 use super::{Pen, converge, pdu, promote, public_room, push};
-use crate::harness::{Puppet, Speaks, World, escape};
+use crate::harness::{Puppet, Speaks, World, escape, eventually};
 
 /// A moderator bans Mallory and then speaks, while the hub, which has heard neither, lets Bob in.
 /// Returns what the hub answered when it was asked for states.
@@ -191,4 +192,40 @@ async fn an_old_event_whose_state_no_peer_tells_does_not_stop_the_room_that_has_
 
     bob.sees(&room, &ada.say(&room, "Never mind").await).await;
     newcomer.logs("nobody knows the state before it").await;
+}
+
+/// The hub can tell no state before an event that it lacks, and is given none whose state is unknown.
+async fn a_late_message_reaches_only_a_newcomer_that_then_rejoins(speaks: Speaks) {
+    let world = World::new();
+    let ((hub, gate), (newcomer, newcomers_gate), sleeper) =
+        tokio::join!(world.gated(speaks), world.gated_wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&sleeper, &hub, &ada, &room).await;
+    let late = pen.at_depth(2).message("Last words", &ada.say(&room, "Go on").await);
+    ada.say(&room, "Time passes").await;
+    // Or the newcomer would work the state out from the room's short history.
+    gate.forbid(&["/backfill/"]);
+    // In a room of many servers, its turn to be asked would be long in coming.
+    newcomers_gate.forbid(&[".heads/"]);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    push(&sleeper, &newcomer, &[pdu(&late)]).await.ok();
+    bob.leave(&room).await;
+    bob.join(&room, hub.name()).await;
+
+    let ask = || sleeper.ask(hub.name(), get_event::v1::Request::new(late.id().to_owned()));
+    let held =
+        eventually("the hub has it", async || Some(ask().await).filter(|it| it.status == 200));
+    assert_eq!(held.await.ok()["pdus"][0]["content"]["body"], "Last words");
+}
+
+#[tokio::test]
+async fn a_late_message_that_reached_only_a_newcomer_is_fetched_by_an_older_server() {
+    a_late_message_reaches_only_a_newcomer_that_then_rejoins(Speaks::Wade).await;
+}
+
+#[tokio::test]
+async fn a_late_message_that_reached_only_a_newcomer_is_pushed_to_an_older_plain_server() {
+    a_late_message_reaches_only_a_newcomer_that_then_rejoins(Speaks::PlainMatrix).await;
 }

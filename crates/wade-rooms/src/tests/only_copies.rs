@@ -1,0 +1,183 @@
+//! A late message from before our join that has reached nobody else. No peer can tell the state before an
+//! event that it lacks, and we give no message whose state we do not know.
+
+use ruma::{OwnedEventId, server_name};
+use serde_json::json;
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room, scroll_back},
+    model::{FOUNDER, Model, draft, member, message},
+    server::Server,
+};
+
+/// Mallory says `count` things that the room does not hear, and it goes on without them.
+fn unheard(model: &mut Model, count: usize) -> Vec<OwnedEventId> {
+    chatter(model);
+    (0..count).for_each(|n| drop(model.add(message(MALLORY, &format!("last words {n}")))));
+    let branch = model.order.split_off(model.order.len() - count);
+    chatter(model);
+    chatter(model);
+    branch
+}
+
+/// The peers tell each state that is asked for, but deny those before the events that they `lack`.
+/// Meanwhile the hub is given none of those without its content.
+fn ask_peers(server: &mut Server, model: &Model, lack: &[OwnedEventId]) {
+    for _ in 0..6 {
+        for id in server.engine.status().boundary_events.keys() {
+            if lack.contains(id) {
+                server.engine.set_aside(id).unwrap();
+                server.run();
+            } else {
+                server.supply_state(model, id);
+            }
+            for id in lack {
+                let is_given = super::disclosure::is_given(server, "hub", id);
+                assert_eq!(server.serves("hub", id), is_given, "the hub would keep a blank copy");
+            }
+            server.fetch_all(model);
+        }
+    }
+    server.engine.stop_awaiting_witnesses();
+    server.run();
+}
+
+/// Does what repair does when it finds that `peer` lacks `tip`.
+fn find_lacking(server: &mut Server, peer: &str, tip: &OwnedEventId) {
+    let view = server.view();
+    let event = view.find(tip).unwrap().unwrap();
+    if view.is_tip(event.hash()) && view.needs_state_for(peer.try_into().unwrap(), &event).unwrap()
+    {
+        server.engine.seek_state_of_tip(event.index).unwrap();
+        server.run();
+    }
+}
+
+#[track_caller]
+fn assert_passed_on(server: &Server, branch: &[OwnedEventId]) {
+    assert!(server.tips_for("hub").contains(branch.last().unwrap()));
+    assert!(branch.iter().all(|id| server.serves("hub", id)));
+}
+
+#[test]
+fn a_late_message_that_reached_only_us_is_passed_on_by_the_states_at_its_parents() {
+    for is_partial in [true, false] {
+        let mut model = room();
+        let late = unheard(&mut model, 1);
+        let mut server = ada_joins(&mut model);
+        if !is_partial {
+            server.resync(&model);
+        }
+        server.push(&model, &late[0]);
+        server.fetch_all(&model);
+
+        ask_peers(&mut server, &model, &late);
+
+        assert_passed_on(&server, &late);
+    }
+}
+
+#[test]
+fn a_late_branch_is_passed_on_though_we_were_pushed_only_its_last_message() {
+    let mut model = room();
+    let late = unheard(&mut model, 7);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[6]);
+
+    ask_peers(&mut server, &model, &late);
+
+    assert_passed_on(&server, &late);
+}
+
+#[test]
+fn a_late_message_stays_a_tip_when_backfill_has_given_it_its_place() {
+    let mut model = room();
+    let late = unheard(&mut model, 1);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[0]);
+    server.supply_state(&model, &late[0]);
+    model.order.push(late[0].clone());
+
+    scroll_back(&mut server, &model);
+
+    assert_passed_on(&server, &late);
+}
+
+#[test]
+fn a_late_message_is_passed_on_though_we_rejoined_before_its_state_was_known() {
+    for is_partial in [true, false] {
+        let mut model = room();
+        let late = unheard(&mut model, 1);
+        let mut server = ada_joins(&mut model);
+        if !is_partial {
+            server.resync(&model);
+        }
+        server.push(&model, &late[0]);
+        server.fetch_all(&model);
+        server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+        chatter(&mut model);
+        let join = model.add(member(ADA, ADA, "join"));
+        server.join(&model, &join);
+        server.fetch_all(&model);
+        ask_peers(&mut server, &model, &late);
+        assert!(!server.serves("hub", &late[0]));
+
+        find_lacking(&mut server, "hub", &late[0]);
+        server.fetch_all(&model);
+        ask_peers(&mut server, &model, &late);
+
+        assert_passed_on(&server, &late);
+    }
+}
+
+#[test]
+fn the_state_before_a_fetched_old_tip_is_sought_only_for_a_server_that_was_there() {
+    let mut model = room();
+    let late = unheard(&mut model, 1);
+    model.add(member("@bo:later", "@bo:later", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.engine.receive_tips(vec![model[&late[0]].event.clone()], server_name!("rogue")).unwrap();
+    server.run();
+
+    find_lacking(&mut server, "later", &late[0]);
+    assert_eq!(server.engine.status().pending, 0);
+
+    find_lacking(&mut server, "hub", &late[0]);
+    server.fetch_all(&model);
+    ask_peers(&mut server, &model, &late);
+    assert_passed_on(&server, &late);
+}
+
+#[test]
+fn a_late_message_that_reached_only_us_is_kept_from_a_server_that_may_not_read_it() {
+    let mut model = room();
+    let setting = json!({"history_visibility": "joined"});
+    model.add(draft(FOUNDER, "m.room.history_visibility", Some(""), setting));
+    let late = unheard(&mut model, 1);
+    model.add(member("@bo:later", "@bo:later", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[0]);
+
+    ask_peers(&mut server, &model, &late);
+
+    assert_passed_on(&server, &late);
+    assert!(!server.serves("later", &late[0]));
+}
+
+#[test]
+fn a_late_message_whose_parent_is_lost_is_passed_on_without_its_content() {
+    let mut model = room();
+    let late = unheard(&mut model, 2);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &late[1]);
+
+    (0..2).for_each(|_| server.despair_of_states());
+
+    assert!(server.tips_for("hub").contains(&late[1]));
+    assert!(!server.serves("hub", &late[1]));
+}
