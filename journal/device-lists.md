@@ -52,6 +52,9 @@ Announcing everything after every start would need no sign, but would have every
 Without a sign, a server that writes to a device which does not exist is told to fetch that user's list again.
 A user can invent a token, so the versions jump only once in a run, and one-time keys are left alone.
 
+Updates from other servers are lost with the disk too, and we had acknowledged them. In the audit's `lost-disks`, seed 7101, a client that slept through the lost seconds never heard of a new device.
+Nothing says whose updates those were, so at the same sign our clients are told that every other server's member of a tracked room has changed.
+
 ## What failed
 
 - The first plan sent updates only to servers that had asked, in every room. It is enough for correctness, but the specification and Complement

@@ -5,7 +5,8 @@
 //! after a change, a restart, a server's entry into a room, and the end of partial state.
 //!
 //! Those versions can be lost with a disk. So at the first sign of such a loss every list is announced
-//! again, and from then on so are the lists of the members that each room turns out to have.
+//! again, and from then on so are the lists of the members that each room turns out to have. Our clients are
+//! told to fetch the other members' lists, since we may have acknowledged an update and lost it.
 //! An old disk need give no sign, so after every start the servers that follow a list are asked to
 //! fetch it afresh.
 
@@ -28,6 +29,7 @@ use wade_rooms::{Destinations, Room, Rooms, View};
 use wade_store::{Batch, Store, encryption::Reader};
 
 use super::{
+    changes::present_users,
     recipients::{Reach, recipients},
     tracking::{joined_rooms, may_be_tracked},
     updates::{device_update, no_such_device, signing_update},
@@ -234,6 +236,15 @@ impl Announcer {
 
     async fn renew_all(&self) -> Result<()> {
         tracing::warn!("the database may have lost changes to devices, so all are announced again");
+        for room in self.rooms.all() {
+            match room.read(report_remote_members).await {
+                Ok(batch) if batch.is_empty() => {}
+                Ok(batch) => _ = self.store.commit(batch).await?,
+                Err(error) => {
+                    tracing::warn!(room = %room.id(), "its members cannot be read: {error}")
+                }
+            }
+        }
         let mut batch = Batch::default();
         batch.renew_device_lists();
         Ok(self.store.commit(batch).await.map(drop)?)
@@ -317,6 +328,18 @@ impl Announcer {
         }
         Ok((batch, edus))
     }
+}
+
+/// Has our clients in a room fetch the devices of its members on other servers again.
+fn report_remote_members(view: &View) -> wade_rooms::Result<Batch> {
+    let (status, mut batch) = (view.status(), Batch::default());
+    if status.local_members > 0 && may_be_tracked(view) {
+        let users = present_users(view, status.state)?;
+        for user in users.iter().filter(|user| user.server_name() != status.us) {
+            batch.report_device_list_to_room(view.id(), user);
+        }
+    }
+    Ok(batch)
 }
 
 /// Our members of a room, if it has a server that has not heard of their lists as they are.

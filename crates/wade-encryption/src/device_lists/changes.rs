@@ -117,12 +117,7 @@ impl DeviceLists {
         }
         let may_lack_some = has_turned_full && reported.len() >= limits::CHANGES_OF_UNKNOWN_MEMBERS;
         if may_lack_some || window.has_rejoined(view, before, after)? {
-            for member in after.known().entries(view, Prefix::MEMBERS) {
-                let member = member?;
-                if is_present(&member) {
-                    changed.extend(user_of(view, member)?);
-                }
-            }
+            changed.extend(present_users(view, after)?);
         }
         for user in reported {
             let member = after.known().get(view, Slot::member(&user))?;
@@ -176,6 +171,17 @@ impl Window<'_> {
         let start = view.mark(self.since)?;
         Ok(departure.zip(start).is_some_and(|(left, start)| left.log_end > start.log_end))
     }
+}
+
+pub(super) fn present_users(view: &View, state: RoomState) -> Result<Vec<OwnedUserId>> {
+    let mut users = Vec::new();
+    for member in state.known().entries(view, Prefix::MEMBERS) {
+        let member = member?;
+        if is_present(&member) {
+            users.extend(user_of(view, member)?);
+        }
+    }
+    Ok(users)
 }
 
 fn user_of(view: &View, member: Entry) -> Result<Option<OwnedUserId>> {

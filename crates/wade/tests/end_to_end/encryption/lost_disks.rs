@@ -68,6 +68,29 @@ async fn after_an_old_disk_peers_drop_a_lost_device_at_the_first_sign_of_the_los
 }
 
 #[tokio::test]
+async fn after_an_old_disk_our_clients_learn_of_a_peers_device_whose_update_was_lost() {
+    let mut scene = Scene::new().await;
+    let asleep_since = scene.cleo.token_now().await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    let mut syncs = Syncs::from_now(&scene.bob).await;
+    upload_device_keys(&scene.ada, "new").await;
+    syncs.until_listed("changed", &scene.ada.id).await;
+    assert_eq!(key_of(&scene.bob, &scene.ada).await.as_deref(), Some("new"));
+    scene.bob.sees(&scene.room, &scene.ada.say(&scene.room, "All acknowledged").await).await;
+    let lost_token = scene.bob.token_now().await;
+    scene.hub.kill();
+
+    go_back_to(&copy, &mut scene.home).await;
+    scene.bob.sync(Some(&lost_token)).await;
+
+    let is_told = async || {
+        let sync = scene.cleo.sync(Some(&asleep_since)).await;
+        sync["device_lists"]["changed"].as_array()?.contains(&json!(scene.ada.id)).then_some(())
+    };
+    eventually("Cleo is told to fetch Ada's devices", is_told).await;
+}
+
+#[tokio::test]
 async fn without_any_sign_a_peer_drops_a_lost_device_as_soon_as_it_writes_to_it() {
     let mut scene = Scene::new().await;
     let copy = copy_disk(&scene.world, &mut scene.home).await;
