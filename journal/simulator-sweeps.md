@@ -98,6 +98,11 @@ Seed 214 failed under `cargo test` and passed elsewhere, and we suspected the si
 150 seeds gave the same traces in two batches on different cores. Even one more read at a room's start moves every later draw, so a seed that passes after a fix proves nothing.
 `--schedules` plays one plot with other timings and keys. The plot of 214 failed in 4 of 30 before [its fix](cross-checking-state.md#a-lie-that-has-lost-can-still-be-built-on), and in none after it.
 
+Seed 141 did once fail and then pass on the same build. Servers spool long answers to real files, and the machine's own disk was full in that minute, which probably made the latecomer's join fail.
+
+In seed 102 the check was too narrow. A user's kicker was kicked, which with an old head undid her kick, so she read shared history until a moderator kicked her again. The check looked at the state after each later event,
+and the only one that merged both branches was that second kick. It now looks at the state before it too.
+
 ## What a seed costs
 
 About 3 s of CPU on a busy machine: a third until the faults end, a quarter for the silent hour, and the rest for the audit and its second hour. The profile is flat. `malloc` and the switching of threads have about 15% each,

@@ -41,6 +41,7 @@ pub(super) fn said_after_removal<'a>(
 }
 
 /// Whether `message` is under shared history, and some other event, resolved with it, counts `them` in.
+/// So may the merge before a later event, though that event removes them again.
 /// That costs a resolution for each event, so it is asked only of a message that was given.
 pub(super) fn is_opened_by_resolution(
     record: &Record,
@@ -54,7 +55,9 @@ pub(super) fn is_opened_by_resolution(
     for other in accepted(record).map(Pdu::id).filter(|id| !earlier.contains(id)) {
         let is_beside = !record.ancestry([other]).contains(&message.id());
         let heads = [other].into_iter().chain(is_beside.then(|| message.id()));
-        if them.is(&["join"], record, &record.state_after(heads)?) {
+        if them.is(&["join"], record, &record.state_after(heads)?)
+            || !is_beside && them.is(&["join"], record, &record.state_before(&record[other].pdu)?)
+        {
             return Ok(true);
         }
     }

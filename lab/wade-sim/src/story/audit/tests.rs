@@ -232,6 +232,25 @@ fn shared_history_closes_at_a_removal_until_the_server_joins_again_or_the_remova
 }
 
 #[test]
+fn shared_history_opens_to_a_user_whom_a_merge_puts_back_though_it_kicks_her_again() {
+    const CAROL: &str = "@carol:s2";
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    let (kind, users) = (("m.room.power_levels", Some("")), json!({ FOUNDER: 100, BOB: 50 }));
+    let levels = room.add(FOUNDER, kind, json!({ "users": users }), &[&join], &[&founder]);
+    let entry = room.member(CAROL, CAROL, "join", &[&levels], &[&public, &levels]);
+    let kick = room.member(BOB, CAROL, "leave", &[&entry], &[&join, &entry, &levels]);
+    let said = room.message(&kick, &join);
+    let ban = room.member(FOUNDER, BOB, "ban", &[&said], &[&founder, &join, &levels]);
+
+    for (parents, is_open) in [(&[&ban][..], false), (&[&ban, &entry], true)] {
+        room.member(FOUNDER, CAROL, "leave", parents, &[&founder, &entry, &levels]);
+        assert_eq!(is_opened_by_resolution(&room.record(), User(CAROL), &said).unwrap(), is_open);
+        room.events.pop();
+    }
+}
+
+#[test]
 fn history_may_order_branches_either_way_and_no_event_before_its_ancestor() {
     let (mut room, join) = Room::found();
     let [one, other] = [(); 2].map(|()| room.message(&join, &join));
