@@ -69,7 +69,12 @@ These machines were slower: the import took 28 s, against 19.
 - Joins reached the median peer after 1.4 to 4.3 s in the first two clumps, and 4.4 to 7.3 s in the last. The slowest delivery took 28 s.
 - From the third clump on, a coordinator took 1 to 6 s to share a message out, where it had taken 0.05. It first waits until the message is in its own graph.
 - Lateness then made more work. Fifty messages were shared out 131 times, with pushed joins and second tries. Eleven newcomers sent a second join.
-- The eight that missed 90 s used 114 to 142 s of CPU and received about 200 MB, against a median of 77 s and 130 MB.
+- The eight that missed 90 s used 114 to 142 s of CPU and received about 200 MB, against a median of 77 s and 130 MB. They had every chunk after 40 to 60 s,
+  and then checked only about ten a second. So they waited for their own cores. Five of them shared two machines.
+- Chunks came at about three a second while the joins lasted, and twenty afterwards. A delegate that served none sent as much as a resident, so most of those 594 MB were not chunks.
+- Of 141 batches of member events that timed out, 107 had been asked of a resident.
+- **The hidden messages were probably a wait.** That newcomer's first page of history took over 5 s, so its resident counted as silent, and later pages were asked of members by lot, dead ones too.
+  The audit's request ran out of time, and the audit stops at the first empty page. Nothing shows that a later page would have had the messages.
 
 ## What failed
 
