@@ -36,6 +36,14 @@ Those logs showed a mistake in the second build. It took every busy page for one
 In the full-size room on a quiet machine, the screen took 2.7 s through a Wade resident before that check, and 4.9 and 5.0 s on a build that had it among other changes.
 It no longer does, and the heads are now asked for beside the first page. Neither of those two changes has been timed.
 
+With [every left-out branch sought](the-order-of-history.md#a-branch-that-a-page-leaves-out), one such run each at a load of about 80 took 3.4 s through a Wade resident and 7.1 s through a plain one. The old build was not timed beside them.
+Asking the plain resident for the page's parents took 0.9 s, within the 1.8 s of its verification. Those logs, and a storm's, showed two more wastes:
+
+- A page that only gave their places to events which were shown already added no row, and so counted as a failure. Four more servers were then asked for the same stale frontier, and a dead one cost 10 s. A frontier that has moved now counts as progress.
+- A resident whose page once took over 5 s, verification included, was asked last for five minutes, after members drawn by lot. It now gets its place back when that page is used.
+
+Neither change has been timed.
+
 ## The member list
 
 Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.

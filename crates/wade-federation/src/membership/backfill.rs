@@ -49,6 +49,10 @@ impl<K: Eq + Hash> Recent<K> {
         self.0.insert(key, Instant::now());
     }
 
+    fn remove(&self, key: &K) {
+        self.0.remove(key);
+    }
+
     pub(super) fn includes(&self, key: &K) -> bool {
         self.0.get(key).is_some_and(|since| since.elapsed() < REMEMBERED_FOR)
     }
@@ -109,6 +113,12 @@ pub(super) fn has_a_short_history(room: &Room) -> bool {
     room.status().join_boundary.depth <= SHORT_HISTORY
 }
 
+/// Whether any of `ids` is no longer in the frontier before `participation`.
+async fn has_lost_any(room: &Room, participation: u32, ids: &[OwnedEventId]) -> Result<bool> {
+    let gap = room.read(move |view| view.gap(participation)).await?;
+    Ok(gap.is_none_or(|gap| ids.iter().any(|id| !gap.frontier.contains(id))))
+}
+
 fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<Vec<EventHash>> {
     let mut found = Vec::new();
     for id in events {
@@ -141,29 +151,30 @@ impl Remote {
                     remote.fill_or_pass(&ours, participation, gap).await
                 }
                 // Whoever had the turn before did it for us.
-                _ => Ok(()),
+                _ => Ok(false),
             }
         });
-        time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(()))?;
-        Ok(match progress().await? == Some((before, floor)) {
+        let has_moved = time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(false))?;
+        Ok(match !has_moved && progress().await? == Some((before, floor)) {
             false => Backfill::Grown,
             true if self.stuck.is_lost(&(room.id().to_owned(), before)) => Backfill::Lost,
             true => Backfill::NotYet,
         })
     }
 
-    /// Fills some of `gap`, or goes on beyond its frontier if that is lost.
-    async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<()> {
+    /// Fills some of `gap`, or goes on beyond its frontier if that is lost. Says whether the first try moved it.
+    async fn fill_or_pass(&self, room: &Room, participation: u32, gap: Gap) -> Result<bool> {
         let (place, began) = ((room.id().to_owned(), gap.oldest), Instant::now());
+        let frontier = self.fill(room, participation, gap.frontier, &place).await?;
         let Frontier::Stuck {
             has_any_answered,
             have_all_answered,
             has_waited,
             has_passed,
             left_out,
-        } = self.fill(room, participation, gap.frontier, &place).await?
+        } = frontier
         else {
-            return Ok(());
+            return Ok(matches!(frontier, Frontier::Moved));
         };
         let has_passed = has_passed || has_waited && left_out.is_some();
         for id in left_out.into_iter().flatten().filter(|_| has_waited) {
@@ -181,7 +192,7 @@ impl Remote {
             room.pass_unsettled_history(participation).await?;
         }
         self.stuck.record(place, (!have_all_answered).then_some(began), is_lost);
-        Ok(())
+        Ok(false)
     }
 
     /// Asks one server after another. A slow one may still answer while the next is asked.
@@ -268,8 +279,14 @@ impl Remote {
                         unheard.retain(|server| *server != source.server);
                     }
                     match outcome {
+                        // An event that is shown already leaves the frontier without adding a row.
+                        Ok(None) if has_lost_any(room, participation, frontier).await? => {
+                            return Ok(Frontier::Moved);
+                        }
                         Ok(None) => {}
                         Ok(Some(events)) => {
+                            // One that was merely slow is still a better choice than a member drawn by lot.
+                            self.silent.remove(&source.server);
                             drop(asking);
                             self.fetch_content(&source, events, unasked.as_slice()).await?;
                             return Ok(Frontier::Moved);

@@ -228,3 +228,27 @@ async fn a_wade_server_says_which_events_of_a_request_for_history_it_lacks() {
 
     assert_eq!(answer["org.riverbendcommons.lacking"], json!([unsent]));
 }
+
+#[tokio::test]
+async fn no_other_server_is_asked_after_a_page_that_only_places_a_message_which_is_shown() {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let Scene { servers: [_, (_, others_gate)], newcomer, puppet, room, ada, .. } = &scene;
+    let (pen, mut last) = (scene.pen().await, ada.say(room, "Go").await);
+    let line = Vec::from_iter((1000..1400).map(|depth| {
+        let event = pen.clone().at_depth(depth).message("Line", &last);
+        last = event.id().to_string();
+        event
+    }));
+    scene.push(&line).await;
+    let old = [pen.at_depth(1400).message("Old", &last)];
+    let bob = scene.bob_joins().await;
+    bob.get(&format!("/rooms/{room}/messages?dir=b&limit=150")).await.ok();
+    scene.push(&old).await;
+    push(puppet, newcomer, &[pdu(&old[0])]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={}", old[0].id())).await;
+
+    assert_eq!(scene.scroll(&bob).await.len(), line.len() + 2);
+
+    assert!(others_gate.requests().iter().all(|it| !it.contains("/backfill/")));
+}
