@@ -44,10 +44,11 @@ and `rewinds` also `sync-sender-order`. At `be3d2a07` all three broke only `join
 
 | check | story | cause |
 |---|---|---|
-| `held` | `backdating`, all three seeds | A new one, probably from the rule on who reads. A message from before a newcomer's join reached it alone. No peer could tell the state before an event that it lacked, and none was given the event while that state was unknown. It is open. Asking at its parents once it is set aside mended a test of the engine, but 6103 still lacked three events. |
+| `held` | `backdating`, all three seeds | A message from before a newcomer's join reached it alone. That had [four causes](spreading-events.md#a-tip-from-before-our-join), which are mended. |
+| `held` | `everything`, 5101, with a patience of 60 s | Its record is lost, and it did not recur in two runs with 120 and 180 s. A run of `backdating` with 30 s showed the likely cause. A server had all 68 events that it was said to lack, but had just joined a closed room, and gave them to nobody while it awaited its witnesses (ruling 24). The survey cannot tell that from a loss, so it needs a patience of over two minutes. |
 | `soft-failed` | `backdating`, all three | P2. |
 | `shown` | `liars`, two | Messages behind an invented parent, whose reader rejoined later. It fits P8. |
-| `reaches-sync` | `liars`, 6103 | A user who had joined 11 s earlier was not given five messages. An older member on that server got at least the first. Probably P8 too, but that run did not log the graph. |
+| `reaches-sync` | `liars`, 6103 | A user who had joined 11 s earlier was not given five messages. An older member on that server got at least the first. That run did not log the graph, and a second did not show it. A test of the engine does: whoever [joined behind a guess](who-reads.md#wrong-guesses) was passed over. It is mended. |
 | `descends` | `censors`, one | A leave was on a branch that the resident lacked, which the design excepts. |
 | `scroll-order` | `joins`, one | Probably a side branch that a page left out, which has been mended. |
 | `page-comes` | `backdating`, one | A user who was not in the room scrolled, and waited 55 s for full state. Reads of history now ask peers [as sends do](bugs/a-non-member-waited-for-full-state.md), until one tells. |
