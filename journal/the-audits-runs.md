@@ -53,6 +53,33 @@ and `rewinds` also `sync-sender-order`. At `be3d2a07` all three broke only `join
 | `scroll-order` | `joins`, one | Probably a side branch that a page left out, which has been mended. |
 | `page-comes` | `backdating`, one | A user who was not in the room scrolled, and waited 55 s for full state. Reads of history now ask peers [as sends do](bugs/a-non-member-waited-for-full-state.md), until one tells. |
 
+## Seed 7101
+
+Seventeen stories were played once each, with a patience of 180 s, on an overloaded machine. Seven kept every promise, two broke only a wait, and eight broke more. So the rate has not fallen.
+`liars`, `backdating`, `clubs` and `restores` were not played with this seed. The build was `8305ba04`, but `953d20dd` for `deaths` and `crashes`, and `69894343` for `errands` and `proxies`.
+
+| story | broken | cause |
+|---|---|---|
+| `calm`, `partitions`, `joins`, `outsiders`, `postgres`, `synapse`, `censors` | nothing | |
+| `deaths`, `errands` | only waits | |
+| `clocks` | `may-read` | A leak: one of our users read another's message [by the state that we had signed it on](who-reads.md#wrong-guesses). Mended. |
+| `clocks` | `flag` | The audit's own fault. After a clock has gone back, a member event is dated just after the one that it replaces, and that passed for its true time. It now counts as no earlier than its parents. The self-test was not run after that change. |
+| `lost-disks` | `device-news`, and a wait | An acknowledged [update was lost with the disk](device-lists.md#the-choice). Mended. |
+| `forgery` | `descends` | A spare join [passed for the user's last event](rejoining.md). Mended. |
+| `crashes`, `outage` | `scroll-order` | [Two causes](the-order-of-history.md) fit them, and are mended. Each story then kept every promise once. |
+| `proxies` | `scroll-order` | A first scroll had its user's ban before 16 of that ban's ancestors. Not traced. |
+| `rewinds` | `join-let-in`, and waits | The clock was three hours back, and a second user rejoined under partial state. That state omitted their leave, so the join was dated before the leave, and lost to it. Their next try, 4 s later, succeeded. Open. |
+| `everything` | `shown`, and a wait | After a partition one server soft-failed a join and its user's message, while a change of the join rule from an old fork counted. The user left, and the room stayed closed. That fits P1, but the history has not been judged again since the check learnt of that case. |
+
+Earlier failures were played again, with the same patience.
+
+| story | build | |
+|---|---|---|
+| `backdating` 6103 | `e82b1ed2` | `held`, for three events |
+| `backdating` 6101, 6103 | with [the cure](spreading-events.md#a-tip-from-before-our-join) | `held` is kept. Both break `soft-failed` (P2), and 6101 broke `page-comes`, which was not yet mended. |
+| `everything` 5101 | `e82b1ed2` | only a wait |
+| `liars` 6103 | `e82b1ed2` | a wait, and `shown` for three messages behind an invented parent. They got their verdicts after their reader had left, which fits P8. |
+
 ## What we learnt about the method
 
 - A seed does not decide the timing, so a violation that does not recur on its seed says little. Each cause needs a test of the engine.
