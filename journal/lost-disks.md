@@ -219,6 +219,7 @@ At first the walk ended after 1,000 events, and with 1,050 answers the next mess
 
 A witness has ten minutes and any other member 30 s, since a long branch and invented ancestors are the same answers.
 Without the resident's answer we first gave up after 15 s, which was only another bound.
+The walk then waited for each answer. Catching up makes it three times, so a silent resident held the first send for 53 s, of the 55 s after which it is refused. The resident is now asked beside the walk.
 
 ### A leave that the state goes back on
 

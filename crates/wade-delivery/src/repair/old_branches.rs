@@ -1,7 +1,10 @@
 //! A peer's heads that seem older than our join. The room follows no such branch, so after a lost disk
 //! it may hide our users' last events.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use ruma::{EventId, OwnedEventId};
+use tokio::sync::watch;
 use wade_graph::Graph;
 use wade_resync::{
     failure::Result,
@@ -48,18 +51,38 @@ impl Round {
     pub(super) async fn recover_own_event_behind(&self, heads: Vec<OwnedEventId>) -> Result<()> {
         let (peer, mut branch) = (self.source(&self.peer), Walk::back_from(heads));
         let mut ours = Walk::back_from(self.room.read(parents_of_our_join).await?);
-        loop {
-            if let Some(event) = peer.own_event_on(&mut branch, &self.shared.us).await? {
-                return Ok(self.room.recover_own_event(event, self.peer.clone()).await?);
+        let ((progress, mut reached), is_unanswered) =
+            (watch::channel(Vec::new()), AtomicBool::new(false));
+        let search = async {
+            loop {
+                let found = peer.own_event_on(&mut branch, &self.shared.us).await?;
+                if found.is_some()
+                    || branch.has_ended()
+                    || is_unanswered.load(Relaxed)
+                        && peer.leads_to(&mut ours, &branch).await.unwrap_or(false)
+                {
+                    break Result::Ok(found);
+                }
+                progress.send_replace(branch.oldest());
             }
-            let has_met_ours = match self.resident_has_all(&branch.oldest()).await {
-                Some(has_all) => has_all,
-                None => peer.leads_to(&mut ours, &branch).await.unwrap_or(false),
-            };
-            if has_met_ours {
-                return Ok(());
+        };
+        // The resident is asked beside the search, so that a silent one does not hold it up.
+        let resident_has_the_rest = async {
+            while reached.changed().await.is_ok() {
+                let oldest = reached.borrow_and_update().clone();
+                match self.resident_has_all(&oldest).await {
+                    Some(true) => break,
+                    answer => is_unanswered.store(answer.is_none(), Relaxed),
+                }
             }
-        }
+        };
+        let found: Result<_> = tokio::select! {
+            biased;
+            found = search => found,
+            () = resident_has_the_rest => Ok(None),
+        };
+        let Some(event) = found? else { return Ok(()) };
+        Ok(self.room.recover_own_event(event, self.peer.clone()).await?)
     }
 
     /// If so, the resident's own heads lead to the rest. To ask is cheap, however far the peer lags.
