@@ -110,6 +110,9 @@ and SQLite 13%. One arena with a large thread cache, and `SCHED_BATCH` against p
 
 Twelve of the 300 once ended at the limit of 20 s of CPU. We replayed four, and none was spinning: lost parents are sought for the whole virtual hour. There is now one limit, of 240 s.
 
+Seed 102 came to take about 200 s of that under `cargo test`. A member makes 131 events on old parents, nobody tells the state at about 40, and each server keeps asking: 36,000 requests in 68 virtual minutes.
+The profile is flat, so the six crates on that path are now built with `opt-level = 1`. The seed then took 92 s, and the first five took 47 s where they had taken 85 (one run each, and one other change lay between the builds).
+
 ## Earlier sweeps
 
 At `e710f4e0`, 39 of 16,300 seeds from 740000 failed, nine of them with leaks. Those with a * also fail at `12ef8530`. The causes come from logs and code, and "probably" marks a mere sign in the log.
