@@ -80,6 +80,10 @@ These machines were slower: the import took 28 s, against 19.
 
 **One stranger in each transaction makes a delegate that is behind no cheaper,** against ruling 22. That may be why the tail grew. Strangers that have waited a second now go together, which has not run at full size.
 
+**The changes to lanes, detours and strangers were taken out** (`e50583ec`, `21f282bf` and `bcc0cfa5`). Their gain on one machine was within its noise, and the one run at full size was worse in all but full state.
+Lanes by origin also spread the work less evenly: the test of that passed only with 64 origins, where it has 16. They deserve another try against the present code, by turns on the same machines.
+What stays has not been run at full size without them.
+
 **A shorter burst of transactions,** 4 ms for 10, was to let other requests through sooner. It was in the draft with 0.8 cores, showed no gain, and was never committed.
 
 ## Not built

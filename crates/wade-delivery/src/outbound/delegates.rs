@@ -27,7 +27,7 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use wade_graph::Membership;
 use wade_keys::Witnesses;
 use wade_net::Transport;
@@ -48,7 +48,7 @@ pub use self::{
     service::DelegateService,
 };
 use super::{
-    load::{self, Author, Payload},
+    load::{self, Payload},
     machine::Input,
     outbox::{DelegateUse, DelegatedRange},
     stretches::Delegable,
@@ -84,7 +84,6 @@ struct RoomDelegates {
 struct Distribution {
     room: Room,
     payload: Payload,
-    author: Author,
     lane: Lane,
     /// The Wade witnesses that may see them.
     entitled: Servers,
@@ -150,13 +149,12 @@ impl Delegates {
             let sender = run[0].sender().server_name();
             if sender != self.us && run.iter().any(|it| it.membership() == Some(Membership::Join)) {
                 self.room_delegates(room, |room_delegates| {
-                    room_delegates.assignment.make_way_for(Instant::now(), &self.us, sender)
+                    room_delegates.assignment.make_way_for(Instant::now(), sender)
                 });
             }
             let job = Distribution {
                 room: room.clone(),
                 payload: run.iter().map(|event| (event.hash(), event.json().to_owned())).collect(),
-                author: Author::new(sender, &self.us),
                 lane: self.lane(room, sender),
                 entitled: entitled.clone(),
             };
@@ -172,7 +170,7 @@ impl Delegates {
             // A delegate could strip it, and a plain peer would keep that in its state (journal/delivery-to-plain-peers.md).
             let has_a_setting = run.iter().any(|it| it.slot().is_some_and(|it| !it.is_member()));
             let fates = match coordinator.as_ref().filter(|_| sender == self.us) {
-                _ if has_a_setting => self.push(job.payload, job.author, rest).await,
+                _ if has_a_setting => self.push(job.payload, rest).await,
                 Some(coordinator) => {
                     let included = HashSet::<_>::from_iter(&rest);
                     let others = status.destinations.servers().filter(|it| !included.contains(it));
@@ -223,13 +221,13 @@ impl Delegates {
     ) -> BoxFuture<'static, Vec<Fate>> {
         let others = job.entitled.iter().filter(|_| attempts > 0);
         let shares = self.room_delegates(&job.room, |RoomDelegates { assignment, .. }| {
-            assignment.share(Instant::now(), &self.us, others, &job.lane, &peers)
+            assignment.share(Instant::now(), &self.us, others, job.lane, &peers)
         });
         let mut parts = Vec::new();
         for (delegate, places) in shares {
             let share = Vec::from_iter(places.iter().map(|&place| peers[place].clone()));
             let fates = match *delegate == self.us {
-                true => self.push(job.payload.clone(), job.author.clone(), share).await,
+                true => self.push(job.payload.clone(), share).await,
                 false => {
                     let task = Task::PushTo(share.clone());
                     self.delegation(job.clone(), delegate, task, share, attempts - 1)
@@ -293,18 +291,11 @@ impl Delegates {
     async fn push(
         &self,
         payload: Payload,
-        author: Author,
         peers: Vec<OwnedServerName>,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let (shares, taken) = load::divide(payload, author, peers, Instant::now());
+        let (shares, taken) = load::divide(payload, peers, Instant::now());
         self.inputs.send(Input::Carry(shares)).await.ok();
         taken.map(|taken| Fate::where_taken(taken, &Fate::Taken)).boxed()
-    }
-
-    async fn without_the_dead(&self, peers: Vec<OwnedServerName>) -> Vec<OwnedServerName> {
-        let (reply, living) = oneshot::channel();
-        self.inputs.send(Input::WithoutTheDead(peers, reply)).await.ok();
-        living.await.unwrap_or_default()
     }
 
     fn room_delegates<T>(&self, room: &Room, work: impl FnOnce(&mut RoomDelegates) -> T) -> T {

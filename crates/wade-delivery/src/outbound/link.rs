@@ -130,11 +130,6 @@ impl Link {
         self.failing_since.is_some()
     }
 
-    /// It has failed, and has not answered since we started.
-    pub(super) fn seems_dead(&self) -> bool {
-        self.is_failing() && self.answered.is_none() && !self.is_alive
-    }
-
     pub(super) fn converse(&mut self, now: Instant) {
         self.conversed = Some(now);
     }

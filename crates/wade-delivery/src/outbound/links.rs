@@ -12,11 +12,12 @@ use wade_rooms::OutboxIndex;
 
 use super::{
     link::{Batch, Ending, Link, Outcome, Queue},
-    load::{Share, take_for_a_transaction},
+    load::Share,
     pace::Paced,
     report::PeerReports,
     suspects::{Caution, Line, Suspects},
 };
+use crate::transaction::MAX_PDUS;
 
 /// For each peer. One that is further behind than this is left to the origins.
 const MAX_SHARES: usize = 256;
@@ -89,10 +90,6 @@ impl Links {
         self.peers.get(name).is_some_and(|Peer { link, wronged, .. }| {
             link.is_failing() || wronged.is_some_and(|at| now < at + WRONG_REMEMBERED)
         })
-    }
-
-    pub(super) fn seems_dead(&self, name: &ServerName) -> bool {
-        self.peers.get(name).is_some_and(|peer| peer.link.seems_dead())
     }
 
     pub(super) fn last_took(&self, name: &ServerName) -> Option<Duration> {
@@ -272,9 +269,13 @@ impl Peer {
             return Some(Contents::Edus);
         }
         self.edus_went_after_shares = false;
-        let shares =
-            Some(take_for_a_transaction(now, &mut self.shares)).filter(|it| !it.is_empty())?;
+        let mut pdus = 0;
+        let fitting = self.shares.iter().take_while(|share| {
+            pdus += share.payload().len();
+            pdus <= MAX_PDUS as usize
+        });
+        let count = Some(fitting.count()).filter(|&count| count > 0)?;
         self.link.start_without_a_batch();
-        Some(Contents::Carried(shares))
+        Some(Contents::Carried(self.shares.drain(..count).collect()))
     }
 }

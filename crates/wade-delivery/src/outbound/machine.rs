@@ -52,8 +52,6 @@ pub(super) enum Input {
     /// The oldest open consignment has ended, with a fate for each of its peers.
     Consigned(OwnedRoomId, DelegatedRange, Vec<Fate>),
     Inquired(Subject, Range<OutboxIndex>, Finding),
-    /// A coordinator wants these peers without those that seem dead, which it leaves to the origin.
-    WithoutTheDead(Vec<OwnedServerName>, oneshot::Sender<Vec<OwnedServerName>>),
     /// The operator wants to know how things stand.
     Report(oneshot::Sender<PeerReports>),
     /// Somebody wants to know how much of a room's outbox may expire.
@@ -128,10 +126,6 @@ impl Machine {
                     peers.iter().for_each(|peer| room.outbox.go_back(peer, from));
                 }
                 self.review(now, &id, peers);
-            }
-            Input::WithoutTheDead(mut peers, reply) => {
-                peers.retain(|peer| !self.links.seems_dead(peer));
-                reply.send(peers).ok();
             }
             Input::Report(reply) => {
                 let mut reports = PeerReports::new();

@@ -1,16 +1,12 @@
 //! Which Wade server carries to which plain peer.
 //!
-//! Peers fall into groups by their names, and each group ranks the delegates by a hash. A place in
-//! those rankings is a *lane*. Origins that know the same delegates rank them alike, which keeps
-//! connections warm. Nothing goes wrong when they differ.
-//!
-//! A peer takes one transaction at a time from each delegate, and holds it while it fetches a
-//! stranger's key. So strangers that come together take detours, each by the next lane (journal/the-storm.md).
+//! Peers fall into groups by their names, and each group ranks the delegates by a hash. Origins
+//! that know the same delegates so choose alike, which keeps connections warm and transactions
+//! full. Nothing goes wrong when they differ.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
-    iter,
     time::{Duration, Instant},
 };
 
@@ -21,11 +17,13 @@ use wade_tasks::Backoff;
 /// The most delegates that one event is handed to.
 pub(super) const GROUPS: usize = 64;
 
-/// Senders are spread over this many lanes, so that detours find their connections open.
-pub(super) const MAX_LANES: usize = 8;
-/// Residents are spared the work of a detour only while this many delegates are left.
-const FEWEST_LANES: usize = 4;
+/// With more delegates than groups, senders are spread over this many of each group's best.
+const MAX_LANES: usize = 8;
+const DETOURS: usize = 15;
 
+/// A peer takes one transaction at a time from each delegate, and holds it while it fetches a
+/// stranger's key. So strangers that come this close together take detours, by other delegates.
+const CLUMP: Duration = Duration::from_secs(1);
 /// A stranger's first messages follow its join on the same way, and so cannot overtake it.
 const DETOUR_LASTS: Duration = Duration::from_secs(10);
 
@@ -36,28 +34,22 @@ pub(super) const PROBATION: Duration = Duration::from_mins(5);
 pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_hours(1));
 
 /// Which of a group's delegates is meant.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
-    /// Our own.
-    Usual,
-    Detour {
-        /// How many lanes on from ours.
-        steps: usize,
-        /// They are answering joins, which must not wait for thousands of transactions.
-        residents: Vec<OwnedServerName>,
-    },
+    /// With the hash of the events' server.
+    Usual(u64),
+    /// With a place in the ranking.
+    Detour(usize),
 }
 
 #[derive(Default)]
 pub(super) struct Assignment {
     destinations: Destinations,
     backoffs: HashMap<OwnedServerName, Suspension>,
-    /// Those that have joined through us, with when each came.
-    strangers: HashMap<OwnedServerName, (Instant, Lane)>,
-    /// How many have come since there were none.
-    arrivals: usize,
-    /// When each other server last had us carry a stranger's event.
-    residents: BTreeMap<OwnedServerName, Instant>,
+    /// With when each came, and its place in the ranking.
+    strangers: HashMap<OwnedServerName, (Instant, usize)>,
+    last_stranger: Option<Instant>,
+    last_detour: Option<usize>,
 }
 
 struct Suspension {
@@ -112,34 +104,29 @@ impl Assignment {
     }
 
     /// Chooses a lane for a server whose key the peers are likely to lack.
-    pub(super) fn make_way_for(&mut self, now: Instant, us: &ServerName, stranger: &ServerName) {
-        self.forget_old_strangers(now);
+    pub(super) fn make_way_for(&mut self, now: Instant, stranger: &ServerName) {
+        self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
         if self.strangers.contains_key(stranger) {
             return;
         }
-        let steps = if self.strangers.is_empty() { 0 } else { self.arrivals };
-        self.arrivals = steps + 1;
-        let residents = iter::once(us.to_owned()).chain(self.residents.keys().cloned()).collect();
-        let is_alone = steps == 0 && self.residents.is_empty();
-        let lane = if is_alone { Lane::Usual } else { Lane::Detour { steps, residents } };
-        self.strangers.insert(stranger.to_owned(), (now, lane));
+        let mut place = 0;
+        if self.last_stranger.replace(now).is_some_and(|came| now < came + CLUMP) {
+            // Residents start from different places, so that they seldom meet.
+            let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
+            place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
+        }
+        self.strangers.insert(stranger.to_owned(), (now, place));
     }
 
-    /// Another `resident`'s stranger is on its way to the peers.
-    pub(super) fn saw_a_stranger_of(&mut self, now: Instant, resident: &ServerName) {
-        self.forget_old_strangers(now);
-        self.residents.insert(resident.to_owned(), now);
-    }
-
-    fn forget_old_strangers(&mut self, now: Instant) {
-        self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
-        self.residents.retain(|_, asked| now < *asked + DETOUR_LASTS);
+    /// Another resident's stranger is on its way to the peers.
+    pub(super) fn saw_a_stranger(&mut self, now: Instant) {
+        self.last_stranger = Some(now);
     }
 
     pub(super) fn lane(&self, now: Instant, sender: &ServerName) -> Lane {
         match self.strangers.get(sender) {
-            Some((came, lane)) if now < *came + DETOUR_LASTS => lane.clone(),
-            _ => Lane::Usual,
+            Some(&(came, place)) if now < came + DETOUR_LASTS => Lane::Detour(place),
+            _ => Lane::Usual(hash(sender)),
         }
     }
 
@@ -149,20 +136,15 @@ impl Assignment {
         now: Instant,
         us: &'a OwnedServerName,
         others: impl Iterator<Item = &'a OwnedServerName>,
-        lane: &Lane,
+        lane: Lane,
         peers: &[OwnedServerName],
     ) -> BTreeMap<&'a OwnedServerName, Vec<usize>> {
         let delegates = others.filter(|other| self.may_serve(now, other)).chain([us]);
         let mut delegates = Vec::from_iter(delegates.map(|delegate| (hash(delegate), delegate)));
-        let mut rank = hash(us) as usize % delegates.len().min(MAX_LANES);
-        if let Lane::Detour { steps, residents } = lane {
-            for resident in residents {
-                if delegates.len() > FEWEST_LANES {
-                    delegates.retain(|&(_, delegate)| delegate != resident);
-                }
-            }
-            rank = (rank + steps) % delegates.len();
-        }
+        let rank = match lane {
+            Lane::Usual(sender) => sender as usize % (delegates.len() / GROUPS).clamp(1, MAX_LANES),
+            Lane::Detour(place) => place % delegates.len(),
+        };
         let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
         for (place, peer) in peers.iter().enumerate() {
             let group = hash(peer) as usize % GROUPS;

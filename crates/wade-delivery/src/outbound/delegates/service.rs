@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     inbound::Inbox,
-    outbound::load::{Author, Payload, TIMEOUT},
+    outbound::load::{Payload, TIMEOUT},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -86,29 +86,23 @@ impl DelegateService {
     }
 
     async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: QueuePlace) {
-        let (Job { ticket, role, sender, payload, mut peers }, began) = (job, Instant::now());
-        let author = Author::new(&sender, &origin);
-        if author.is_stranger {
+        let Job { ticket, role, sender, payload, mut peers } = job;
+        if sender != self.delegates.us && !room.status().destinations.contains(&sender) {
             self.delegates.room_delegates(&room, |room_delegates| {
-                room_delegates.assignment.saw_a_stranger_of(Instant::now(), &origin)
+                room_delegates.assignment.saw_a_stranger(Instant::now())
             });
         }
         turn.comes().await;
         let (reception, fates) = match role {
             Role::Delegate => {
                 let taking = self.take_in(&room, &origin, &payload);
-                let fates = self.delegates.push(payload.clone(), author, peers.clone()).await;
+                let fates = self.delegates.push(payload.clone(), peers.clone()).await;
                 drop(turn);
                 (taking.await, fates)
             }
             // These are taken in first, since delegates would hold bad events against us.
             Role::Coordinator => {
-                let reception;
-                // On a detour each of the dead would cost another delegate a handshake.
-                (reception, peers) = tokio::join!(
-                    self.take_in(&room, &origin, &payload),
-                    self.delegates.without_the_dead(peers)
-                );
+                let reception = self.take_in(&room, &origin, &payload).await;
                 let entitled = match reception {
                     Reception::Accepted => self.owed(&room, &origin, &payload).await,
                     Reception::Bad | Reception::Undecided => HashSet::new(),
@@ -117,10 +111,9 @@ impl DelegateService {
                 let wade = self.delegates.rosters.of(&room).wade;
                 let entitled = witnesses_among(&room, &wade, |it| entitled.contains(it)).await;
                 let lane = self.delegates.lane(&room, &sender);
-                let job = Distribution { room: room.clone(), payload, author, lane, entitled };
+                let job = Distribution { room: room.clone(), payload, lane, entitled };
                 let fates = self.delegates.share_out(job, peers.clone(), ATTEMPTS).await;
                 drop(turn);
-                tracing::debug!(room = %room.id(), %origin, took = ?began.elapsed(), "shared out");
                 (reception, fates)
             }
         };

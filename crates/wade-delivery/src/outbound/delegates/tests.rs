@@ -10,7 +10,7 @@ use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
 use super::{
-    assignment::{Assignment, BACKOFF, GROUPS, Lane, MAX_LANES, PROBATION},
+    assignment::{Assignment, BACKOFF, GROUPS, Lane, PROBATION},
     quotas::{DISTRUST, Quotas},
     spot_check::sample,
 };
@@ -22,7 +22,7 @@ fn names(kind: &str, count: usize) -> Vec<OwnedServerName> {
 /// Each peer's delegate, as the first of `wade` sees it.
 fn plan(wade: &[OwnedServerName], lane: Lane, peers: &[OwnedServerName]) -> Vec<OwnedServerName> {
     let shares =
-        Assignment::default().share(Instant::now(), &wade[0], wade[1..].iter(), &lane, peers);
+        Assignment::default().share(Instant::now(), &wade[0], wade[1..].iter(), lane, peers);
     let mut plan =
         Vec::from_iter(shares.iter().flat_map(|(&by, all)| all.iter().map(move |at| (at, by))));
     plan.sort();
@@ -31,41 +31,21 @@ fn plan(wade: &[OwnedServerName], lane: Lane, peers: &[OwnedServerName]) -> Vec<
 }
 
 #[test]
-fn origins_on_one_lane_agree_on_every_peers_delegate() {
+fn origins_agree_but_for_the_share_of_a_delegate_that_only_one_knows() {
     let (mut wade, peers) = (names("wade", 20), names("plain", 2400));
-    let next_origins = |_| {
-        wade.rotate_left(1);
-        plan(&wade, Lane::Usual, &peers)
-    };
-    assert!((0..20).map(next_origins).collect::<HashSet<_>>().len() <= MAX_LANES);
-}
-
-#[test]
-fn a_clump_needs_no_connection_that_the_usual_traffic_has_not_opened() {
-    let (wade, peers) = (names("wade", 6), names("plain", 2400));
-    let mut assignment = Assignment::default();
-    let mut open = HashSet::new();
-    for origin in &names("origin", 40) {
-        let shares = assignment.share(Instant::now(), origin, wade.iter(), &Lane::Usual, &peers);
-        for (delegate, places) in shares {
-            open.extend(places.into_iter().map(|place| (delegate.clone(), place)));
-        }
-    }
-    for stranger in names("new", 10) {
-        assignment.make_way_for(Instant::now(), &wade[0], &stranger);
-        let plan = plan(&wade, assignment.lane(Instant::now(), &stranger), &peers);
-        assert!(plan.into_iter().zip(0..).all(|connection| open.contains(&connection)));
-    }
+    let ours = plan(&wade, Lane::Usual(1), &peers);
+    wade.reverse();
+    let unknown = wade.pop().unwrap();
+    let theirs = plan(&wade, Lane::Usual(2), &peers);
+    assert!(ours.iter().zip(theirs).all(|(ours, theirs)| *ours == theirs || *ours == unknown));
 }
 
 #[test]
 fn among_a_thousand_an_origin_uses_few_delegates_and_a_delegate_serves_few_peers() {
-    let (mut wade, peers) = (names("wade", 1000), names("plain", 1400));
+    let (wade, peers) = (names("wade", 1000), names("plain", 1400));
     let mut served = HashMap::<_, HashSet<_>>::new();
-    // Enough origins to use every lane.
-    for _origin in 0..64 {
-        wade.rotate_left(1);
-        let plan = plan(&wade, Lane::Usual, &peers);
+    for sender in 0..16 {
+        let plan = plan(&wade, Lane::Usual(sender), &peers);
         assert!(plan.iter().collect::<HashSet<_>>().len() <= GROUPS);
         plan.into_iter()
             .zip(&peers)
@@ -78,32 +58,15 @@ fn among_a_thousand_an_origin_uses_few_delegates_and_a_delegate_serves_few_peers
 fn strangers_in_a_clump_go_by_different_delegates_and_each_keeps_to_its_own() {
     let (mut assignment, now, strangers) =
         (Assignment::default(), Instant::now(), names("new", 10));
-    let (wade, peer) = (names("wade", 20), names("plain", 1));
-    strangers.iter().for_each(|stranger| assignment.make_way_for(now, &wade[0], stranger));
+    strangers.iter().for_each(|stranger| assignment.make_way_for(now, stranger));
     let lanes =
         |now| Vec::from_iter(strangers.iter().map(|stranger| assignment.lane(now, stranger)));
     assert_eq!(lanes(now), lanes(now + Duration::from_secs(2)));
 
+    let (wade, peer) = (names("wade", 20), names("plain", 1));
     let delegates: HashSet<_> =
         lanes(now).into_iter().map(|lane| plan(&wade, lane, &peer)).collect();
     assert_eq!(delegates.len(), strangers.len());
-}
-
-#[test]
-fn a_clump_is_spread_evenly_over_the_delegates_that_are_not_its_residents() {
-    let (mut assignment, now) = (Assignment::default(), Instant::now());
-    let (wade, peer) = (names("wade", 6), names("plain", 1));
-    // The third is not spared, or too few would be left.
-    wade[1..3].iter().for_each(|resident| assignment.saw_a_stranger_of(now, resident));
-    for round in names("new", 20).chunks(4) {
-        let delegate = |stranger: &OwnedServerName| {
-            assignment.make_way_for(now, &wade[0], stranger);
-            plan(&wade, assignment.lane(now, stranger), &peer)
-        };
-        let mut delegates = Vec::from_iter(round.iter().flat_map(delegate));
-        delegates.sort();
-        assert_eq!(delegates, wade[2..]);
-    }
 }
 
 #[test]

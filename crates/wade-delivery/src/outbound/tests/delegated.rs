@@ -11,7 +11,7 @@ use super::{FAILED, SECOND, Sent, Story, Taken, name, sent};
 use crate::outbound::{
     delegates::{Fate, Finding},
     links::Contents,
-    load::{self, Author, Share},
+    load::{self, Share},
     machine::{Effect, Input},
     outbox::DelegateUse,
 };
@@ -52,17 +52,8 @@ impl Story {
     }
 
     fn is_given(&mut self, peer: &str) -> impl Future<Output = Vec<bool>> + use<> {
-        self.is_given_event(peer, 0, Author::new(&name("wade"), &name("wade")))
-    }
-
-    fn is_given_event(
-        &mut self,
-        peer: &str,
-        number: u8,
-        author: Author,
-    ) -> impl Future<Output = Vec<bool>> + use<> {
-        let payload = [(EventHash([number; 32]), RawValue::NULL.to_owned())].into();
-        let (shares, taken) = load::divide(payload, author, vec![name(peer)], self.now);
+        let payload = [(EventHash([0; 32]), RawValue::NULL.to_owned())].into();
+        let (shares, taken) = load::divide(payload, vec![name(peer)], self.now);
         self.machine.handle(self.now, Input::Carry(shares));
         taken
     }
@@ -173,50 +164,6 @@ fn a_delegate_takes_turns_between_its_own_events_and_those_of_others() {
     assert_eq!(story.carried().len(), 2);
     drop(story.is_given("a"));
     assert_eq!(story.answer("a", Taken), sent("a", 8..58));
-}
-
-#[test]
-fn a_transaction_waits_for_one_strangers_key_at_most_and_no_message_overtakes_its_join() {
-    let mut story = Story::new();
-    let join = |server| Author::new(&name(server), &name("resident"));
-    let message = |server| Author::new(&name(server), &name(server));
-    let events = [join("x"), join("y"), message("y"), message("x"), join("z"), message("old")];
-    for (number, author) in (0..).zip(events) {
-        drop(story.is_given_event("a", number, author));
-    }
-    story.wait(Duration::ZERO);
-    for expected in [&[0, 3, 5][..], &[1, 2], &[4]] {
-        let carried = Vec::from_iter(story.carried().iter().map(|it| it.payload()[0].0.0[0]));
-        assert_eq!(carried, expected);
-        story.answer("a", Taken);
-    }
-}
-
-#[test]
-fn strangers_that_have_piled_up_for_a_peer_go_in_one_transaction() {
-    let mut story = Story::new();
-    story.outbox(1, &["a"]);
-    for stranger in ["x", "y", "z"] {
-        drop(story.is_given_event("a", 0, Author::new(&name(stranger), &name("resident"))));
-    }
-    story.wait(load::PUT_OFF_AT_MOST);
-    story.answer("a", Taken);
-    assert_eq!(story.carried().len(), 3);
-}
-
-#[test]
-fn a_coordinator_leaves_out_only_the_peers_that_have_failed_and_never_answered() {
-    let mut story = Story::new();
-    story.outbox(1, &["dead", "down", "slow"]);
-    story.answer("dead", FAILED);
-    story.answer("down", Taken);
-    story.outbox(2, &["dead", "down", "slow"]);
-    story.answer("down", FAILED);
-
-    let (reply, mut living) = tokio::sync::oneshot::channel();
-    let peers = ["dead", "down", "slow", "untried"].map(name);
-    story.machine.handle(story.now, Input::WithoutTheDead(peers.to_vec(), reply));
-    assert_eq!(living.try_recv().unwrap(), peers[1..]);
 }
 
 #[tokio::test]
