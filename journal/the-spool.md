@@ -124,3 +124,7 @@ The honest peer heard a message after 4 s at worst, of 5 that are allowed, and t
 
 The flood is still passed on, a few events in each comparison of heads. They are acknowledged events without children, and nothing tells them from an honest server's whose parents are lost.
 That also made the test endless on a busy machine, since a puppet parsed all that it had been pushed for each request.
+
+Keeping no large events had a cost that we missed at first. Each miss still read sixteen neighbours, a megabyte, and threw them away. While members asked for a chain of a hundred such events,
+an honest send waited 1 s in some runs. The row cache now notes which events were too large, and reads those alone. In eight runs the slowest send then took 51 to 253 ms.
+One more run of the flood, on quieter cores, grew by 84 and 145 MiB.

@@ -46,6 +46,8 @@ const OVERHEAD: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Key {
     Block(Table, RoomNumber, u64),
+    /// A note that this block is too large to keep. So may its neighbours be, and it is read without them.
+    TooLarge(Table, RoomNumber, u64),
     Query(Query),
 }
 
@@ -109,8 +111,13 @@ impl RowCache {
             }
         }
         let length = if table.layout().records_per_block == 1 { READ_TOGETHER } else { 1 };
-        let starts = BTreeSet::from_iter(missing.iter().map(|number| number - number % length));
-        let runs = Vec::from_iter(starts.into_iter().map(|start| start..start + length));
+        let is_large = |number: &u64| self.0.get(&Key::TooLarge(table, room, *number)).is_some();
+        let (mut large, others): (Vec<u64>, Vec<u64>) = missing.iter().copied().partition(is_large);
+        let start_of = |number: &u64| number - number % length;
+        let starts = BTreeSet::from_iter(others.iter().map(start_of));
+        large.retain(|number| !starts.contains(&start_of(number)));
+        let runs = starts.into_iter().map(|start| start..start + length);
+        let runs = Vec::from_iter(runs.chain(large.into_iter().map(|number| number..number + 1)));
         let read = self.fill(table, room, &runs, read)?;
         found.extend(read.into_iter().filter(|(number, _)| missing.contains(number)));
         Ok(found)
@@ -138,6 +145,8 @@ impl RowCache {
             let block = read.get(&number);
             if block.is_none_or(|block| is_worth_keeping(table, block)) {
                 _ = entry.insert(block.cloned().into_iter().collect());
+            } else {
+                self.0.insert(Key::TooLarge(table, room, number), [].into());
             }
         }
         Ok(read)
@@ -167,8 +176,12 @@ impl RowCache {
         for (table, room, number, block) in blocks {
             let key = Key::Block(table, room, number);
             self.0.remove(&key);
-            if let Some(block) = block.filter(|block| is_worth_keeping(table, block)) {
-                self.0.insert(key, [block].into());
+            match block {
+                Some(block) if is_worth_keeping(table, &block) => {
+                    self.0.insert(key, [block].into())
+                }
+                Some(_) => self.0.insert(Key::TooLarge(table, room, number), [].into()),
+                None => {}
             }
         }
         for query in queries {
@@ -213,6 +226,23 @@ mod tests {
         };
         cache.answer(fields, overtaken).unwrap();
         assert!(cache.answer(fields, || Ok([].into())).unwrap().is_empty());
+    }
+
+    #[test]
+    fn an_event_that_is_too_large_to_keep_is_read_without_its_neighbours() {
+        let (cache, table, large) =
+            (RowCache::default(), Table::Events, vec![0; LARGEST_EVENT + 1]);
+        let rows_read_for = |number| {
+            let mut rows = Vec::new();
+            let all = |runs: &[Range<u64>]| {
+                rows.extend(runs.iter().cloned().flatten());
+                Ok(rows.iter().map(|&number| (number, large.clone())).collect())
+            };
+            assert_eq!(cache.blocks(table, ROOM, &[number], all).unwrap().len(), 1);
+            rows.len()
+        };
+        cache.follow(vec![(table, ROOM, 7, Some(large.clone()))], [].into_iter());
+        assert_eq!([7, 18, 18, 19].map(rows_read_for), [1, 16, 1, 1]);
     }
 
     #[test]
