@@ -2,7 +2,7 @@
 
 ## The problem
 
-The lab's scenario [`wild`](../docs/lab.md#wild) draws a room, its servers and its faults from a seed, and fails any wait of over
+The lab's scenario [`wild`](../docs/scenarios.md#wild) draws a room, its servers and its faults from a seed, and fails any wait of over
 3 s between servers that are up and connected. On quiet machines 19 of its first 30 seeds passed (`0a5b72e`). The other eleven
 lost nothing and ended in the right state, but somebody waited: for live messages, to be heard after a join, or to read after one.
 

@@ -36,7 +36,7 @@ An empty sync takes 200 to 240 µs, and a first sync of 500 rooms 74 to 92 ms.
 
 ## What failed
 
-The third goal is that 10,000 clients follow the full-size room at its peak within a second. The [scenario `crowd`](../docs/lab.md#crowd) measures it, here on one quiet
+The third goal is that 10,000 clients follow the full-size room at its peak within a second. The [scenario `crowd`](../docs/scenarios.md#crowd) measures it, here on one quiet
 machine whose 8 cores the server shared with the clients and the stand-ins.
 
 | | runs | send to sync, median | p99 | CPU for each sync |

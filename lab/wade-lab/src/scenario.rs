@@ -1,4 +1,4 @@
-//! A scenario file: what a run is made of. `docs/lab.md` explains each setting.
+//! A scenario file: what a run is made of. `docs/scenario-files.md` explains each setting.
 
 use std::{fs, num::NonZeroUsize, path::Path, time::Duration};
 
