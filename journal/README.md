@@ -7,8 +7,8 @@ are in [docs/performance.md](../docs/performance.md), every earlier run in that 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.
 A file has no section on what failed if no failure is on record.
 
-A name such as `lone-join` is a scenario of [the lab](../docs/lab.md). `saved`, `order`, `join`, `partial` and
-`converge` are the five promises of [the design](../docs/design.md), which also numbers the rulings and limits. A *load*
+A name such as `lone-join` is one of [the lab's scenarios](../docs/scenarios.md). `saved`, `order`, `join`, `partial` and
+`converge` are the five promises of [the design](../docs/design.md), which also numbers the limits. The rulings have [a page of their own](../docs/rulings.md). A *load*
 is the machine's load average.
 
 ## Foundations

@@ -54,7 +54,7 @@ After faults 1 to 3 below had been mended, the same faults were played on the si
 
 ## What was found
 
-[guarantees.md](../docs/guarantees.md) lists those that still stand, and [bugs.md](bugs.md) those that were mended.
+[known-issues.md](../docs/known-issues.md) lists those that still stand, and [bugs.md](bugs.md) those that were mended.
 
 1. **A hole in history after a rejoin** (limit 2). A server's only user left, and came back 12 s later. Thirteen messages from
    between never came, however often the user scrolled back. Another run lost three in the same way.

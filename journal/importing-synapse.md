@@ -28,7 +28,7 @@ Copy. **Synapse's database no longer has all that its verdicts rested on,** so t
 
 - Each event is still checked against its own auth events. Where Synapse has accepted what we would not, its verdict stands, and the report says so.
 - The check of the current state is a real one: our side comes from the state groups at the heads and our own resolution, and Synapse's from another table.
-- Synapse's heads leave out soft-failed events, and [ruling 3](../docs/design.md) counts them. The imported ones are kept like events from below a join, which count once something cites them.
+- Synapse's heads leave out soft-failed events, and [ruling 3](../docs/rulings.md) counts them. The imported ones are kept like events from below a join, which count once something cites them.
 - Wherever Synapse has a gap in its history, a new participation begins, so that backfill puts the missing events in their place.
 
 **Synapse's stream orderings become our first stream positions.** The import reserves them, and writes a room's mark at the position of each live event. So a token of Synapse's is simply

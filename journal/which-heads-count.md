@@ -36,6 +36,7 @@ These things keep little set aside:
 - If a witness counts one that follows a head of ours, we look through it for branches from below our join, and merge those.
 
 To be allowed again is not enough. Otherwise what was planted in a closed room would reset it when it is opened.
+The one exception is [an unsigned third-party invite](bugs/an-allowed-third-party-invite-stayed-aside.md) in the name of a server in the room.
 
 Under partial state a cited join is believed only of a server that the resident has listed. Re-authorization applies the test again, to the full state as it was at each row.
 

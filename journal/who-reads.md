@@ -41,7 +41,7 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
   and later than the room's creation, a message within 2,000 generations of it must follow an event whose state we know. That is the one use of depth that is left, and it can only withhold.
 - **"Closed rooms simply wait" broke the `join` promise twice.** A silent server's key kept a newcomer from reading at all, though we held every ancestor and could see that none was a ban. So a slow state is passed in any room.
   And in a restricted room of 240 servers at 300 messages a second, joined through a plain resident, the first message was read after 4.05 s, against 2.26 s before (one run each, on a busy machine). So while the state is partial,
-  we have one user in the room and all history is shared, that user reads as in an open room.
+  we have one user in the room and all history is shared, that user reads as in an open room. The check that the giver made was about that user, unless we have lost a disk.
 - **A resident is a witness, so its state is told.** It can list a server that has left, which could then fetch everybody's messages (W18). Until a second witness is heard, a full state therefore counts as provisional towards servers.
 - **"A server whose known members have all left probably has others" was a leak.** In the lab, with one change of membership a second, 17 of 1,750 servers had stopped getting the newcomer's messages after 110 s of partial state.
   So in an open room we went on sending to such a server. The simulator's seed 296 then gave a message to one that had truly gone. The two look the same until full state, and only one of the two mistakes can be mended,
