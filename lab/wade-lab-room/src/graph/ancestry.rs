@@ -30,6 +30,11 @@ impl Ancestry {
             .is_none_or(|at| self.words.get(at).is_some_and(|word| word & bit != 0))
     }
 
+    /// The set has every position before this one.
+    pub(crate) fn whole_until(&self) -> Position {
+        Position(64 * self.full_words as u32)
+    }
+
     pub(crate) fn insert(&mut self, position: Position) {
         let (word, bit) = position.word_and_bit();
         self.set(word, bit);

@@ -138,7 +138,7 @@ impl Graph {
     }
 
     /// This event and all that were kept after it, parents first.
-    pub(crate) fn since(&self, first: Index) -> impl Iterator<Item = Index> {
+    pub(crate) fn since(&self, first: Index) -> impl DoubleEndedIterator<Item = Index> {
         (first.0..self.events.len()).map(Index)
     }
 

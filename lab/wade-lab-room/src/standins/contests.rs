@@ -60,7 +60,9 @@ impl Contests {
         if !self.is_conflicted(graph, parents, &(StateEventType::RoomJoinRules, String::new())) {
             return;
         }
-        for event in graph.since(Index::CREATE).map(|index| &graph[index]) {
+        let common = parents.iter().map(|parent| parent.ancestry.whole_until()).min();
+        let newest_first = graph.since(Index::CREATE).rev().map(|index| &graph[index]);
+        for event in newest_first.take_while(|event| Some(event.node.position) >= common) {
             let has_it = |parent: &Past| parent.ancestry.contains(event.node.position);
             if let (Some(key), Some(Membership::Joined)) = (&event.key, event.membership)
                 && parents.iter().any(has_it)
