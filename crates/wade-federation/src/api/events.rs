@@ -6,7 +6,7 @@ use std::{
 };
 
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, ServerName, UInt,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, ServerName, UInt,
     api::federation::event::{get_event::v1 as event, get_missing_events::v1 as missing},
 };
 use serde_json::value::RawValue;
@@ -14,6 +14,7 @@ use wade_delivery::outbound::DelegateService;
 use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_protocol::backfill;
+use wade_resync::cross_check::CrossChecks;
 use wade_rooms::{Disclosed, Removal, Room, Rooms, View};
 
 use super::{
@@ -26,7 +27,7 @@ use super::{
 const MAX_EVENTS: usize = 100;
 
 pub(crate) async fn event(
-    (rooms, us): (Rooms, Arc<Identity>),
+    (rooms, us, cross_checks): (Rooms, Arc<Identity>, CrossChecks),
     Peer(origin): Peer,
     event::Request { event_id, .. }: event::Request,
 ) -> wade_http::Result<event::Response> {
@@ -46,18 +47,40 @@ pub(crate) async fn event(
         candidates.extend(rooms.shared_with(&origin).filter(|it| it.watch().borrow().pending > 0));
     }
     for room in candidates {
-        let read = |view: &View, server: &_, id: &_| Ok(view.find_copy_for(server, id)?);
-        match read_event(&rooms, room.id(), &origin, event_id.clone(), read).await {
-            Ok(None) => {
-                // The answer is the same if the disk is full.
-                seek_state_if_owed(&room, origin.clone(), event_id.clone()).await.ok();
-                denial = unknown();
-            }
+        match find_copy(&rooms, &room, &cross_checks, &origin, &event_id).await {
+            Ok(None) => denial = unknown(),
             Ok(Some(pdu)) => return Ok(answer(pdu)),
             Err(reason) => denial = reason.into(),
         }
     }
     Err(denial)
+}
+
+/// A peer may give up an event that is denied. So if one only awaits the room's witnesses, they are
+/// asked at once, and until they have answered the peer is told to ask again.
+async fn find_copy(
+    rooms: &Rooms,
+    room: &Room,
+    cross_checks: &CrossChecks,
+    server: &ServerName,
+    id: &EventId,
+) -> Result<Option<Disclosed>> {
+    let read = |view: &View, server: &_, id: &_| {
+        let copy = view.find_copy_for(server, id)?;
+        let held = (copy.is_none() && view.status().awaits_witnesses).then(|| view.find(id));
+        let held = held.transpose()?.flatten();
+        Ok((copy, held.map_or(Ok(false), |event| view.is_withheld_for_now(server, &event))?))
+    };
+    let find = || read_event(rooms, room.id(), server, id.to_owned(), read);
+    let (mut copy, mut awaits_witnesses) = find().await?;
+    if copy.is_none() {
+        // The answer is the same if the disk is full.
+        seek_state_if_owed(room, server.to_owned(), id.to_owned()).await.ok();
+    }
+    if awaits_witnesses && cross_checks.hear_witnesses(room).await {
+        (copy, awaits_witnesses) = find().await?;
+    }
+    if awaits_witnesses { Err(wade_rooms::Error::PartialState.into()) } else { Ok(copy) }
 }
 
 /// A Wade server asks for those of our tips that it lacks, and asks again until it has them.

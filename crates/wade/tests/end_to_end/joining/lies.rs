@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
-use ruma::api::federation::backfill::get_backfill::v1 as backfill;
+use ruma::api::federation::{backfill::get_backfill::v1 as backfill, event::get_event::v1 as get_event};
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
@@ -271,6 +271,28 @@ async fn a_later_server_is_given_no_page_that_lacks_what_awaits_the_witnesses() 
     witness.release();
     newcomer.logs(CORRECTED).await;
     eventually("the page is served", async || (page().await.status == 200).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_message_that_awaits_the_witnesses_is_not_denied_and_is_served_once_they_answer() {
+    let (scene, ..) = a_hidden_ban_of_a_stranger().await;
+    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, .. } = &scene;
+    let member = Puppet::new(world).await;
+    member.join(room, hub.name()).await;
+    scene.cleo.sees(room, &ada.say(room, "Welcome").await).await;
+    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    witness.hold("/state");
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
+    let said = ada.say(room, "The room is closed").await;
+    bob.sees(room, &said).await;
+    let ask = || member.ask(newcomer.name(), get_event::Request::new(said.parse().unwrap()));
+
+    ask().await.refused(403, "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE");
+
+    witness.release();
+    eventually("the message is served", async || (ask().await.status == 200).then_some(())).await;
 }
 
 /// Cleo moderates. The hub hides a member, and may tell a further `lie`.
