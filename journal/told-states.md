@@ -7,7 +7,7 @@ closed them to earlier ones (W31). With honest peers our own state, standing in 
 
 ## What is stored
 
-Each event's record has its *grounds*, and one function sets them from its parents' (`engine/receive/grounds.rs`). Verdicts still go by the best state that we have. Who reads goes by `state_for_reading`.
+Each event's record has its *grounds*, and one function sets them from its parents' (`engine/readers/grounds.rs`). Verdicts still go by the best state that we have. Who reads goes by `state_for_reading`.
 
 | Option | Why not |
 |---|---|
@@ -62,7 +62,7 @@ In two of those, the word that was taken had the reader's later join in it. In t
 |---|---|
 | Any word that ruling 9's guard edits is a guess | Not built. An honest witness omits a join that has lost, and as a guess that would let its user read (W33). |
 | The word of a plain witness that lacks the parent is a guess | Not built. It cannot have derived that state, but then no plain witness could ever tell one across a true loss. |
-| A word is a guess if it lets in somebody whom the known parents keep out, or whose join seems newer than the event | Built, in `view/doubtful_words.rs`. It uses depth and time, but only to withhold. |
+| A word is a guess if it lets in somebody whom the known parents keep out, or whose join seems newer than the event | Built, in `view/told_states/doubtful_words.rs`. It uses depth and time, but only to withhold. |
 
 Outside a resync and an open room, a witness is now also asked for the parents of its own boundary event.
 
@@ -134,7 +134,7 @@ With the twists `invented-parents,join-rules,quarrel`, 12 of the seeds 3100000..
 |---|---|---|
 | As it was | 22 | |
 | Fill a harmful state with as little as will do | 21 | Removed. |
-| Take from a peer a lost entry that has lost no race | 7 | Kept in `view/undone.rs`, where a guess then takes the peer's other such entries too. |
+| Take from a peer a lost entry that has lost no race | 7 | Kept in `view/told_states/undone.rs`, where a guess then takes the peer's other such entries too. |
 | Take every entry that has lost no race, even if we have lost nothing | 2 | Removed. Any member could put later changes into any state across a gap. |
 | Take the word for the fork that it claims, and derive that fork's state from our graph | 0 | Removed. |
 

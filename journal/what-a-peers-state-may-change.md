@@ -7,15 +7,15 @@ second name. Whoever writes a link chooses the join's `via`. So neither the answ
 
 ## The choice
 
-**Who is heard** is decided in [view/standing.rs](../crates/wade-rooms/src/view/standing.rs). A witness is the resident, or a named
+**Who is heard** is decided in [view/told_states/standing.rs](../crates/wade-rooms/src/view/told_states/standing.rs). A witness is the resident, or a named
 server that is in the room. Any other member is a stranger. So is a server that our state lacks, if it is named or has cited a join that
 our state allows, since a lie or a gap may have hidden it. A named server becomes a witness once that join has passed. Nobody else is
 asked. A witness is believed beyond a stranger only about the states at our join, and a resident only until it has left.
 
-**What is believed** across a gap is decided in [view/across_a_gap.rs](../crates/wade-rooms/src/view/across_a_gap.rs):
+**What is believed** across a gap is decided in [view/told_states/across_a_gap.rs](../crates/wade-rooms/src/view/told_states/across_a_gap.rs):
 
 1. The peer's additions and their auth chains are replayed onto the states of the parents that we have, and again whenever
-   [another parent turns up](../crates/wade-rooms/src/engine/partial_state/known_parents.rs).
+   [another parent turns up](../crates/wade-rooms/src/engine/told_states/known_parents.rs).
 2. They are also replayed onto our current state. If resolving the first result with our current state gives just that, the peer's word
    is harmless, and stands. Otherwise we take the second result. Neither keeps [an entry that our state forbids](bugs/a-forgery-rides-on-a-supplied-state.md),
    or lacks [what its own power levels follow](bugs/a-state-that-no-fork-has-undid-a-setting.md).

@@ -30,7 +30,7 @@ to somebody who may not read it. Six places decided what a server was given, and
 
 A pending message that nobody may read yet gets no row, so it comes into the timeline in its place once its state is known. One that has its row before its state, as beside our join, has a gap notice afterwards.
 
-That deleted `unjudged.rs`, `closers.rs`, `early_readers.rs`, `hearsay.rs`, `assumed_members.rs`, `entry_times.rs`, and the guesses in `view/tips.rs` and `view/removal.rs`. With nothing else changed, twelve tests of known leaks began to pass,
+That deleted `unjudged.rs`, `closers.rs`, `early_readers.rs`, `hearsay.rs`, `assumed_members.rs`, `entry_times.rs`, and the guesses in `view/heads/tips.rs` and `view/removal.rs`. With nothing else changed, twelve tests of known leaks began to pass,
 and 43 others failed because they demanded a guess or an early showing. Most now wait for the state, or have every peer deny it.
 
 Showing a message early used to walk 64 ancestors and every waiting removal. In an open room it is now a few look-ups, and in any other at most 64, whatever the backlog.

@@ -5,7 +5,7 @@ The spammer was joined here for good, though other servers had the ban in that s
 
 **The cause.** A stranger's addition to a supplied state must be allowed by our present state, and must not seem newer than the event. The demotion failed the first test, and a backdated message the second.
 
-**The fix.** Neither test applies to an entry that our own state had when we took the supplied one, if ours has since fallen back to what that has, and the gap is still open. The rule is in [omissions.rs](../../crates/wade-rooms/src/view/omissions.rs).
+**The fix.** Neither test applies to an entry that our own state had when we took the supplied one, if ours has since fallen back to what that has, and the gap is still open. The rule is in [omissions.rs](../../crates/wade-rooms/src/view/told_states/missing_entries.rs).
 
 **The tests.** `a_ban_that_a_stale_state_has_undone_comes_back_on_the_word_of_any_member_that_has_it`, and the four after it.
 

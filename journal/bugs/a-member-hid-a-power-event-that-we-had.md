@@ -5,7 +5,7 @@ even though the moderator's server had sent us the closing with its parents.
 
 **The cause.** A head [gave way](a-member-made-our-messages-skip-their-last.md) to any power event in the state across the gap that seemed newer. We never asked whether we knew better.
 
-**The fix.** It does not give way to one that is in the graph with its ancestors, if it is none of them. If that event comes later, the head counts again (`receive/outlived_heads.rs`).
+**The fix.** It does not give way to one that is in the graph with its ancestors, if it is none of them. If that event comes later, the head counts again (`heads/before_gap.rs`).
 A member cannot keep a moderator's server from sending its own event.
 
 **Test.** `our_user_follows_their_own_message_that_a_power_event_is_seen_to_have_crossed`.

@@ -4,7 +4,7 @@
 
 **The cause.** A head [gave way across a gap](an-old-head-resets-the-state-across-a-gap.md) to any changes that seemed newer, if resolution would undo one of them. A member can arrange both with its own events.
 
-**The fix.** One of the changes must be a power event that wins in that resolution (`receive/outlived_heads.rs`). It is the replay of those that does the harm, and a member without power can neither send nor date one.
+**The fix.** One of the changes must be a power event that wins in that resolution (`heads/before_gap.rs`). It is the replay of those that does the harm, and a member without power can neither send nor date one.
 
 **Tests.** `our_user_follows_their_own_message_that_a_member_has_forked_around`, `our_reply_follows_a_message_that_a_member_has_forked_around`.
 

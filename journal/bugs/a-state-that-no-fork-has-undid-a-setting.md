@@ -10,7 +10,7 @@ No true fork can do either, since one that has the promotion or the leave has wh
 **The causes.** A supplied state was tested for harm only as it was told, without the kick that would follow. And what a witness [takes out as newer than the event](no-witness-could-undo-a-later-leave.md) was not tested at all.
 
 **The fix.** A supplied state that has power levels from our own graph cannot omit what those follow. A witness takes nothing out if that would break this rule, or if resolving the result with our state would cost ours an entry.
-The rules are in [omissions.rs](../../crates/wade-rooms/src/view/omissions.rs) and [anachronisms.rs](../../crates/wade-rooms/src/view/anachronisms.rs).
+The rules are in [omissions.rs](../../crates/wade-rooms/src/view/told_states/missing_entries.rs) and [anachronisms.rs](../../crates/wade-rooms/src/view/told_states/future_entries.rs).
 
 **The tests.** `a_new_moderator_undoes_nothing_by_omitting_it_and_kicking_its_sender` and `a_lying_witness_takes_out_no_setting_whose_sender_has_left_or_is_kicked_afterwards`.
 

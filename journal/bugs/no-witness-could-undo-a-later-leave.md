@@ -6,7 +6,7 @@ The same lie rejected the old messages of anybody who had left.
 **The causes.** A rejection has the state cross-checked, but a witness could only add to it, and no addition replaces a later event. And in a large room the witness was asked only at a common descendant, whose state does not show whether a message was accepted.
 
 **The fix.** A witness that lacks an entry takes it out if it is both deeper and later than the event, and we have it from elsewhere: from the state at our join, or from our own graph since.
-It takes nothing out of a state from which the one at our join is worked out. The rule is in [anachronisms.rs](../../crates/wade-rooms/src/view/anachronisms.rs). A state that has rejected an old event is compared by itself.
+It takes nothing out of a state from which the one at our join is worked out. The rule is in [anachronisms.rs](../../crates/wade-rooms/src/view/told_states/future_entries.rs). A state that has rejected an old event is compared by itself.
 
 **The tests.** In `tests/false_pasts.rs`, those from `a_witness_takes_out_a_later_leave_that_has_rejected_an_old_message` on.
 

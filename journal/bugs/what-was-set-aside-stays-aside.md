@@ -7,7 +7,7 @@ A kick lost to a branch from below a newcomer's join, which only the kicked serv
 And a later comer was pushed only pending and rejected tips.
 
 **The fix.** A tip that the state allows also counts if it is our own, or if its sender came in by the present join rule and from their present membership. What was planted in a
-closed room cites an older rule, and still stays aside. Repair looks through a witness's head that we have set aside (`view/outsiders.rs`). Such tips go to later comers as rejected ones do.
+closed room cites an older rule, and still stays aside. Repair looks through a witness's head that we have set aside (`view/heads/non_members.rs`). Such tips go to later comers as rejected ones do.
 
 **Tests.** `a_join_that_crossed_a_ban_counts_if_the_ban_is_undone`, `our_own_join_that_lost_to_a_closing_counts_once_a_member_merges_it_into_the_opened_room`,
 `a_witness_that_counts_what_we_set_aside_leads_us_to_the_branch_that_undoes_a_kick`, `what_is_set_aside_reaches_a_plain_server_that_joins_later`.

@@ -88,7 +88,7 @@ impl AuthEvents {
             |id: &EventId| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
         let (rules, mut subject) = (&version.rules().authorization, Subject::new(pdu));
         // A room puts its own entry in the place of an auth event whose key nobody serves.
-        let with_stand_ins;
+        let with_substitutes;
         if pdu.auth_events().iter().any(|id| by_id(id).is_none()) {
             let is_implied = |event: &Event| {
                 rules.room_create_event_id_as_room_id
@@ -96,8 +96,8 @@ impl AuthEvents {
                     && !pdu.auth_events().iter().any(|id| id == event.id())
             };
             let cited = self.iter().filter(|event| !is_implied(event));
-            with_stand_ins = Vec::from_iter(cited.map(|event| event.id().to_owned()));
-            subject = subject.citing(&with_stand_ins);
+            with_substitutes = Vec::from_iter(cited.map(|event| event.id().to_owned()));
+            subject = subject.citing(&with_substitutes);
         }
         check_state_independent_auth_rules(rules, subject, by_id).map_err(Unauthorized)?;
         self.check(version, pdu)

@@ -42,7 +42,6 @@ mod join_boundary;
 mod lag;
 mod latest_rows;
 mod link;
-mod long_walk;
 mod losers;
 mod notifier;
 mod open_room;
@@ -77,9 +76,8 @@ pub use wade_store::rooms::{
 
 #[cfg(all(fuzzing, not(test)))]
 pub use self::tests::play_random_room;
-pub use self::view::{Cut, Excerpt, Links};
 pub use self::{
-    ancestry::Descent,
+    ancestry::{Descent, long_walk::LongWalk},
     copy::{Difference, ListedState, RoomCopy},
     destinations::Destinations,
     engine::{
@@ -94,7 +92,6 @@ pub use self::{
     join_boundary::JoinBoundary,
     lag::Lag,
     link::Link,
-    long_walk::LongWalk,
     prechecked::Prechecked,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     room_locks::RoomLocks,
@@ -108,8 +105,8 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,
     view::{
-        Access, CommonDescendant, Disclosed, HeadStatus, HistoryPage, Lacking, LaggingPeer,
-        LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll, Shown, StateAccess,
-        StateIds, View, precheck::Precheck,
+        Access, CommonDescendant, Cut, Disclosed, Excerpt, HeadStatus, HistoryPage, Lacking,
+        LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll,
+        Shown, StateAccess, StateIds, View, precheck::Precheck,
     },
 };

@@ -26,8 +26,8 @@ pub(crate) struct Tuning {
     pub(crate) long_resync: u64,
     /// How many expired rows are taken off the disk in one commit.
     pub(crate) sweep_rows: usize,
-    /// How many changes of state the list of stand-ins names. It is saved whole.
-    pub(crate) listed_stand_ins: usize,
+    /// How many changes of state the list of substitutes names. It is saved whole.
+    pub(crate) listed_substitutes: usize,
     /// How many rows are moved before their descendants in one commit.
     pub(crate) moved_rows: usize,
     /// How many ancestors of a bridge are tested for soft failure again in one turn.
@@ -49,7 +49,7 @@ impl Tuning {
         sender_order_flush_every: 8192,
         long_resync: 1000,
         sweep_rows: 512,
-        listed_stand_ins: 16_384,
+        listed_substitutes: 16_384,
         moved_rows: 128,
         reconsidered_rows: 256,
         fetched_in_memory: 2048,

@@ -14,7 +14,7 @@ use crate::{AuthEvents, EventIndex, Graph, LateAuth, RoomVersion};
 
 /// Facts about one room's events, which any number of threads may share. It never changes the
 /// outcome of a resolution, but must be dropped when a redacted event gets its content back, or
-/// a stand-in is replaced.
+/// a substitute is replaced.
 #[derive(Default)]
 pub struct Memo {
     summaries: Mutex<HashMap<EventIndex, Arc<Summary>>>,
@@ -51,7 +51,7 @@ impl<'a, G: Graph> Reader<'a, G> {
             if !self.late.may_affect(event) {
                 return Ok(summary);
             }
-            // A stand-in that remains may descend from its own citer, which would make a cycle.
+            // A substitute that remains may descend from its own citer, which would make a cycle.
             let auth = self.late.corrected(event).unwrap_or(&summary.auth).iter().copied();
             let auth =
                 auth.filter(|&cited| self.late.rank(cited) < self.late.rank(event)).collect();

@@ -1,7 +1,7 @@
 //! Auth events that were stored after events that cite them.
 //!
 //! A room puts an entry of its own in the place of an auth event whose key nobody serves. If the key
-//! turns up, that event gets a higher number than its citers, and their records keep the stand-in.
+//! turns up, that event gets a higher number than its citers, and their records keep the substitute.
 //! Resolution must go by what they really cite, so it reads the auth graph through this.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,16 +15,16 @@ pub(crate) type Rank = (EventIndex, u32);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LateAuth {
-    /// The auth events of each event that has had a stand-in replaced.
+    /// The auth events of each event that has had a substitute replaced.
     auth: BTreeMap<EventIndex, Vec<EventIndex>>,
-    /// Each late auth event, with an event that cites it and is stored with a stand-in for it.
+    /// Each late auth event, with an event that cites it and is stored with a substitute for it.
     citations: BTreeSet<(EventIndex, EventIndex)>,
     /// The events that belong before the one with a lower number.
     moved: BTreeMap<EventIndex, Rank>,
 }
 
 impl LateAuth {
-    /// What `event` cites, with stand-ins only for what has yet to come.
+    /// What `event` cites, with substitutes only for what has yet to come.
     pub fn of<'a>(&'a self, event: &'a Event) -> &'a [EventIndex] {
         self.corrected(event.index).unwrap_or(&event.auth)
     }
@@ -35,12 +35,12 @@ impl LateAuth {
         self.citations.range(range).map(|&(_, citer)| citer)
     }
 
-    /// How many stand-ins have been replaced.
+    /// How many substitutes have been replaced.
     pub fn count(&self) -> usize {
         self.citations.len()
     }
 
-    /// Puts `late` in the place of its stand-in for each of `citers`.
+    /// Puts `late` in the place of its substitute for each of `citers`.
     pub fn add<G: Graph>(
         &mut self,
         graph: &G,
@@ -80,7 +80,7 @@ impl LateAuth {
         self.auth.get(&event).map(Vec::as_slice)
     }
 
-    /// Whether `event` can have had a stand-in replaced anywhere in its auth chain.
+    /// Whether `event` can have had a substitute replaced anywhere in its auth chain.
     pub(crate) fn may_affect(&self, event: EventIndex) -> bool {
         self.auth.keys().next().is_some_and(|&first| first <= event)
     }

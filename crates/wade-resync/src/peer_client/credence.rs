@@ -30,7 +30,7 @@ impl PeerClient {
         if sightings.iter().any(Sighting::has_copy) {
             return Ok(Credence::Witnessed);
         }
-        // A plain server has no stand-ins, so one that lacks the event rejects whatever cites it.
+        // A plain server has no substitutes, so one that lacks the event rejects whatever cites it.
         let is_plain =
             |it: &OwnedServerName| !self.clients.source(&self.room, it.clone()).has_digests();
         if others

@@ -133,7 +133,7 @@ impl PeerClient {
         if !forgone.is_empty() && self.is_witness().await? {
             self.room.forgo(forgone).await?;
         }
-        let ids = self.room.read(move |view| view.with_stand_ins(&ids, &keyless)).await?;
+        let ids = self.room.read(move |view| view.with_substitutes(&ids, &keyless)).await?;
         Ok(self.room.assemble(ids.into()).await?)
     }
 

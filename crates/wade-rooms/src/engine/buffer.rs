@@ -263,7 +263,7 @@ impl WriteBuffer {
     fn auth_numbers(&mut self, event: &Event) -> Result<AuthNumbers> {
         for (at, id) in event.auth_events().iter().enumerate() {
             if self.find(id)?.is_none_or(|index| event.auth.get(at) != Some(&index)) {
-                return Ok(AuthNumbers::WithStandIns);
+                return Ok(AuthNumbers::WithSubstitutes);
             }
         }
         Ok(AuthNumbers::AsCited)

@@ -18,11 +18,9 @@ use wade_store::{
 use super::{
     Demand, Engine,
     backfill::history::MOST_UNASKED,
+    heads::room_heads::{Author, Behind, Heads, Predecessors},
     is_dummy,
-    receive::{
-        authorize::{AuthMode, Basis},
-        heads::{Author, Behind, Heads, Predecessors},
-    },
+    receive::authorize::{AuthMode, Basis},
 };
 use crate::{Error, Result};
 

@@ -15,7 +15,7 @@ use crate::{Result, cache::ReadCache};
 const EVENTS_PER_RECORD: u32 = 1024;
 const RECORDS_KEPT: usize = 64;
 
-/// Which events have been [set aside as coming from outside the room](super::receive::outsiders).
+/// Which events have been [set aside as coming from outside the room](super::heads::non_members).
 ///
 /// An event keeps its mark when it comes to count. A mark says only that the event may never have
 /// taken its parents' place among the heads.

@@ -9,9 +9,9 @@ use wade_store::rooms::{LogIndex, Verdict};
 
 use super::{
     Engine,
+    heads::room_heads::{Behind, Heads},
     receive::{
         authorize::{AuthMode, Basis},
-        heads::{Behind, Heads},
         intake::Arrival,
     },
 };

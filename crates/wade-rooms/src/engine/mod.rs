@@ -3,6 +3,8 @@
 //! A peer's event goes through [`receive`], and our own users' events start in [`send`].
 //! [`partial_state`] covers a join until the room has full state, [`backfill`] what came before it,
 //! [`recovery`] what was lost with a disk, and [`expiry`] what is no longer kept.
+//! [`heads`] follows the room's present, [`told_states`] keeps the states that peers tell, and
+//! [`readers`] records what decides who may read.
 //!
 //! The [`Engine`] is made of parts. Each part's fields are private to its file, which also has the
 //! engine's methods that change them. So to see how something can change, read that one file.
@@ -15,15 +17,18 @@ mod display;
 mod expiry;
 mod flags;
 mod gap_notices;
+mod heads;
 mod history_order;
 mod loader;
 mod log;
 mod partial_state;
+mod readers;
 mod receive;
 mod recovery;
 mod saved;
 mod send;
 mod sticky;
+mod told_states;
 
 use std::{sync::Arc, time::Instant};
 
@@ -33,34 +38,36 @@ use self::{
     backfill::history::Gaps,
     buffer::WriteBuffer,
     gap_notices::GapNotices,
+    heads::{
+        before_gap::Outlived,
+        current_state::CurrentState,
+        non_members::Outsiders,
+        resolve::Merges,
+        room_heads::{Bound, RoomHeads},
+        tips::TipTracker,
+    },
     history_order::HistoryOrder,
     log::Log,
     partial_state::{
-        bridges::Bridges, join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
-        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
+        join::Join, reauthorize::Reauthorizer, recent_ends::RecentEnds,
+        unconfirmed_auth::UnconfirmedAuth,
     },
+    readers::held_restrictions::HeldRestrictions,
     receive::{
+        auth_substitutes::{Keyless, Substitutes},
         authorize::AuthMode,
-        current_state::CurrentState,
         early_messages::EarlyMessages,
         filled_gaps::FilledGaps,
-        heads::{Bound, RoomHeads},
-        held_restrictions::HeldRestrictions,
         open_gaps::OpenGaps,
-        outlived_heads::Outlived,
-        outsiders::Outsiders,
         pending::Pending,
         policy::Policy,
         quotas::Quotas,
         redacted_levels::LevelsToReview,
-        resolve::Merges,
         sender_order::SenderOrder,
         shelf::Shelf,
         shelf_quota::ShelfQuota,
         soft_failure::SoftFailures,
         stalled_timeline::StalledMessages,
-        stand_ins::{Keyless, StandIns},
-        tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -68,14 +75,14 @@ use self::{
         announce::Announced, departures::Departures, exits::Exits, local::Transactions,
         outbox::Outbox, rejoin::LastSentByUser, removals::Removals,
     },
+    told_states::{bridges::Bridges, supplied_state::SuppliedStates},
 };
 pub use self::{
     backfill::history::{Backfilled, Gap, Giver, History, Stop},
     copying::{Placement, Reception},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
-    receive::{
-        intake::Arrival, lost_parents::LostParents, pending::KeySearch, stand_ins::Credence,
-    },
+    readers::lost_parents::LostParents,
+    receive::{auth_substitutes::Credence, intake::Arrival, pending::KeySearch},
     send::{merge::is_dummy, removals::Removal, stale_templates::JoinTemplate},
 };
 pub(crate) use self::{
@@ -88,22 +95,22 @@ pub(crate) use self::{
     buffer::{Demand, stored_counts},
     copying::Copier,
     flags::outside_field,
+    heads::resolve::MergeJob,
     loader::Loader,
-    partial_state::{
-        supplied_state::{SUPPLIED_FIELD, SuppliedAt},
-        unused_states::decides_who_reads,
-    },
+    readers::withheld::{may_predate, withheld_field},
     receive::{
         faults::Faults,
         open_gaps::{AfterGaps, OPEN_GAPS_FIELD},
-        resolve::MergeJob,
-        withheld::{may_predate, withheld_field},
     },
     send::{
         local::create_event,
         merge::moderators_in,
         outbox::entry_index_field,
         removals::{has_left_by_itself, is_public_in},
+    },
+    told_states::{
+        supplied_state::{SUPPLIED_FIELD, SuppliedAt},
+        unused_states::decides_who_reads,
     },
 };
 use crate::{
@@ -141,7 +148,7 @@ pub(crate) struct Engine {
     policy: Policy,
     sender_order: SenderOrder,
     keyless: Keyless,
-    stand_ins: Saved<StandIns>,
+    substitutes: Saved<Substitutes>,
     /// The number of the last event that came after something had stood in for it.
     last_late_auth: Saved<u32>,
     redacted_levels: Saved<LevelsToReview>,
@@ -209,7 +216,7 @@ impl Engine {
             policy: Policy::default(),
             keyless: Keyless::new(),
             last_late_auth: Saved::load(&cache, "last late auth event")?,
-            stand_ins: Saved::load(&cache, "stand-ins")?,
+            substitutes: Saved::load(&cache, "stand-ins")?,
             redacted_levels: Saved::load(&cache, "levels to review")?,
             faults: Faults::default(),
             sender_order: SenderOrder::load(&cache)?,
@@ -261,7 +268,7 @@ impl Engine {
         let Self {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             keyless: _, faults: _, outsiders: _,
-            restrictions, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, outlived, substitutes, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,
@@ -269,7 +276,7 @@ impl Engine {
             history_order, gap_notices, open_gaps, filled_gaps, backlog, shelf, shelf_quota, sticky,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
-            restrictions, outlived, stand_ins, last_late_auth, redacted_levels,
+            restrictions, outlived, substitutes, last_late_auth, redacted_levels,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, seals, gaps, outbox, transactions, last_sent,
             exits, anchors, backdated, of_unknown_senders,

@@ -39,7 +39,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     sender_order_flush_every: 16,
     long_resync: 32,
     sweep_rows: 7,
-    listed_stand_ins: 2,
+    listed_substitutes: 2,
     moved_rows: 7,
     reconsidered_rows: 7,
     fetched_in_memory: 7,

@@ -12,8 +12,7 @@ use super::{
     oracle::WholeState,
     server::{Server, Urgency},
 };
-use crate::full_state::full;
-use crate::{Display, Error, StateIds};
+use crate::{Display, Error, StateIds, full_state::full};
 
 const ADA: &str = "@ada:newcomer";
 const MALLORY: &str = "@mallory:rogue";

@@ -1,25 +1,16 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
-mod across_a_gap;
-mod anachronisms;
 mod ancestry;
 mod chains;
 mod disclosure;
-mod doubtful_words;
 mod erased;
 mod excerpts;
 mod heads;
 mod history;
 mod join_state;
-mod later_states;
 mod latest_rows;
 mod lost_settings;
 mod made_up;
-mod moderators;
-mod omissions;
-mod outsiders;
-mod overlooked;
-mod peer_state;
 mod policy;
 pub(crate) mod precheck;
 mod readers;
@@ -27,11 +18,8 @@ mod redaction;
 mod removal;
 mod signers;
 mod since_a_loss;
-mod standing;
 mod sticky;
-mod supplied;
-mod tips;
-mod undone;
+mod told_states;
 mod unproven;
 mod visibility;
 
@@ -49,17 +37,19 @@ use wade_store::{
     },
 };
 
-pub use self::heads::{HeadStatus, LaggingPeer, Missed};
-pub(crate) use self::peer_state::Reconciled;
+pub(crate) use self::told_states::peer_state::Reconciled;
 pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     excerpts::{Cut, Excerpt, Links},
+    heads::compare::{HeadStatus, LaggingPeer, Missed},
     history::{HistoryPage, Order, Scroll},
     made_up::MadeUp,
-    peer_state::{Lacking, StateIds},
     redaction::Shown,
-    standing::MAX_MODERATORS,
-    supplied::CommonDescendant,
+    told_states::{
+        peer_state::{Lacking, StateIds},
+        standing::MAX_MODERATORS,
+        supplied::CommonDescendant,
+    },
 };
 use crate::{
     CatchingUp, CaughtUp, Error, Gap, Result, Status, cache::ReadCache, engine::gap_field,

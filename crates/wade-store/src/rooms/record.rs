@@ -27,7 +27,7 @@ pub enum AuthNumbers {
     /// Those that it names, whose IDs therefore need not be stored with it.
     AsCited,
     /// Others stand in for some that it names.
-    WithStandIns,
+    WithSubstitutes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl Record<'_> {
     ) -> Vec<u8> {
         let packed = match numbers {
             AuthNumbers::AsCited => PackedPdu::of(event),
-            AuthNumbers::WithStandIns => PackedPdu::whole(event),
+            AuthNumbers::WithSubstitutes => PackedPdu::whole(event),
         };
         let (index, hash, auth) = (event.index, event.hash(), event.auth.clone());
         Self::of_packed(

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Result,
-    engine::{Engine, receive::resolve::Merge},
+    engine::{Engine, heads::resolve::Merge},
     full_state::full,
 };
 

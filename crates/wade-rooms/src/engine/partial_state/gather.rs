@@ -59,7 +59,7 @@ impl Engine {
         if self.buffer.find_hash(hash)?.is_some()
             || self.pending.knows_of(id)
             || self.is_bridged(hash)
-            || self.stand_ins.contains_key(&hash)
+            || self.substitutes.contains_key(&hash)
             || self.join.resync().is_some_and(|it| it.join_parents.contains(id))
             || self.cache().store.may_be_targeted(hash)
         {

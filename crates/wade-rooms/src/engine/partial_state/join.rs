@@ -18,9 +18,9 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
+        heads::room_heads::{Author, Behind, Heads},
         receive::{
             authorize::{AuthMode, Basis},
-            heads::{Author, Behind, Heads},
             intake::Arrival,
         },
         saved::{Part, Saved},

@@ -23,11 +23,11 @@ use crate::{
     engine::{
         Engine,
         display::Finding,
-        receive::{
-            authorize::{AuthMode, Basis},
-            heads::{Author, Behind, Heads, Predecessors},
-            raced_heads::Pass,
+        heads::{
+            removed_senders::Pass,
+            room_heads::{Author, Behind, Heads, Predecessors},
         },
+        receive::authorize::{AuthMode, Basis},
         saved::{Part, Saved},
     },
 };

@@ -11,7 +11,7 @@ use wade_store::rooms::LogIndex;
 
 use crate::{
     Result,
-    engine::{Engine, receive::resolve::Merge},
+    engine::{Engine, heads::resolve::Merge},
     full_state::full,
     seal::{Seal, Seals, via_field},
 };

@@ -29,7 +29,7 @@ const MAX_TRACED: usize = 256;
 pub(crate) struct UnconfirmedAuth(BTreeMap<EventIndex, OwnedServerName>);
 
 impl UnconfirmedAuth {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 

@@ -92,7 +92,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn is_in(&self, state: State, event: EventIndex) -> Result<bool> {
+    pub(crate) fn is_in(&self, state: State, event: EventIndex) -> Result<bool> {
         let Some(entry) = self.buffer.event(event)?.entry() else { return Ok(false) };
         Ok(state.get(&self.buffer, entry.slot)? == Some(entry))
     }

@@ -31,7 +31,7 @@ impl Engine {
     }
 
     /// For each time that the peers have failed to tell the state before the pending `event`.
-    pub(super) fn look_behind(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn look_behind(&mut self, event: &Event) -> Result<()> {
         let Some(origin) = self.pending.get(event.id()).map(|it| it.origin.clone()) else {
             return Ok(());
         };

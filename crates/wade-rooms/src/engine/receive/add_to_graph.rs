@@ -5,12 +5,16 @@ use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
-    heads::{Author, Predecessors},
     intake::Arrival,
 };
 use crate::{
     Result,
-    engine::{Engine, display::Finding, is_dummy},
+    engine::{
+        Engine,
+        display::Finding,
+        heads::room_heads::{Author, Predecessors},
+        is_dummy,
+    },
 };
 
 impl Engine {
@@ -273,7 +277,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
+    pub(crate) fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let predecessors = self.supersede_predecessors(event)?;
         if !predecessors.not_in_graph.is_empty() {
             self.widen_gap_behind_outsiders(&predecessors)?;

@@ -7,9 +7,11 @@ use wade_graph::{
 };
 use wade_store::rooms::{AuthResult, EventMeta, LogIndex, Provenance, Provisional, Verdict};
 
-use super::resolve::Merge;
-use crate::full_state::full;
-use crate::{Result, engine::Engine};
+use crate::{
+    Result,
+    engine::{Engine, heads::resolve::Merge},
+    full_state::full,
+};
 
 /// Which of an event's two verdicts is meant. Partial and full states are never resolved together:
 /// they would conflict in every omitted member.

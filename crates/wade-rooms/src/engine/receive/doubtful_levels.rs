@@ -37,7 +37,7 @@ impl Engine {
     }
 
     /// An intact copy may have cleared a listed event.
-    pub(super) fn is_doubtful(&mut self, event: EventIndex) -> Result<bool> {
+    pub(crate) fn is_doubtful(&mut self, event: EventIndex) -> Result<bool> {
         Ok(self.supplied.doubtful_levels.contains(&event)
             && self.buffer.meta(event)?.fails_auth_events)
     }
@@ -71,7 +71,7 @@ impl Engine {
     }
 
     /// Whether `states` differ in their power levels, of which we have some only as a redacted copy.
-    pub(super) fn differ_in_redacted_levels(&mut self, states: &[State]) -> Result<bool> {
+    pub(crate) fn differ_in_redacted_levels(&mut self, states: &[State]) -> Result<bool> {
         if states.iter().all(|state| *state == states[0]) {
             return Ok(false);
         }

@@ -4,7 +4,7 @@
 //! peer may have to supply it, or a deep fork be resolved. In a busy room every later event soon
 //! descends from the one that waits. So in an [open room](crate::open_room) a message that has waited a
 //! moment is shown *early*, if its own auth events and the current state allow it. In any other, that
-//! happens only if [no ancestor is missing, or nobody can tell its state](super::known_ancestors). It
+//! happens only if [no ancestor is missing, or nobody can tell its state](crate::engine::readers::known_ancestors). It
 //! stays pending, is authorized like any other event once the state is known, and is withdrawn if it then
 //! fails.
 //!
@@ -90,7 +90,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn show_early_if_allowed(&mut self, id: &EventId) -> Result<()> {
+    pub(crate) fn show_early_if_allowed(&mut self, id: &EventId) -> Result<()> {
         let Some(arrival) = self.arrival_of(id) else { return Ok(()) };
         let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(()) };
         let event = self.buffer.event(index)?;

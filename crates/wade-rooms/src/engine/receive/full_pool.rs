@@ -7,8 +7,14 @@
 use ruma::ServerName;
 use wade_graph::{Pdu, Verified};
 
-use super::{intake::Arrival, merge_queue::Payer, pending::Waiting, tips::strangers};
-use crate::{Error, NeededAs, Result, engine::Engine};
+use super::{intake::Arrival, pending::Waiting};
+use crate::{
+    Error, NeededAs, Result,
+    engine::{
+        Engine,
+        heads::{merge_queue::Payer, tips::strangers},
+    },
+};
 
 impl Engine {
     pub(super) fn take_without_waiting(
@@ -40,7 +46,7 @@ impl Engine {
     /// merges have one payer, and none is queued behind another.
     fn would_wait(&mut self, event: &Pdu) -> Result<bool> {
         let Some(parents) = self.parents(self.mode(), event)? else { return Ok(true) };
-        let Ok(auth) = self.authorizers_or_stand_ins(event)? else { return Ok(true) };
+        let Ok(auth) = self.authorizers_or_substitutes(event)? else { return Ok(true) };
         if self.merges.known(&parents.states).is_none() {
             if self.check_cited(event, &auth)?.is_err() {
                 return Ok(true);

@@ -34,7 +34,7 @@ impl Holes {
     }
 
     /// Gives the hole that has had to give up its place, if any.
-    pub(super) fn insert(&mut self, id: &EventId, request: MissingEvent) -> Option<OwnedEventId> {
+    pub(crate) fn insert(&mut self, id: &EventId, request: MissingEvent) -> Option<OwnedEventId> {
         let displaced = self.places.insert(EventHash::of(id)?, &request.author);
         self.unsought.remove(id);
         self.sought.insert(id.to_owned(), request);
@@ -44,7 +44,7 @@ impl Holes {
     }
 
     /// Gives a hole that is to be sought in its place, if any.
-    pub(super) fn remove(&mut self, id: &EventId) -> Option<Hole> {
+    pub(crate) fn remove(&mut self, id: &EventId) -> Option<Hole> {
         self.unsought.remove(id);
         let MissingEvent { author, .. } = self.sought.remove(id)?;
         self.places.remove(EventHash::of(id)?);

@@ -8,14 +8,20 @@ use wade_store::rooms::{EventMeta, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
-    heads::Bound,
-    merge_queue::{Payer, Waiter},
     pending::{KeySearch, Waiting},
     quotas::{MISSING_WEIGHT, weight},
 };
 use crate::{
     MissingEvent, NeededAs, Result,
-    engine::{Demand, Engine, backfill::history::MOST_UNASKED, display::Finding},
+    engine::{
+        Demand, Engine,
+        backfill::history::MOST_UNASKED,
+        display::Finding,
+        heads::{
+            merge_queue::{Payer, Waiter},
+            room_heads::Bound,
+        },
+    },
 };
 
 /// After a restart or a resync, every pending event is ready at once.
@@ -350,7 +356,7 @@ impl Engine {
         if let Some(index) = self.stored_copy(copy)? {
             return self.buffer.event(index).map(Some);
         }
-        match self.authorizers_or_stand_ins(copy)? {
+        match self.authorizers_or_substitutes(copy)? {
             Ok(auth) => self.store_event(copy.clone(), auth, Demand::Soon).map(Some),
             Err(lacking) => {
                 let request = self.request(NeededAs::Auth, copy, origin);

@@ -1,34 +1,24 @@
-//! Taking in an event: storing it, authorizing it, adding it to the graph, and following the heads.
+//! Taking in an event: storing it, authorizing it, and adding it to the graph.
 
 pub(super) mod add_to_graph;
+pub(super) mod auth_substitutes;
 pub(super) mod authorize;
 pub(super) mod cascade;
-pub(super) mod current_state;
 mod doubtful_levels;
 pub(super) mod early_messages;
 mod early_order;
 pub(super) mod faults;
 pub(super) mod filled_gaps;
 mod full_pool;
-mod grounds;
-pub(super) mod heads;
-pub(super) mod held_restrictions;
 mod holes;
 pub(super) mod intake;
-pub(super) mod known_ancestors;
-pub(crate) mod lost_parents;
-pub(super) mod merge_queue;
 pub(super) mod open_gaps;
 pub(super) mod outliers;
-pub(super) mod outlived_heads;
-pub(super) mod outsiders;
 pub(super) mod pending;
 pub(super) mod policy;
 pub(super) mod quotas;
-pub(super) mod raced_heads;
 mod ready;
 pub(super) mod redacted_levels;
-pub(super) mod resolve;
 pub(super) mod sender_order;
 mod senders_who_were_out;
 pub(super) mod shelf;
@@ -36,7 +26,4 @@ pub(super) mod shelf_quota;
 pub(super) mod soft_failure;
 mod spooled;
 pub(super) mod stalled_timeline;
-pub(super) mod stand_ins;
 pub(super) mod stuck;
-pub(super) mod tips;
-pub(super) mod withheld;

@@ -93,7 +93,7 @@ impl Part for OpenGaps {
 
 impl Engine {
     /// Whether a parent of `event` is still to be fetched, or is shelved. One that lacks only a key is not.
-    pub(super) fn lacks_a_parent(&mut self, event: &Pdu) -> Result<bool> {
+    pub(crate) fn lacks_a_parent(&mut self, event: &Pdu) -> Result<bool> {
         for parent in event.prev_events() {
             let is_away = self.buffer.find(parent)?.is_none_or(|index| self.shelf.has(index));
             if is_away && self.pending.key_search(parent).is_none() {
@@ -104,7 +104,7 @@ impl Engine {
     }
 
     /// Says whether `message` has been shown early, and so has a row at which a scroll can stop.
-    pub(super) fn open_gap_before(&mut self, message: &EventId) -> Result<bool> {
+    pub(crate) fn open_gap_before(&mut self, message: &EventId) -> Result<bool> {
         let found = self.buffer.find_meta(message)?;
         let Some(row) = found.and_then(|(_, meta)| meta.shown_early) else { return Ok(false) };
         // A gap is opened once, in the turn in which the timeline passes it.

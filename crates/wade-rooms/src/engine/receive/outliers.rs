@@ -31,7 +31,7 @@ impl Engine {
             {
                 continue;
             }
-            match self.authorizers_or_stand_ins(&event)? {
+            match self.authorizers_or_substitutes(&event)? {
                 Ok(auth) => {
                     let stored = self.store_event(event, auth, demand)?;
                     // The state at our join is its witnesses' word.
@@ -120,7 +120,7 @@ impl Engine {
         if self.cache().store.may_be_targeted(event.hash()) {
             self.review_if_levels(&event);
         }
-        self.follow_stand_ins(&event)?;
+        self.follow_substitutes(&event)?;
         self.wake_waiters_of(&event)?;
         Ok(event)
     }

@@ -13,13 +13,16 @@ use wade_store::{
 };
 
 use super::{
-    heads::Bound,
     holes::Holes,
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
     ready::Ready,
 };
-use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part};
+use crate::{
+    MissingEvent, NeededAs,
+    cache::ReadCache,
+    engine::{heads::room_heads::Bound, saved::Part},
+};
 
 /// How many of a server's refused events are kept at once. Any of them may lead nowhere.
 const REFUSED_KEPT: usize = 4;
@@ -212,7 +215,7 @@ impl Pending {
     }
 
     /// Adds a tip that we fetched from `source`, if its author has room. Nothing else vouches for it.
-    pub(super) fn add_tip(&mut self, tip: Verified, source: &ServerName, needed_as: NeededAs) {
+    pub(crate) fn add_tip(&mut self, tip: Verified, source: &ServerName, needed_as: NeededAs) {
         let payer = tip.author().unwrap_or(source);
         if self.quotas.check_rejected(payer, &tip).is_ok()
             && self.quotas.check_pushed(payer, weight(&tip)).is_ok()

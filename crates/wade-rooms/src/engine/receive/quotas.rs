@@ -40,7 +40,7 @@ impl Charge {
     }
 
     /// The payer, unless it is one of the strangers, who share a quota.
-    pub(super) fn member(&self) -> Option<OwnedServerName> {
+    pub(crate) fn member(&self) -> Option<OwnedServerName> {
         (self.account != Account::Strangers).then(|| self.payer.clone())
     }
 

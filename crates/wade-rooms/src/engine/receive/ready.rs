@@ -18,11 +18,11 @@ pub(super) struct Ready {
 }
 
 impl Ready {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.woken.len() + self.new.len()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
@@ -34,7 +34,7 @@ impl Ready {
         self.new.push_back(event);
     }
 
-    pub(super) fn pop(&mut self) -> Option<OwnedEventId> {
+    pub(crate) fn pop(&mut self) -> Option<OwnedEventId> {
         if self.woken.is_empty() || self.woken_in_a_row == WOKEN_IN_A_ROW {
             self.woken_in_a_row = 0;
             return self.new.pop_front().or_else(|| self.woken.pop_front());

@@ -53,7 +53,7 @@ impl Shelf {
         self.events.contains(event.0)
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.events.is_empty()
     }
 

@@ -31,7 +31,7 @@ impl ShelfQuota {
     }
 
     /// Counts `event` if it fits, and says whether it is counted now.
-    pub(super) fn charge(
+    pub(crate) fn charge(
         &mut self,
         payer: Option<OwnedServerName>,
         event: EventIndex,

@@ -19,7 +19,7 @@ use wade_store::{
     rooms::{AuthResult, Display, LogIndex, LogRow},
 };
 
-use super::{authorize::AuthMode, heads::Heads, senders_who_were_out::HiddenRows};
+use super::{authorize::AuthMode, senders_who_were_out::HiddenRows};
 use crate::{
     Result,
     ancestry::{Descent, plausibly_descends},
@@ -27,6 +27,7 @@ use crate::{
     engine::{
         Engine,
         buffer::WriteBuffer,
+        heads::room_heads::Heads,
         saved::{Part, Saved},
     },
 };

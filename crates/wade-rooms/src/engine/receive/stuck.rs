@@ -1,7 +1,7 @@
 //! Going on without a pending event that gets no further (journal/long-gaps.md).
 //!
 //! Its descendants need nothing from it but a state, which a peer can supply. They are then
-//! [bridges](crate::engine::partial_state::bridges), and what lies behind them is still sought.
+//! [bridges](crate::engine::told_states::bridges), and what lies behind them is still sought.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 

@@ -11,10 +11,7 @@ use wade_store::rooms::{LogIndex, Verdict};
 
 use crate::{
     Result,
-    engine::{
-        Engine,
-        receive::{authorize::Basis, resolve::Merge},
-    },
+    engine::{Engine, heads::resolve::Merge, receive::authorize::Basis},
 };
 
 /// An exit is kept in mind if it is among so many of our last events, or no older than a day. Any other

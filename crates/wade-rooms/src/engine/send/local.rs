@@ -20,13 +20,12 @@ use crate::{
     dating,
     engine::{
         Engine,
-        receive::{
-            authorize::Basis,
-            heads::MAX_PARENTS,
-            intake::Arrival,
+        heads::{
             merge_queue::{Payer, Waiter},
             resolve::Merge,
+            room_heads::MAX_PARENTS,
         },
+        receive::{authorize::Basis, intake::Arrival},
         saved::Part,
     },
 };

@@ -18,7 +18,7 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
-        receive::heads::Author,
+        heads::room_heads::Author,
         saved::{Part, Saved},
     },
 };

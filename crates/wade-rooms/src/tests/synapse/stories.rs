@@ -6,11 +6,13 @@ use wade_graph::{Draft, RoomVersion, Slot, Verified};
 use wade_store::{Sqlite, Store, rooms::Verdict};
 
 use super::corpus::{SMALL_KEY, TWINS, forged_signature, public_key, signed_token};
-use crate::Arrival;
-use crate::tests::{
-    model::{FOUNDER, Model, draft, member, message, reissued, topic},
-    oracle::{Oracle, Rules},
-    server::Server,
+use crate::{
+    Arrival,
+    tests::{
+        model::{FOUNDER, Model, draft, member, message, reissued, topic},
+        oracle::{Oracle, Rules},
+        server::Server,
+    },
 };
 
 const ANN: &str = "@ann:hub";

@@ -1,6 +1,6 @@
 //! Heads that have lost a race: they came before the event that put their sender's server out.
 //!
-//! Had they come after it, they would have been [set aside](super::outsiders). So among several
+//! Had they come after it, they would have been [set aside](super::non_members). So among several
 //! heads, one that fails that test against the state without it is set aside too, the newest first,
 //! and its parents are tested likewise (ruling 3).
 //!
@@ -16,13 +16,14 @@ use std::{
 use wade_graph::{Event, EventIndex, Graph, Prefix, State};
 use wade_store::rooms::LogIndex;
 
-use super::{
-    authorize::{AuthMode, Basis},
-    heads::Heads,
-    merge_queue::Payer,
-    resolve::Merge,
+use super::{merge_queue::Payer, resolve::Merge, room_heads::Heads};
+use crate::{
+    Result,
+    engine::{
+        Engine,
+        receive::authorize::{AuthMode, Basis},
+    },
 };
-use crate::{Result, engine::Engine};
 
 /// How many events are read at a time, to find out which events would be heads again. Beyond that
 /// a head goes on counting, and a merge then has it count on every server.

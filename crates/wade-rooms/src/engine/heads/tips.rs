@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Who pays for all servers that the room does not know. Only their tips are ever given up.
-pub(super) fn strangers() -> &'static ServerName {
+pub(crate) fn strangers() -> &'static ServerName {
     server_name!("strangers.invalid")
 }
 
@@ -91,7 +91,7 @@ impl Engine {
     }
 
     /// `event` came as news and has been looked at. It is a tip if it is still pending.
-    pub(super) fn add_tip_if_waiting(&mut self, event: &Pdu) -> Result<()> {
+    pub(crate) fn add_tip_if_waiting(&mut self, event: &Pdu) -> Result<()> {
         let is_out_of_reach = self.pending.is_childless(event)
             || self.pending.get(event.id()).is_some() && self.buffer.find(event.id())?.is_none();
         if is_out_of_reach && self.may_be_a_members(event)? {
@@ -176,7 +176,7 @@ impl Engine {
 
     /// Whether an event that has no verdict yet is worth spreading. The join of its sender may be
     /// lost or cut off, so it is enough that its auth events allow it, or that anybody may join.
-    pub(super) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
+    pub(crate) fn may_be_a_members(&mut self, event: &Pdu) -> Result<bool> {
         if self.has_known_author(event)? {
             return Ok(true);
         }

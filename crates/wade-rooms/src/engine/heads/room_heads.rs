@@ -1,6 +1,6 @@
 //! The heads, which the specification calls forward extremities: accepted events that have no
 //! accepted descendant. Soft-failed ones are included, so that the state does not depend on the
-//! order in which events arrive. The one exception is in [`super::outsiders`].
+//! order in which events arrive. The one exception is in [`super::non_members`].
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -14,15 +14,13 @@ use wade_store::{
     rooms::{LogIndex, Provenance},
 };
 
-use super::{
-    authorize::{AuthMode, Basis},
-    resolve::Merge,
-};
+use super::resolve::Merge;
 use crate::{
     Result,
     cache::ReadCache,
     engine::{
         buffer::WriteBuffer,
+        receive::authorize::{AuthMode, Basis},
         saved::{Part, Saved},
     },
     tuning::CROWD,
@@ -61,7 +59,7 @@ pub(crate) struct Heads {
     uncounted: BTreeSet<EventIndex>,
     /// The depth of our join while the states are partial, and otherwise zero.
     partial_since: u64,
-    /// The heads' states when it was last found that no head [has lost a race](super::raced_heads).
+    /// The heads' states when it was last found that no head [has lost a race](super::removed_senders).
     #[serde(skip)]
     tested: Option<Merge>,
 }

@@ -33,7 +33,7 @@ enum Withheld {
 
 impl Engine {
     /// `message` has just been given a row in the timeline.
-    pub(super) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
+    pub(crate) fn mark_if_withheld(&mut self, message: &Event) -> Result<()> {
         let is_withheld = match self.buffer.meta(message.index)?.state_for_reading().known() {
             _ if message.state_key().is_some() => false,
             Some(state) => self.may_lack_our_removal(state),
@@ -68,18 +68,18 @@ impl Engine {
     }
 
     /// Whether a message may be shown early though an ancestor is missing, while `state` is the current one.
-    pub(super) fn may_pass_a_gap_under(&self, state: RoomState) -> Result<bool> {
+    pub(crate) fn may_pass_a_gap_under(&self, state: RoomState) -> Result<bool> {
         let (us, held) = (&self.identity.server_name, self.restrictions.held());
         Ok(self.is_open()? || has_a_lone_newcomer(&self.buffer, state, us, held)?)
     }
 
     /// Whether an event that has no final verdict may put one of our users out, or undo their join.
-    pub(super) fn holds_a_restriction_on_us(&self) -> bool {
+    pub(crate) fn holds_a_restriction_on_us(&self) -> bool {
         let (lists, us) = (self.restrictions.held().unsettled(), &self.identity.server_name);
         lists.iter().any(|it| it.has_a_closing() || it.has_a_removal_on(us))
     }
 
-    pub(super) fn may_predate_the_setting(&mut self, message: &Event) -> Result<bool> {
+    pub(crate) fn may_predate_the_setting(&mut self, message: &Event) -> Result<bool> {
         let setting = self.state().event(&self.buffer, StateEventType::RoomHistoryVisibility)?;
         setting.map_or(Ok(false), |it| Ok(may_predate(message, &it, &self.buffer.meta(it.index)?)))
     }

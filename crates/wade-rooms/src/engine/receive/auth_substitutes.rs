@@ -3,7 +3,7 @@
 //! It may be a forgery, so it is not stored, and nothing can rest on it. An event that cites it is
 //! stored as if it cited our own entry in that slot, which its sender was free to cite anyway.
 //!
-//! Servers that lack the event reject whatever cites it. So a change of state gets a stand-in only if
+//! Servers that lack the event reject whatever cites it. So a change of state gets a substitute only if
 //! the event has some [`Credence`]. If the key turns up, that change is authorized and resolved by
 //! [what it really cites](wade_graph::LateAuth), and falls if that rejects it. Whoever holds the key back
 //! can thus undo all that has been built on it, so that must not be a member without power.
@@ -27,7 +27,7 @@ use crate::{Result, engine::Engine};
 const MAX_KEYLESS: usize = 4096;
 
 /// The list of them is saved whole. Messages may fill only [`MAX_KEYLESS`] of its places.
-const MAX_STOOD_IN_FOR: usize = 16_384;
+const MAX_SUBSTITUTED: usize = 16_384;
 
 /// What speaks for an event that no key verifies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +43,9 @@ pub enum Credence {
 /// The state events that peers serve and that no key verifies, each with its slot.
 pub(crate) type Keyless = HashMap<OwnedEventId, (Slot, Credence)>;
 
-/// Each such event, with the changes of state that are stored with a stand-in for it, and where the
+/// Each such event, with the changes of state that are stored with a substitute for it, and where the
 /// log ended when the first event of any kind was.
-pub(crate) type StandIns = BTreeMap<EventHash, (Vec<EventIndex>, LogIndex)>;
+pub(crate) type Substitutes = BTreeMap<EventHash, (Vec<EventIndex>, LogIndex)>;
 
 impl Engine {
     /// See [`crate::Room::go_on_without`].
@@ -69,20 +69,20 @@ impl Engine {
         }
     }
 
-    /// [`Self::authorizers`], with stand-ins if those allow the event. Otherwise it goes on waiting,
+    /// [`Self::authorizers`], with substitutes if those allow the event. Otherwise it goes on waiting,
     /// since the events that it cites may allow it. Partial state has no entries to be sure of.
-    pub(crate) fn authorizers_or_stand_ins(&mut self, pdu: &Pdu) -> Result<Authorizers> {
+    pub(crate) fn authorizers_or_substitutes(&mut self, pdu: &Pdu) -> Result<Authorizers> {
         let found = self.authorizers(pdu)?;
         let Err(lacking) = &found else { return Ok(found) };
         if self.join.is_partial() || !lacking.iter().all(|id| self.keyless.contains_key(id)) {
             return Ok(found);
         }
-        // A change whose stand-in could never be replaced waits instead.
+        // A change whose substitute could never be replaced waits instead.
         if pdu.state_key().is_some()
-            && self.stand_ins.len() >= MAX_STOOD_IN_FOR
+            && self.substitutes.len() >= MAX_SUBSTITUTED
             && lacking
                 .iter()
-                .any(|id| EventHash::of(id).is_none_or(|it| !self.stand_ins.contains_key(&it)))
+                .any(|id| EventHash::of(id).is_none_or(|it| !self.substitutes.contains_key(&it)))
         {
             return Ok(found);
         }
@@ -99,24 +99,24 @@ impl Engine {
         Ok(if self.check_cited(pdu, &auth)?.is_ok() { Ok(auth) } else { found })
     }
 
-    /// `event` has just been stored. It may have stand-ins, and it may be what others stood in for.
-    pub(super) fn follow_stand_ins(&mut self, event: &Event) -> Result<()> {
+    /// `event` has just been stored. It may have substitutes, and it may be what others stood in for.
+    pub(super) fn follow_substitutes(&mut self, event: &Event) -> Result<()> {
         for id in event.auth_events() {
             if self.keyless.contains_key(id)
                 && self.buffer.find(id)?.is_none()
                 && let Some(cited) = EventHash::of(id)
             {
-                self.note_stand_in(cited, event)?;
+                self.note_substitute(cited, event)?;
             }
         }
         // Asking first spares us saving a list that has not changed.
-        if !self.stand_ins.contains_key(&event.hash()) {
+        if !self.substitutes.contains_key(&event.hash()) {
             return Ok(());
         }
-        let (mut citers, since) = self.stand_ins.remove(&event.hash()).unwrap_or_default();
+        let (mut citers, since) = self.substitutes.remove(&event.hash()).unwrap_or_default();
         if let Some(&last) = citers.last() {
             for citer in
-                self.supplied.further_stand_ins.within(&self.buffer.cache, last..event.index)?
+                self.supplied.further_substitutes.within(&self.buffer.cache, last..event.index)?
             {
                 let cites_it =
                     self.buffer.event(citer)?.auth_events().iter().any(|id| id == event.id());
@@ -138,26 +138,26 @@ impl Engine {
         self.cascade(event.index)
     }
 
-    fn note_stand_in(&mut self, cited: EventHash, citer: &Event) -> Result<()> {
-        let listed = self.stand_ins.get(&cited).map(|(citers, _)| citers.len());
-        let all: usize = self.stand_ins.values().map(|(citers, _)| citers.len()).sum();
+    fn note_substitute(&mut self, cited: EventHash, citer: &Event) -> Result<()> {
+        let listed = self.substitutes.get(&cited).map(|(citers, _)| citers.len());
+        let all: usize = self.substitutes.values().map(|(citers, _)| citers.len()).sum();
         let is_change = citer.state_key().is_some();
-        if is_change && listed > Some(0) && all >= self.cache().tuning.listed_stand_ins {
-            self.supplied.further_stand_ins.add(&self.buffer.cache, citer.index)?;
-        } else if is_change || listed.is_none() && self.stand_ins.len() < MAX_KEYLESS {
-            let (citers, _) = self.stand_ins.entry(cited).or_insert((Vec::new(), self.log.end()));
+        if is_change && listed > Some(0) && all >= self.cache().tuning.listed_substitutes {
+            self.supplied.further_substitutes.add(&self.buffer.cache, citer.index)?;
+        } else if is_change || listed.is_none() && self.substitutes.len() < MAX_KEYLESS {
+            let (citers, _) = self.substitutes.entry(cited).or_insert((Vec::new(), self.log.end()));
             citers.extend(is_change.then_some(citer.index));
         }
         Ok(())
     }
 
-    /// Whether `event` is a message that may have a stand-in for an event which has come since.
+    /// Whether `event` is a message that may have a substitute for an event which has come since.
     /// Messages are too many to list, and nothing is resolved by what they cite.
     pub(super) fn may_have_outlasted_a_key(&self, event: &Event) -> bool {
         event.state_key().is_none() && event.index.0 < *self.last_late_auth
     }
 
-    /// What `event` cites, with stand-ins only for what has yet to come.
+    /// What `event` cites, with substitutes only for what has yet to come.
     pub(super) fn true_auth_events(&mut self, event: &Event) -> Result<Vec<EventIndex>> {
         Ok(match self.may_have_outlasted_a_key(event) {
             true => self.authorizers(event)?.unwrap_or_else(|_| event.auth.clone()),

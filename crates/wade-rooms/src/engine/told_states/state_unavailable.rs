@@ -9,12 +9,9 @@ use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
 use crate::{
-    Arrival, Display, NeededAs, Result,
-    ancestry::{self, Next},
-    engine::{
-        Engine,
-        receive::{authorize::AuthMode, known_ancestors::is_never_told},
-    },
+    Arrival, Display, NeededAs, Result, ancestry,
+    ancestry::Next,
+    engine::{Engine, readers::known_ancestors::is_never_told, receive::authorize::AuthMode},
 };
 
 impl Engine {

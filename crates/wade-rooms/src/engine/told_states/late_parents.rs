@@ -11,10 +11,8 @@ use crate::{
     ancestry::{Descent, any_descends},
     engine::{
         Engine,
-        receive::{
-            authorize::Basis,
-            heads::{Author, MAX_PARENTS, Predecessors},
-        },
+        heads::room_heads::{Author, MAX_PARENTS, Predecessors},
+        receive::authorize::Basis,
     },
 };
 

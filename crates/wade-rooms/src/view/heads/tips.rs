@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use ruma::{OwnedEventId, ServerName};
 use wade_graph::{Event, EventHash, EventIndex, Graph, Membership, Pdu, Prefix, RoomState};
 
-use super::readers::Share;
-use crate::{Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View};
+use crate::{
+    Disclosed, HeadStatus, JoinBoundary, Result, TipCursor, Tips, View, view::readers::Share,
+};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;

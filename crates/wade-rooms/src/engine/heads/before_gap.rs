@@ -16,11 +16,11 @@ use wade_graph::{
 };
 use wade_store::rooms::LogIndex;
 
-use super::{authorize::AuthMode, heads::Heads, resolve::Merge};
+use super::{resolve::Merge, room_heads::Heads};
 use crate::{
     Result,
     ancestry::{Descent, any_descends, descends},
-    engine::Engine,
+    engine::{Engine, receive::authorize::AuthMode},
     join_boundary::seems_newer,
 };
 
@@ -31,7 +31,7 @@ const MOST_BRIDGES: usize = 8;
 /// Each costs a walk.
 const MOST_UNDONE: usize = 8;
 
-/// The [bridges](crate::engine::partial_state::bridges) that have outlived heads, with those heads.
+/// The [bridges](crate::engine::told_states::bridges) that have outlived heads, with those heads.
 pub(crate) type Outlived = BTreeMap<EventIndex, Vec<EventHash>>;
 
 impl Engine {
@@ -219,7 +219,7 @@ impl Engine {
     }
 
     /// `event` has been added to the graph. If heads gave way to it that it has crossed, they count again.
-    pub(super) fn restore_outlived_if_crossed(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn restore_outlived_if_crossed(&mut self, event: &Event) -> Result<()> {
         let Some(entry) = event.entry().filter(|it| is_power_event(event, it.slot)) else {
             return Ok(());
         };

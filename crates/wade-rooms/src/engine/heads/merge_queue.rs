@@ -2,7 +2,7 @@
 //!
 //! One small event can cost a resolution of the whole state: it need only cite a very old parent.
 //! So the time that each resolution takes is charged to whoever caused it, and a payer that is in
-//! debt waits. Messages do not wait with it: see [`super::early_messages`].
+//! debt waits. Messages do not wait with it: see [`crate::engine::receive::early_messages`].
 
 use std::{
     collections::{BTreeMap, VecDeque},

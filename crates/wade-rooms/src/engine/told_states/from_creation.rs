@@ -40,7 +40,7 @@ impl Engine {
     }
 
     /// Whether `event` is taken for a forgery, or is held on nobody's word.
-    pub(super) fn is_in_doubt(&self, event: &Event) -> bool {
+    pub(crate) fn is_in_doubt(&self, event: &Event) -> bool {
         self.forgeries.contains(&event.index) || self.unproven.unlisted.contains(&event.index)
     }
 

@@ -70,7 +70,7 @@ impl HeldRestrictions {
     }
 
     /// `event` has been stored, and its own auth events allow it.
-    pub(super) fn note_stored(&mut self, event: &Event) {
+    pub(crate) fn note_stored(&mut self, event: &Event) {
         if is_stricter_setting(event) && self.list.stricter_settings.len() <= MOST_EXAMINED {
             let Record::V1 { stricter_settings, .. } = &mut *self.saved;
             if self.list.stricter_settings.insert(event.index).is_none() {
@@ -103,7 +103,7 @@ impl Engine {
     }
 
     /// `event` has to wait before it is added to the graph. It has an `index` if it is stored.
-    pub(super) fn note_waiting_restriction(
+    pub(crate) fn note_waiting_restriction(
         &mut self,
         event: &Pdu,
         index: Option<EventIndex>,
@@ -130,7 +130,7 @@ impl Engine {
     }
 
     /// `event` has been added to the graph.
-    pub(super) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
+    pub(crate) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
         // A removal of our user may be behind a bridge, whose provisional state it then does not reach.
         let is_ours = |user: &UserId| user.server_name() == self.identity.server_name;
@@ -161,7 +161,7 @@ impl Engine {
 
     /// An event can stop waiting without a verdict, in several ways. So each turn goes round the list
     /// as far as the next one that does still wait.
-    pub(super) fn prune_restrictions(&mut self) -> Result<()> {
+    pub(crate) fn prune_restrictions(&mut self) -> Result<()> {
         if !self.join.is_partial() {
             self.restrictions.forget_rejected();
         }

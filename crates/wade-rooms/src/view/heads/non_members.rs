@@ -48,7 +48,7 @@ impl View {
             && self.is_from_outside(event.index)?)
     }
 
-    pub(super) fn is_from_outside(&self, event: EventIndex) -> Result<bool> {
+    pub(in crate::view) fn is_from_outside(&self, event: EventIndex) -> Result<bool> {
         let marked = self.store().room_field(self.number(), &outside_field(event))?;
         Ok(marked.is_some_and(|marked: BTreeSet<EventIndex>| marked.contains(&event)))
     }

@@ -48,7 +48,7 @@ impl Engine {
 
     /// Says whether we hold all the ancestors of the pending `message`, and each of our users has been a
     /// member as they are now since one whose state is known. If so, that is recorded.
-    pub(super) fn is_for_our_present_members(&mut self, message: &Event) -> Result<bool> {
+    pub(crate) fn is_for_our_present_members(&mut self, message: &Event) -> Result<bool> {
         let Some(nearest) = self.ends_of_held_ancestry(message)? else { return Ok(false) };
         let Some(ancestor) = self.latest_known_among(nearest)? else { return Ok(false) };
         let Some(then) = self.buffer.meta(ancestor)?.state_after_for_reading() else {

@@ -8,8 +8,7 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
-use crate::full_state::full;
-use crate::{Result, View, join_boundary::seems_newer, scratch::Scratch};
+use crate::{Result, View, full_state::full, join_boundary::seems_newer, scratch::Scratch};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
@@ -65,7 +64,7 @@ impl View {
     }
 
     /// `ids` with our present entries in the place of the `unusable` events.
-    pub fn with_stand_ins(&self, ids: &StateIds, unusable: &[Listed]) -> Result<StateIds> {
+    pub fn with_substitutes(&self, ids: &StateIds, unusable: &[Listed]) -> Result<StateIds> {
         let mut ids = ids.without(&Vec::from_iter(unusable.iter().map(|event| event.hash)));
         let (StateIds::Whole(events) | StateIds::Relative { added: events, .. }) = &mut ids;
         for event in unusable.iter().filter(|_| !self.status.state.is_partial()) {

@@ -51,8 +51,8 @@ pub(crate) struct SuppliedStates {
     /// Whether the events' grounds say which were a witness's word. Older databases do not.
     has_grounds: Saved<bool>,
     pub(crate) guesses: Saved<Guesses>,
-    /// The changes of state that have a stand-in, and for which the list of those had no room.
-    pub(in crate::engine) further_stand_ins: Flags,
+    /// The changes of state that have a substitute, and for which the list of those had no room.
+    pub(in crate::engine) further_substitutes: Flags,
     /// See [`super::forgone`].
     pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
     /// The changes of the power levels that only a witness's state can make count.
@@ -77,7 +77,7 @@ impl SuppliedStates {
             guesses: Saved::load(cache, "guessed states")?,
             forgone: Saved::load(cache, "forgone events")?,
             doubtful_levels: Saved::load(cache, "doubtful levels")?,
-            further_stand_ins: Flags::named("further stand-ins"),
+            further_substitutes: Flags::named("further stand-ins"),
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -157,11 +157,11 @@ impl SuppliedStates {
         !self.unused.is_empty()
     }
 
-    pub(super) fn is_unused(&self, event: EventIndex) -> bool {
+    pub(crate) fn is_unused(&self, event: EventIndex) -> bool {
         self.unused.contains_key(&event)
     }
 
-    pub(super) fn mark_used(&mut self, event: EventIndex) {
+    pub(crate) fn mark_used(&mut self, event: EventIndex) {
         if self.is_unused(event) {
             Arc::make_mut(&mut self.unchecked).extend(self.unused.remove_entry(&event));
         }
@@ -197,7 +197,7 @@ impl Part for SuppliedStates {
         self.guesses.save(cache, batch);
         self.forgone.save(cache, batch);
         self.doubtful_levels.save(cache, batch);
-        self.further_stand_ins.save(cache, batch);
+        self.further_substitutes.save(cache, batch);
         self.children.save(cache, batch);
     }
 }

@@ -3,7 +3,7 @@
 //! An event is *set aside* if the current state does not allow it and has no joined user of its
 //! sender's server. It is then a tip and no head, and counts once an event that counts descends from
 //! it. As a head it would resolve an old state into the present one, which can put every member out
-//! who joined before the room was closed. [`super::raced_heads`] applies the same test to heads.
+//! who joined before the room was closed. [`super::removed_senders`] applies the same test to heads.
 //!
 //! The order of arrival decides what is set aside, so two things keep that as little as is safe. A
 //! tip that would change nothing is merged away. And a tip counts after all once its server is in
@@ -19,11 +19,17 @@ use wade_graph::{
 use wade_store::rooms::{AuthResult, LogIndex, Verdict};
 
 use super::{
-    authorize::{AuthMode, Basis},
-    heads::{Heads, MAX_PARENTS, Predecessors},
     resolve::Merge,
+    room_heads::{Heads, MAX_PARENTS, Predecessors},
 };
-use crate::{Result, engine::Engine, fair_list::LastingTips};
+use crate::{
+    Result,
+    engine::{
+        Engine,
+        receive::authorize::{AuthMode, Basis},
+    },
+    fair_list::LastingTips,
+};
 
 /// Through how many member events a stranger's claim to be joined is followed under partial state.
 const MAX_FOLLOWED: usize = 32;
@@ -93,7 +99,7 @@ impl Engine {
     }
 
     /// Whether an accepted event that has just arrived is to be set aside.
-    pub(super) fn comes_from_outside(&mut self, event: &Event, result: AuthResult) -> Result<bool> {
+    pub(crate) fn comes_from_outside(&mut self, event: &Event, result: AuthResult) -> Result<bool> {
         let (mode, current) = (self.mode(), self.current.state());
         Ok(self.heads.indexes().next().is_some()
             && !self.heads.behind().contains(&event.hash())
@@ -139,7 +145,7 @@ impl Engine {
     }
 
     /// If `event` closes a gap, its child may have been set aside only because we were behind.
-    pub(super) fn note_parent_of_outsider(&mut self, event: &Event) {
+    pub(crate) fn note_parent_of_outsider(&mut self, event: &Event) {
         if self.is_bridged(event.hash()) {
             self.outsiders.reviewed = None;
         }

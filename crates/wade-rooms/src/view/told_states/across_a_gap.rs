@@ -229,7 +229,7 @@ impl View {
         Ok(edits)
     }
 
-    pub(super) fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {
+    pub(in crate::view) fn is_later(&self, ours: Option<Entry>, theirs: Entry) -> Result<bool> {
         let Some(ours) = ours else { return Ok(false) };
         Ok(cites(self, ours, theirs)?
             || seems_newer(&*self.event(ours.event)?, &*self.event(theirs.event)?))
@@ -285,7 +285,7 @@ impl View {
     }
 
     /// What has expired is as good as older than our join.
-    pub(super) fn row_of_join(&self) -> LogIndex {
+    pub(in crate::view) fn row_of_join(&self) -> LogIndex {
         LogIndex::start_of(self.status.log_end.participation()).max(self.status.horizon.kept_from)
     }
 

@@ -8,8 +8,10 @@ use wade_store::rooms::{
     AuthResult, EventMeta, FullGround, LogIndex, PartialGround, Provenance, Provisional, Verdict,
 };
 
-use super::authorize::AuthMode;
-use crate::{Result, engine::Engine};
+use crate::{
+    Result,
+    engine::{Engine, receive::authorize::AuthMode},
+};
 
 /// What the parents of an event say of the state before it.
 enum Inherited {
@@ -25,7 +27,7 @@ enum Inherited {
 
 impl Engine {
     /// `event` is about to get `result` in `mode`, at `row`.
-    pub(super) fn record_grounds(
+    pub(crate) fn record_grounds(
         &mut self,
         mode: AuthMode,
         event: &Event,

@@ -1,0 +1,7 @@
+//! What the writer records, so that a view can tell who may read an event.
+
+mod grounds;
+pub(super) mod held_restrictions;
+pub(super) mod known_ancestors;
+pub(crate) mod lost_parents;
+pub(super) mod withheld;
