@@ -86,6 +86,7 @@ is the machine's load average.
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm must fit into six small witnesses](the-storm.md)
+- [What the promises come to at full size](runs-at-full-size.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
