@@ -82,7 +82,7 @@ a test. The commit is the one that records the fix. Where no test is named, it i
 | `raid`, seed 8401 | Messages that came 2 to 3 s after a join passed a missing parent after 200 ms, though the user had long been reading. Their senders' earlier messages then never reached a sync. | `once_the_newcomer_has_read_some_news_its_messages_wait_as_long_as_any` | |
 | the same | History could show a rejected message of a user whose join had lost to the closing of the room. The state at our join had no line for that user, and so the join that the message cited stood in. In that run a stand-in's wrong state was most likely the cause. | `history_lacks_what_was_said_after_a_join_had_lost_to_the_closing_of_the_room` | |
 | Complement, `TestJumpToDateEndpoint` | Just after a join, a jump to a date before it found nothing. The last row of the log was taken for the latest, and it was the join's parent. | `a_date_between_the_last_message_and_a_fresh_join_leads_back_to_that_message` | |
-| simulator, with `visibility` | A participation that ended under partial state left a guessed state in charge of who may see a message. The true one was not asked for if the message's parent had come after it, nor after a restart. | `a_branch_keeps_its_own_visibility_if_its_parent_came_later_in_an_unfinished_participation`, `until_a_peer_tells_those_states_the_secret_is_hidden_and_a_restart_asks_again` | |
+| simulator, with `visibility` | A participation that ended under partial state left a guessed state in charge of who may see a message. The true one was not asked for if the message's parent had come after it, nor after a restart. | `a_branch_keeps_its_own_visibility_if_its_parent_came_later_in_an_unfinished_participation`, `a_secret_of_an_unfinished_participation_stays_hidden_and_a_restart_asks_for_its_state` | |
 | the same | Messages were shown early by a state that had stood still since we left, or on a branch from before our join, and were then seen despite the history visibility. | `a_message_is_not_shown_early_if_our_state_cannot_tell_who_may_see_it` | |
 | the same | A message stayed without its content: its author had got it back redacted after a lost disk, so nobody else was asked; or the search was dropped because one commit failed; or a commit failed, was on the disk, and the cache kept the redacted copy. | `a_message_gets_its_content_from_another_server_if_its_own_has_none_either`, `content_that_a_commit_has_restored_is_shown_though_the_commit_reported_a_failure` | |
 | simulator, with `join-rules` | A leave or ban that was shown from outside the room was shown again when the graph brought it. | `a_ban_that_ends_an_invite_is_not_shown_again_when_its_ancestors_come` | |

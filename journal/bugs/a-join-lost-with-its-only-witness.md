@@ -11,7 +11,7 @@ At first that held only under partial state, for fear of a member that lies whil
 name old heads and deny the state. So the choice is between a leave that was not needed, which every server sees and its user is told of, and a user who speaks to nobody for ever. We take the first.
 In a public room it costs a new join. In any other it costs an invite, so there, if we have the state, the witnesses get 360 times `rejoin_after_s`, which is a day.
 
-**The tests.** `if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves`, `a_user_is_out_whose_lost_resident_lived_long_enough_to_give_us_the_state`
+**The tests.** `a_user_whose_witnesses_stay_away_is_out_and_can_join_through_the_member_that_denied_them`, `a_user_is_out_whose_lost_resident_lived_long_enough_to_give_us_the_state`
 and `in_a_closed_room_the_witnesses_are_awaited_for_much_longer`.
 
 **The cost.** If nobody else answers for that long, beginning before the join is confirmed, one member's denial has our users leave. A restart begins the wait again.

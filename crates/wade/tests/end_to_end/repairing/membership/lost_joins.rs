@@ -144,7 +144,8 @@ async fn a_member_cannot_become_our_resident_by_denying_our_join_while_the_witne
 }
 
 #[tokio::test]
-async fn if_they_stay_away_the_user_is_out_and_can_choose_that_member_themselves() {
+async fn a_user_whose_witnesses_stay_away_is_out_and_can_join_through_the_member_that_denied_them()
+{
     let prepare = async |scene: &mut Scene| {
         scene.other.gate.hold("/state");
         scene.home.server.set("federation.rejoin_after_s", 1).crash_and_restart().await;

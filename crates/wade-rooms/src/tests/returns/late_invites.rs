@@ -1,0 +1,92 @@
+//! An invite or a rejection that the graph brings late does not replace a later membership.
+
+use ruma::OwnedEventId;
+use wade_graph::Membership;
+use wade_store::{
+    Batch,
+    rooms::{MembershipRecord, Outside},
+};
+
+use super::{ADA, BOB, leaves, under_full_state};
+use crate::tests::{
+    model::{FOUNDER, Model, member},
+    server::Server,
+};
+
+#[test]
+fn a_rejection_that_the_graph_brings_late_does_not_replace_a_later_one() {
+    let (mut server, mut model, _) = under_full_state();
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    server.push(&model, &invite);
+    let first = model.add(member(BOB, BOB, "leave"));
+    model.add(member(FOUNDER, BOB, "invite"));
+    let second = model.add(member(BOB, BOB, "leave"));
+    leaves_from_outside(&server, &model, &second);
+
+    server.push(&model, &first);
+
+    assert_eq!(bobs_record(&server).event_id, Some(second));
+}
+
+#[test]
+fn an_invite_that_the_graph_brings_late_does_not_replace_the_kick_that_withdrew_it() {
+    let (mut server, mut model, _) = under_full_state();
+    leaves(&mut server, &mut model, ADA);
+    let [invite, kick, again] =
+        ["invite", "leave", "invite"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+    let shown_at = bobs_record(&server).position;
+
+    for event in [&invite, &kick] {
+        server.push(&model, event);
+        let record = bobs_record(&server);
+        assert_eq!((record.event_id.as_ref(), record.position), (Some(&kick), shown_at));
+    }
+    server.push(&model, &again);
+
+    assert_eq!(bobs_record(&server).event_id, Some(again));
+}
+
+#[test]
+fn an_earlier_invite_does_not_replace_the_kick_that_withdrew_a_later_one() {
+    let (mut server, mut model, _) = under_full_state();
+    leaves(&mut server, &mut model, ADA);
+    let [earlier, _, _, kick] =
+        ["invite", "leave", "invite", "leave"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+
+    server.push(&model, &earlier);
+
+    let stands = bobs_record(&server).event_id == Some(kick);
+    assert!(stands);
+}
+
+/// From outside we could only take the inviter's word that they may kick.
+#[test]
+fn a_late_invite_replaces_its_withdrawal_if_we_are_in_the_room() {
+    let (mut server, mut model, _) = under_full_state();
+    let [invite, kick] = ["invite", "leave"].map(|it| model.add(member(FOUNDER, BOB, it)));
+    leaves_from_outside(&server, &model, &kick);
+
+    server.push(&model, &invite);
+
+    assert_eq!(bobs_record(&server).event_id, Some(invite));
+}
+
+fn leaves_from_outside(server: &Server, model: &Model, id: &OwnedEventId) {
+    let leave = &model[id].event;
+    let (user, mut batch) = (leave.target().unwrap(), Batch::default());
+    let outside = Outside {
+        pdu: leave.json().to_owned(),
+        stripped_state: Vec::new(),
+        declined_at: (leave.sender() == user).then(|| leave.origin_server_ts()),
+        via: Vec::new(),
+    };
+    batch.set_outside_membership(user, leave.room_id(), Membership::Leave, id, outside);
+    server.engine.cache().store.commit_blocking(batch).unwrap();
+}
+
+fn bobs_record(server: &Server) -> MembershipRecord {
+    let cache = server.engine.cache();
+    cache.store.membership(BOB.try_into().unwrap(), &cache.id).unwrap().unwrap()
+}

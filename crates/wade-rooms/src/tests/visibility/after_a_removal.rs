@@ -1,0 +1,221 @@
+//! What follows a removal is kept from the user or the server that was removed.
+
+use ruma::server_name;
+use serde_json::json;
+
+use super::{DEE, may_read};
+use crate::tests::{
+    disclosure::{is_given, joined_partially},
+    history_states::read_page,
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, draft, member, message},
+    returns::under_full_state,
+};
+
+#[test]
+fn what_follows_a_removal_is_not_for_the_removed_though_we_took_it_in_before_we_saw_them_go() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let early = server.send(&mut model, message(ADA, "Before they came")).unwrap();
+    server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+    let start = model.order.len();
+    let fork = [model.add(member("@bo:far", "@bo:far", "join"))];
+    let said = model.add(message(FOUNDER, "While they were in"));
+    let kick = model.add_after(member(MALLORY, DEE, "leave"), &fork, &[]);
+    let ban = model.add_after(member(MALLORY, "@bo:far", "ban"), &[kick], &[]);
+    let secret = [model.add_after(message(MALLORY, "Good riddance"), &[ban], &[])];
+    // The removals lose to her demotion, which comes first. The founder then repeats them.
+    let demotion =
+        model.add_after(model.levels(FOUNDER, json!({})), std::slice::from_ref(&said), &[]);
+    model.add(member(FOUNDER, DEE, "leave"));
+    model.add(member(FOUNDER, "@bo:far", "ban"));
+    [&fork[0], &said, &demotion].into_iter().for_each(|id| server.push(&model, id));
+    follow(&mut server, &model, start);
+
+    let (view, dee) = (server.view(), DEE.try_into().unwrap());
+    for (id, is_for_them) in [(&early, true), (&said, true), (&secret[0], false)] {
+        let entry = view.log_entry(view.find(id).unwrap().unwrap().index).unwrap().unwrap();
+        let may_see = view.user_may_see(dee, view.joined_until(dee).unwrap(), &entry).unwrap();
+        assert_eq!((may_see, server.serves("far", id)), (is_for_them, is_for_them));
+    }
+}
+
+#[test]
+fn what_follows_the_loss_of_a_servers_join_is_not_for_that_server() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let fork = model.heads();
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member("@bo:far", "@bo:far", "join"), &fork, &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing.clone(), join.clone()], &[]);
+    // While this is a head too, the join counts.
+    let opening = model.add_after(rule("public"), &fork, &[]);
+    model.add(rule("invite"));
+    [&join, &opening].into_iter().for_each(|id| server.push(&model, id));
+    follow(&mut server, &model, start);
+    let ban = model.add(member(FOUNDER, "@bo:far", "ban"));
+    server.push(&model, &ban);
+
+    assert!(!server.serves("far", &secret));
+}
+
+/// The merge leaves Bo as he was `at_first`. His ban then comes back, and cites a join from before the message.
+fn is_served_to_an_erased_member(at_first: &[&str], is_unbanned: bool) -> bool {
+    let (mut server, mut model, _) = under_full_state();
+    let (start, bo) = (model.order.len(), "@bo:far");
+    at_first.iter().for_each(|it| drop(model.add(member(bo, bo, it))));
+    follow(&mut server, &model, start);
+    let (start, fork) = (model.order.len(), model.heads());
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = model.add_after(member(bo, bo, "join"), &fork, &[]);
+    let joined = std::slice::from_ref(&join);
+    let ban = model.add_after(member(FOUNDER, bo, "ban"), joined, &[]);
+    let said = model.add_after(message(FOUNDER, "Meanwhile"), joined, &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said.clone()], &[]);
+    // While this is a head too, the join counts.
+    let opening = model.add_after(rule("public"), &fork, &[]);
+    [&join, &opening].into_iter().for_each(|id| server.push(&model, id));
+
+    model.order[start..].iter().filter(|&id| *id != ban).for_each(|id| server.push(&model, id));
+    server.push(&model, &ban);
+    if is_unbanned {
+        let unban = model.add(member(FOUNDER, bo, "leave"));
+        server.push(&model, &unban);
+    }
+
+    assert!(server.serves("far", &said));
+    server.serves("far", &secret)
+}
+
+#[test]
+fn what_follows_a_ban_is_not_for_the_banned_server_though_a_merge_had_erased_the_ban() {
+    assert!(!is_served_to_an_erased_member(&[], false));
+}
+
+#[test]
+fn what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_been_there_before() {
+    assert!(!is_served_to_an_erased_member(&["join", "leave"], false));
+}
+
+#[test]
+fn what_follows_an_erased_ban_is_not_for_the_banned_server_once_the_ban_is_lifted() {
+    assert!(!is_served_to_an_erased_member(&[], true));
+}
+
+/// As in [`is_served_to_an_erased_member`], but Bo has left, and his clock was `ahead` by so many milliseconds.
+fn is_served_to_an_erased_member_who_left(ahead: u32, is_banned: bool) -> bool {
+    let (mut server, mut model, fork) = under_full_state();
+    let (start, bo) = (model.order.len(), "@bo:far");
+    let rule = |to| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": to}));
+    let closing = model.add(rule("invite"));
+    let join = [model.add_after(member(bo, bo, "join"), &fork, &[])];
+    model.clock += ahead;
+    let leave = model.add_after(member(bo, bo, "leave"), &join, &[]);
+    model.clock -= ahead;
+    let mut exits = vec![leave];
+    if is_banned {
+        exits.push(model.add_after(member(FOUNDER, bo, "ban"), &exits, &[]));
+    }
+    let said = model.add_after(message(FOUNDER, "Meanwhile"), &join, &[]);
+    let said = model.add_after(message(FOUNDER, "And more"), &[said], &[]);
+    let secret = model.add_after(message(FOUNDER, "Closed"), &[closing, said], &[]);
+    let opening = model.add_after(rule("public"), &fork, &[]);
+
+    let others = model.order[start..].iter().filter(|id| !exits.contains(id));
+    join.iter()
+        .chain([&opening])
+        .chain(others)
+        .chain(&exits)
+        .for_each(|id| server.push(&model, id));
+
+    server.serves("far", &secret)
+}
+
+#[test]
+fn what_follows_an_erased_ban_is_not_for_a_server_whose_user_had_postdated_their_leave() {
+    assert!(!is_served_to_an_erased_member_who_left(0, true));
+    assert!(!is_served_to_an_erased_member_who_left(5000, true));
+}
+
+#[test]
+fn a_postdated_leave_does_not_let_a_stay_that_a_merge_undid_open_a_later_message() {
+    assert!(!is_served_to_an_erased_member_who_left(0, false));
+
+    assert!(!is_served_to_an_erased_member_who_left(5000, false));
+}
+
+/// A stale list names it, so we see it go only when our state turns full.
+#[test]
+fn history_without_a_state_is_given_only_redacted_to_a_server_that_had_left() {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    chatter(&mut model);
+    let said = model.add(message(FOUNDER, "While he was in"));
+    model.add(member("@bo:far", "@bo:far", "leave"));
+    let secret = model.add(message(FOUNDER, "He has gone"));
+    model.add(message(FOUNDER, "For good"));
+    let page = model.order[model.number(&said)..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.engine.add_listed_servers(server_name!("hub"), &[server_name!("far").into()]).unwrap();
+    read_page(&mut server, &model, &page, &[]);
+
+    server.resync(&model);
+
+    assert!(is_given(&server, "far", &said) && !server.serves("far", &secret));
+}
+
+/// Bob's join is added on our current state, which still has Ada joined.
+#[test]
+fn a_user_reads_no_message_after_a_kick_that_came_behind_a_second_users_join() {
+    const BOB: &str = "@bob:newcomer";
+    let (mut model, mut server) = joined_partially(room());
+    model.add(member(FOUNDER, ADA, "leave"));
+    model.add(message(FOUNDER, "She has gone"));
+    let join = model.add(member(BOB, BOB, "join"));
+    server.push(&model, &join);
+    assert!(server.engine.count_join(&join, server_name!("linked")).unwrap());
+    server.run();
+    server.fetch_all(&model);
+
+    let secret = model.add(message(FOUNDER, "A secret"));
+    server.push(&model, &secret);
+    server.fetch_all(&model);
+
+    assert_eq!([ADA, BOB].map(|it| may_read(&server, it, &secret)), [false, true]);
+}
+
+/// Forged levels have the kick rejected. Full state accepts it if its sender is truly a moderator.
+#[test]
+fn a_message_after_a_kick_that_partial_state_rejects_is_kept_from_its_target_until_full_state() {
+    const CAROL: &str = "@carol:hub";
+    for is_true in [true, false] {
+        let mut model = room();
+        let [carols, mallorys] = [CAROL, MALLORY].map(|it| [model.add(member(it, it, "join"))]);
+        model.add(model.levels(FOUNDER, json!({MALLORY: 90, CAROL: 50})));
+        model.add(member(MALLORY, MALLORY, "leave"));
+        (!is_true).then(|| model.add(member(CAROL, CAROL, "leave")));
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        let before = model.add(message(FOUNDER, "Welcome"));
+        let forgery = model.levels(MALLORY, json!({MALLORY: 90}));
+        let forgery = [model.add_after(forgery, &model.heads(), &mallorys)];
+        let kick = [model.add_after(member(CAROL, ADA, "leave"), &forgery, &carols)];
+        let after = model.add_after(message(FOUNDER, "A secret"), &kick, &[]);
+        follow(&mut server, &model, start);
+        assert!(may_read(&server, ADA, &before) && !may_read(&server, ADA, &after));
+        let since = server.engine.cache().store.position();
+
+        server.resync(&model);
+
+        assert_eq!(model[&kick[0]].accepted, is_true);
+        if !is_true {
+            assert!(may_read(&server, ADA, &after));
+            assert!(server.view().noticed_from(since).unwrap().is_some());
+        }
+    }
+}
