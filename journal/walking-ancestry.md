@@ -15,7 +15,7 @@ Eleven known issues, none of which needs an attacker, were put down to such gues
 | An index of reachability, such as a chain cover (not built) | A write for every event, and repairs whenever a gap is filled, for a question that is seldom asked. |
 | **Go back from both ends, and stop only at proven ancestors of the older** | The graph has no cycle, so that is a proof. The order of reading affects only the cost. |
 
-[ancestry.rs](../crates/wade-rooms/src/ancestry.rs) reads the latest row of the log first, since no peer chooses that. It reads 1,024 events from each end on the writer, and 4,096 in a view.
+[ancestry.rs](../crates/wade-rooms/src/ancestry/mod.rs) reads the latest row of the log first, since no peer chooses that. It reads 1,024 events from each end on the writer, and 4,096 in a view.
 On 29 random graphs in which every depth and time is a lie it gives the true answer for every pair, and with a fifth of the events missing it never gives the opposite one.
 
 ## What followed from it
