@@ -5,8 +5,9 @@ use std::{collections::HashSet, ops::Range, sync::Arc};
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::{sync::Semaphore, time::Instant};
+use wade_graph::ServerAcl;
 use wade_keys::Witnesses;
-use wade_rooms::{Disclosed, OutboxIndex, Outgoing, Result, Room, Status, View};
+use wade_rooms::{Destinations, Disclosed, OutboxIndex, Outgoing, Result, Room, View};
 
 use super::outbox::DelegatedRange;
 
@@ -26,13 +27,15 @@ type Key = (OwnedRoomId, Range<OutboxIndex>, u64);
 
 struct Stretch {
     events: Vec<Outgoing>,
-    status: Status,
+    /// Not the whole status, which would keep that moment's version of every list of pending events.
+    members: Destinations,
+    acl: Arc<ServerAcl>,
 }
 
 impl Stretch {
     /// `None` unless `peer` is a member and all of it is for every member, as it nearly always is.
     fn for_member(&self, peer: &ServerName) -> Option<Vec<Disclosed>> {
-        self.events.iter().map(|event| event.for_member(&self.status, peer)).collect()
+        self.events.iter().map(|event| event.for_member(&self.members, &self.acl, peer)).collect()
     }
 }
 
@@ -106,7 +109,8 @@ impl Stretches {
             let events = view.outbox(range)?.into_iter().map(|event| view.news(event));
             Ok(Arc::new(Stretch {
                 events: events.collect::<Result<_>>()?,
-                status: view.status().clone(),
+                members: view.status().destinations.clone(),
+                acl: view.status().acl.clone(),
             }))
         };
         self.kept.get_or_insert_async(&key, self.read(room, read)).await

@@ -60,8 +60,8 @@ struct Difference {
 
 impl Round {
     pub(super) async fn make(&self, kind: RoundKind) -> Result<Outcome> {
-        let status = self.room.status();
         if matches!(kind, RoundKind::PushToPlain(_)) {
+            let status = self.room.status();
             if status.removed.contains(&self.peer) {
                 return self.show_removal().await;
             } else if status.local_members == 0 {

@@ -16,7 +16,7 @@ use wade_graph::{
 };
 
 use super::readers::{Basis, Share, is_about};
-use crate::{Error, Removal, Result, Status, View};
+use crate::{Destinations, Error, Removal, Result, View};
 
 /// An event in the form in which one server may have it.
 #[derive(Clone, Debug)]
@@ -63,8 +63,13 @@ impl Outgoing {
     }
 
     /// Decides the usual case without reading the disk. For any other, ask [`View::news_for`].
-    pub fn for_member(&self, status: &Status, server: &ServerName) -> Option<Disclosed> {
-        let is_member = status.destinations.contains(server) && status.acl.allows(server);
+    pub fn for_member(
+        &self,
+        members: &Destinations,
+        acl: &ServerAcl,
+        server: &ServerName,
+    ) -> Option<Disclosed> {
+        let is_member = members.contains(server) && acl.allows(server);
         (self.is_for_every_member && is_member).then(|| self.copy.clone())
     }
 }
@@ -192,7 +197,7 @@ impl View {
     /// A new event, if `server` may read it. A member may read every change of state, as it could
     /// through `/state`, and a server may read whatever is done to its own users.
     pub fn news_for(&self, server: &ServerName, news: &Outgoing) -> Result<Option<Disclosed>> {
-        if let Some(copy) = news.for_member(&self.status, server) {
+        if let Some(copy) = news.for_member(&self.status.destinations, &self.status.acl, server) {
             return Ok(Some(copy));
         }
         let Outgoing { event, basis, .. } = news;
@@ -265,7 +270,7 @@ impl View {
     }
 
     /// Whether `server` must ask for `event` again once the room has full state and no longer
-    /// [awaits witnesses](Status::awaits_witnesses).
+    /// [awaits witnesses](crate::Status::awaits_witnesses).
     pub fn is_withheld_for_now(&self, server: &ServerName, event: &Event) -> Result<bool> {
         Ok((self.status.state.is_partial() || self.status.awaits_witnesses)
             && self.share(server, event, &self.basis(event)?)? == Share::Undecided)
