@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
@@ -23,7 +23,9 @@ use wade_store::{
     rooms::{OutboxIndex, RoomNumber},
 };
 
-use crate::{Error, Result, latest_rows::LatestRows, tuning::Tuning};
+use crate::{
+    Error, Result, ancestry::known::KnownAncestors, latest_rows::LatestRows, tuning::Tuning,
+};
 
 const EVENT_BYTES: u64 = 12 << 20;
 /// Enough for one whole state of 120,000 entries, and for the branches of any.
@@ -38,6 +40,8 @@ const SHARDS: usize = 4;
 const RESOLUTIONS_AT_ONCE: usize = 2;
 /// Enough for all the ACLs that may wait in a room, and 500 servers.
 const ACL_VERDICTS: usize = 16_384;
+/// Enough for the rooms of a whole community that is joined at once.
+const NEWLY_JOINED_ROOMS: usize = 64;
 
 /// Their contents change only when an event gains or loses its content.
 pub(crate) struct Caches {
@@ -45,6 +49,8 @@ pub(crate) struct Caches {
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
     /// By the ACL, the length of its content, which a redaction changes, and the server.
     acl_verdicts: Cache<(EventHash, usize, OwnedServerName), bool>,
+    /// The ancestors of our own events, in rooms whose state is still in doubt.
+    own_ancestors: Cache<RoomNumber, Arc<Mutex<KnownAncestors>>>,
     purpose: Purpose,
     /// A permit for each costly state resolution that may run at once, over all rooms.
     pub(crate) resolving: Semaphore,
@@ -69,6 +75,7 @@ impl Default for Caches {
             events: cache(EVENT_BYTES),
             nodes: cache(NODE_BYTES),
             acl_verdicts: Cache::new(ACL_VERDICTS),
+            own_ancestors: Cache::new(NEWLY_JOINED_ROOMS),
             purpose: Purpose::Serving,
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
             pending: Claims::in_memory(PENDING_IN_ALL_ROOMS),
@@ -97,6 +104,12 @@ impl Caches {
             self.acl_verdicts.insert(key, allows);
             allows
         })
+    }
+
+    pub(crate) fn own_ancestors(&self, room: RoomNumber) -> Arc<Mutex<KnownAncestors>> {
+        let fresh = || Ok::<_, std::convert::Infallible>(Arc::default());
+        let Ok(ancestors) = self.own_ancestors.get_or_insert_with(&room, fresh);
+        ancestors
     }
 
     /// How many events' numbers and standings a writer keeps at hand. A live event's parents are

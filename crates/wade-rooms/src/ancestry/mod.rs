@@ -4,6 +4,7 @@
 //! is read first, so a false one can turn an answer into [`Descent::Unknown`], but never into its
 //! opposite.
 
+pub(super) mod known;
 pub(super) mod long_walk;
 
 use std::{

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Arrival, View,
-    ancestry::{Descent, StoredEvents, descends, plausibly_descends},
+    ancestry::{Descent, StoredEvents, descends, known::KnownAncestors, plausibly_descends},
 };
 
 /// A wide graph in which every depth and time is drawn at random.
@@ -57,6 +57,27 @@ fn a_whole_graph_gives_the_true_answer_whatever_depths_and_times_claim() {
         model.order[1..].iter().for_each(|id| server.push(&model, id));
         for (answer, truth) in answers(&model, &server.view()) {
             assert_eq!(answer, truth);
+        }
+    });
+}
+
+#[test]
+fn a_walk_that_is_resumed_finds_exactly_the_ancestors_of_the_events_that_were_added() {
+    for_seeds(20, |case| {
+        let (model, mut rng) = (graph_of_liars(case), case.rng());
+        let mut server = Server::founding(&case.store, "other", &model);
+        model.order[1..].iter().for_each(|id| server.push(&model, id));
+        let (view, mut known, mut added) = (server.view(), KnownAncestors::default(), Vec::new());
+        let stored = |id: &OwnedEventId| view.find(id).unwrap().unwrap();
+        for event in model.order.iter().step_by(7).map(stored) {
+            known.add(&view, &event).unwrap();
+            added.push(event);
+            for other in model.order.sample(&mut rng, 8).map(stored) {
+                let row = view.meta(other.index).unwrap().log_index.unwrap();
+                let truth =
+                    added.iter().any(|it| descends(&view, it, &other).unwrap() == Descent::Yes);
+                assert_eq!(known.include(&view, other.index, row).unwrap(), truth);
+            }
         }
     });
 }

@@ -14,7 +14,7 @@ use super::{
     returns::{leaves, returns},
     server::Server,
 };
-use crate::{Arrival::Pushed, Display, LogIndex, Members};
+use crate::{Arrival::Pushed, Display, LogIndex, Members, View, ancestry::StoredEvents};
 
 const LATE: &str = "@late:later";
 
@@ -86,6 +86,34 @@ fn a_server_that_joins_later_is_not_given_what_we_said_under_partial_state() {
 }
 
 #[test]
+fn a_member_of_a_closed_room_gets_the_ancestors_of_our_message_however_far_back_and_nothing_beside()
+{
+    let mut model = room();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add(member(FOUNDER, ADA, "invite"));
+    let (mut model, mut server) = joined_partially(model);
+    let (start, fork) = (model.order.len(), model.heads());
+    for _ in 0..<&View>::MOST_READ + 10 {
+        model.add(message(FOUNDER, "On"));
+    }
+    for ids in model.order[start..].chunks(50) {
+        let events = ids.iter().map(|id| model[id].event.clone()).collect();
+        server.engine.receive(events, server_name!("hub"), Pushed).unwrap();
+        server.push(&model, &ids[0]);
+    }
+    let first = model.order[start].clone();
+    assert!(!is_given(&server, "rogue", &first));
+
+    ada_says(&mut model, &mut server);
+    let beside = model.add_after(message(FOUNDER, "Beside"), &fork, &[]);
+    server.push(&model, &beside);
+
+    // One request reads only so much, and the next goes on from there.
+    assert!((0..2).any(|_| is_given(&server, "rogue", &first)));
+    assert!(server.serves("rogue", &first) && !is_given(&server, "rogue", &beside));
+}
+
+#[test]
 fn a_server_whose_last_user_is_banned_under_partial_state_reads_no_more() {
     let mut private = room();
     private.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
@@ -127,7 +155,7 @@ pub(super) fn is_sent(server: &Server, to: &str, id: &OwnedEventId) -> [bool; 2]
     let gossiped = view.to_pass_on(LogIndex::start_of(1)..end, |it| it.id() == id).unwrap();
     [Some(&pushed), gossiped.first()].map(|news| {
         news.is_some_and(|news| {
-            news.for_member(view.status(), to).is_some()
+            news.for_member(&view.status().destinations, &view.status().acl, to).is_some()
                 || view.news_for(to, news).unwrap().is_some()
         })
     })

@@ -13,7 +13,6 @@ use super::{
 };
 use crate::{
     Access, Result, View,
-    ancestry::{self, Descent},
     engine::{entry_index_field, is_dummy},
     restrictions::{MOST_EXAMINED, Unsettled},
 };
@@ -249,9 +248,14 @@ impl View {
         let last = OutboxIndex(end.0.saturating_sub(1)).max(self.status.outbox_floor)..end;
         let Some(last) = self.outbox(last)?.pop() else { return Ok(false) };
         // Parents come first in the log, so news costs no walk.
-        Ok(basis.meta.log_index <= self.meta(last.index)?.log_index
-            && basis.meta.log_index >= Some(self.row_of_join())
-            && ancestry::descends(self, &last, event)? == Descent::Yes)
+        let rows = Some(self.row_of_join())..=self.meta(last.index)?.log_index;
+        let Some(row) = basis.meta.log_index.filter(|&row| rows.contains(&Some(row))) else {
+            return Ok(false);
+        };
+        let ancestors = self.cache.caches.own_ancestors(self.number());
+        let mut ancestors = ancestors.lock();
+        ancestors.add(self, &last)?;
+        ancestors.include(self, event.index, row)
     }
 
     /// Whether `lists` have an ACL that denies `server`, or removals that may leave it no member of `state`.

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
-use ruma::api::federation::{backfill::get_backfill::v1 as backfill, event::get_event::v1 as get_event};
+use ruma::api::federation::{
+    backfill::get_backfill::v1 as backfill, event::get_event::v1 as get_event,
+};
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
