@@ -162,7 +162,8 @@ impl Graph {
         self.events[index.0].1
     }
 
-    fn version_within(&self, newest: Index, ancestry: &Ancestry) -> Option<Index> {
+    /// The latest among `newest` and the versions before it that is in `ancestry`.
+    pub(crate) fn version_within(&self, newest: Index, ancestry: &Ancestry) -> Option<Index> {
         successors(Some(newest), |&index| self.replaced_by(index))
             .find(|&index| ancestry.contains(self[index].node.position))
     }

@@ -5,8 +5,9 @@
 //! disagrees about such a piece is resolved, so that an honest stand-in tells the true state.
 
 use std::{
-    cell::RefCell,
+    cell::{LazyCell, RefCell},
     collections::{BTreeSet, HashMap},
+    slice,
     sync::Arc,
 };
 
@@ -38,6 +39,13 @@ pub(super) struct Contests {
 
 /// For each side of a merge, its version of one piece of state and of those that authorize it.
 type Dispute = BTreeSet<Vec<Option<Index>>>;
+
+/// One piece of state on each side of a merge.
+type Versions = Vec<Option<Index>>;
+
+fn differ(versions: &Versions) -> bool {
+    versions.iter().any(|version| *version != versions[0])
+}
 
 impl Contests {
     /// Notes the state before an event that has just been kept.
@@ -89,8 +97,7 @@ impl Contests {
     }
 
     pub(super) fn lookup(&self, graph: &Graph, past: &Past, key: &StateKey) -> Option<Index> {
-        let version = self.numbers.get(key).and_then(|&number| past.versions.get(number));
-        version.copied().unwrap_or_else(|| graph.lookup(key, &past.ancestry))
+        self.versions(graph, slice::from_ref(past), key)[0]
     }
 
     /// Oldest first.
@@ -117,15 +124,16 @@ impl Contests {
         let Some(first) = parents.first() else { return merged };
         self.contest_joins_across_a_rule(graph, parents);
 
-        let mut versions = Vec::new();
+        let (mut versions, mut of_cited) = (Vec::new(), HashMap::new());
         for key in &self.keys {
-            versions.push(if self.is_conflicted(graph, parents, key) {
-                let dispute = self.dispute(graph, parents, key);
+            let own = self.versions(graph, parents, key);
+            versions.push(if differ(&own) {
+                let dispute = self.dispute(graph, parents, &own, &mut of_cited);
                 let known = self.outcomes.get(&dispute).copied();
                 let outcome = known.unwrap_or_else(|| self.resolve(graph, parents, key, &read));
                 *self.outcomes.entry(dispute).or_insert(outcome)
             } else {
-                self.lookup(graph, first, key)
+                own[0]
             });
         }
         merged.versions =
@@ -141,8 +149,16 @@ impl Contests {
     }
 
     fn is_conflicted(&self, graph: &Graph, states: &[Past], key: &StateKey) -> bool {
-        let mut versions = states.iter().map(|state| self.lookup(graph, state, key));
-        versions.next().is_some_and(|first| versions.any(|version| version != first))
+        differ(&self.versions(graph, states, key))
+    }
+
+    fn versions(&self, graph: &Graph, states: &[Past], key: &StateKey) -> Versions {
+        let (number, newest) = (self.numbers.get(key), LazyCell::new(|| graph.newest(key)));
+        let version = |state: &Past| match number.and_then(|&it| state.versions.get(it)) {
+            Some(&resolved) => resolved,
+            None => graph.version_within((*newest)?, &state.ancestry),
+        };
+        states.iter().map(version).collect()
     }
 
     /// `key`, and then the keys that its versions rest on. No other has a say in the lab's rooms.
@@ -158,10 +174,23 @@ impl Contests {
         [key].into_iter().chain(others.into_iter().filter(|&other| other != key)).collect()
     }
 
-    fn dispute(&self, graph: &Graph, states: &[Past], key: &StateKey) -> Dispute {
-        let keys = self.related(graph, states, key);
-        let side = |state| keys.iter().map(|key| self.lookup(graph, state, key)).collect();
-        states.iter().map(side).collect()
+    /// The dispute over a key of which `states` have their `own` versions. A merge may have thousands,
+    /// which all rest on the same few keys. So it keeps those keys' versions, by the event that is cited.
+    fn dispute(
+        &self,
+        graph: &Graph,
+        states: &[Past],
+        own: &Versions,
+        of_cited: &mut HashMap<Index, Versions>,
+    ) -> Dispute {
+        let cited =
+            BTreeSet::from_iter(own.iter().flatten().flat_map(|&it| &graph[it].auth_events));
+        for &&index in &cited {
+            let key = graph[index].key.as_ref().expect("an auth event is state");
+            of_cited.entry(index).or_insert_with(|| self.versions(graph, states, key));
+        }
+        let all = Vec::from_iter([own].into_iter().chain(cited.iter().map(|it| &of_cited[it])));
+        (0..states.len()).map(|side| all.iter().map(|versions| versions[side]).collect()).collect()
     }
 
     /// What becomes of a conflicted key. ruma is given only the part of each state that it reads.
