@@ -20,6 +20,18 @@ fn unheard(model: &mut Model, count: usize) -> Vec<OwnedEventId> {
     branch
 }
 
+/// Ada joins, and her server is pushed the last of `count` [unheard] messages.
+fn pushed_late(count: usize, is_partial: bool) -> (Server, Model, Vec<OwnedEventId>) {
+    let mut model = room();
+    let late = unheard(&mut model, count);
+    let mut server = ada_joins(&mut model);
+    if !is_partial {
+        server.resync(&model);
+    }
+    server.push(&model, &late[count - 1]);
+    (server, model, late)
+}
+
 /// The peers tell each state that is asked for, but deny those before the events that they `lack`.
 /// Meanwhile the hub is given none of those without its content.
 fn ask_peers(server: &mut Server, model: &Model, lack: &[OwnedEventId]) {
@@ -62,13 +74,7 @@ fn assert_passed_on(server: &Server, branch: &[OwnedEventId]) {
 #[test]
 fn a_late_message_that_reached_only_us_is_passed_on_by_the_states_at_its_parents() {
     for is_partial in [true, false] {
-        let mut model = room();
-        let late = unheard(&mut model, 1);
-        let mut server = ada_joins(&mut model);
-        if !is_partial {
-            server.resync(&model);
-        }
-        server.push(&model, &late[0]);
+        let (mut server, model, late) = pushed_late(1, is_partial);
         server.fetch_all(&model);
 
         ask_peers(&mut server, &model, &late);
@@ -79,11 +85,7 @@ fn a_late_message_that_reached_only_us_is_passed_on_by_the_states_at_its_parents
 
 #[test]
 fn a_late_branch_is_passed_on_though_we_were_pushed_only_its_last_message() {
-    let mut model = room();
-    let late = unheard(&mut model, 7);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    server.push(&model, &late[6]);
+    let (mut server, model, late) = pushed_late(7, false);
 
     ask_peers(&mut server, &model, &late);
 
@@ -92,11 +94,7 @@ fn a_late_branch_is_passed_on_though_we_were_pushed_only_its_last_message() {
 
 #[test]
 fn a_late_message_stays_a_tip_when_backfill_has_given_it_its_place() {
-    let mut model = room();
-    let late = unheard(&mut model, 1);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
-    server.push(&model, &late[0]);
+    let (mut server, mut model, late) = pushed_late(1, false);
     server.supply_state(&model, &late[0]);
     model.order.push(late[0].clone());
 
@@ -108,13 +106,7 @@ fn a_late_message_stays_a_tip_when_backfill_has_given_it_its_place() {
 #[test]
 fn a_late_message_is_passed_on_though_we_rejoined_before_its_state_was_known() {
     for is_partial in [true, false] {
-        let mut model = room();
-        let late = unheard(&mut model, 1);
-        let mut server = ada_joins(&mut model);
-        if !is_partial {
-            server.resync(&model);
-        }
-        server.push(&model, &late[0]);
+        let (mut server, mut model, late) = pushed_late(1, is_partial);
         server.fetch_all(&model);
         server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
         chatter(&mut model);

@@ -367,8 +367,8 @@ async fn an_event_that_was_taken_while_its_owner_was_slow_is_checked_when_the_ke
     converge(&bob, &ada, &room).await;
 }
 
-#[tokio::test]
-async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_knows_their_key() {
+/// Bob joins a room whose witness leaves a dead server's member out of its state. He must get the true one.
+async fn a_witness_hides_a_dead_member(knows_their_key: bool) {
     let world = World::new();
     let (hub, (witness, lies), mut doomed, newcomer) =
         tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
@@ -389,43 +389,29 @@ async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_know
     lies.falsify("/state_ids/", move |answer| {
         *answer = json!({ "org.riverbendcommons.difference": { "removed": hidden, "added": [] } });
     });
+    if !knows_their_key {
+        vouch_for(&lies, &[]);
+    }
 
     bob.join(&room, hub.name()).await;
 
+    if !knows_their_key {
+        newcomer.logs("nobody can prove it, and this witness does not have it").await;
+    }
     converge(&bob, &ada, &room).await;
     lies.is_asked("/state_ids/").await;
+}
+
+#[tokio::test]
+async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_knows_their_key() {
+    a_witness_hides_a_dead_member(true).await;
 }
 
 /// The hub has the key. To us that could be the lie, until the history shows that the room built on the event.
 #[tokio::test]
 async fn a_witness_without_the_key_cannot_take_a_dead_servers_events_out_of_a_short_history_for_good()
  {
-    let world = World::new();
-    let (hub, (witness, lies), mut doomed, newcomer) =
-        tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
-    let (ada, mallory, dan, bob) = tokio::join!(
-        hub.user("ada"),
-        witness.user("mallory"),
-        doomed.user("dan"),
-        newcomer.user("bob")
-    );
-    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
-    for user in [&dan, &mallory] {
-        user.join(&room, hub.name()).await;
-    }
-    mallory.sees(&room, &promote(&ada, &room, &mallory.id).await).await;
-    converge(&mallory, &ada, &room).await;
-    doomed.kill();
-    let hidden = json!([ada.state(&room).await[&("m.room.member".into(), dan.id.clone())]]);
-    lies.falsify("/state_ids/", move |answer| {
-        *answer = json!({ "org.riverbendcommons.difference": { "removed": hidden, "added": [] } });
-    });
-    vouch_for(&lies, &[]);
-
-    bob.join(&room, hub.name()).await;
-
-    newcomer.logs("nobody can prove it, and this witness does not have it").await;
-    converge(&bob, &ada, &room).await;
+    a_witness_hides_a_dead_member(false).await;
 }
 
 #[tokio::test]
