@@ -287,7 +287,7 @@ impl Verifier {
             };
             outcomes = self.map(outcomes, check).await;
         }
-        #[expect(clippy::disallowed_methods, reason = "ruling 4")]
+        #[expect(clippy::disallowed_methods, reason = "a join may bring unproven events")]
         let last_resort = |outcome| match outcome {
             Err(Refused::KeyUnavailable { event, .. }) if way.takes_unproven(&event) => {
                 Ok(event.take_without_proof())

@@ -10,7 +10,8 @@ use ruma::{OwnedServerName, ServerName};
 use wade_graph::{EventIndex, Trust};
 use wade_tasks::Backoff;
 
-/// Ruling 10. It also gathers the boundary events of a join, so that one question covers them all.
+/// A plain peer expects no such request sooner (ruling 10). The wait also gathers the boundary events
+/// of a join, so that one question covers them all.
 pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
 
 /// How many servers are heard first on each supplied state. At least one is a live sender, since a

@@ -1,4 +1,4 @@
-//! A second storm, which one member's server misses much of, and then comes back to (ruling 23).
+//! A second storm, which one member's server misses much of, and then comes back to.
 //!
 //! The others go on as before, so its user may be banned meanwhile, and a hostile member may lie to it. The
 //! [audit](super::audit) holds it to every promise. Here it is held only to the time that a return may take.

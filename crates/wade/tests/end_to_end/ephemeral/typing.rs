@@ -49,7 +49,7 @@ async fn a_peer_speaks_only_for_its_own_members_and_only_while_the_acl_allows() 
     assert_eq!(claim(peer.user().as_str()).await, json!([peer.user()]));
 }
 
-/// Ruling 12.
+/// Ruling 12: what cannot be relayed does not go to thousands.
 #[tokio::test]
 async fn in_a_room_of_more_than_a_hundred_servers_typing_stays_at_home() {
     let world = World::new();
