@@ -140,3 +140,57 @@ With the first and the last of those four, the newcomers still reached 533 and 5
 Seed 83011 ran on ten cores of a busy machine, and its audit took five minutes. Four promises held, and no server took over 267 MiB. **`join` broke.** The longest wait of each kind began after the room was closed,
 when the lab fell 9 s behind its own schedule and its stand-ins stopped answering. The invited newcomer reached one of them only after 39 s. The servers were then using about a third of a core each.
 Our guess is the stand-ins' own resolution of the joins that crossed the closing, which holds their lock. That is not traced, and a fault of the servers may be hidden behind it.
+
+## Why the lab stalled in `raid`
+
+A profile of the lab at the closing (two founders, seed 84003) had 82% of its time in the stand-ins' merges. A newcomer whose graph lags cites old heads. A merge of its message with the closing
+has every join since in dispute. The raiders' next events are refused, so that head stays, and each attempt repeats the merge.
+
+| | share of the lab's CPU | now |
+|---|---|---|
+| Each disputed join had the join rule and the levels looked up again, on each side. | 55% | Once for a merge. |
+| Each merge scanned the whole room for joins. | 9% | Only back to where all its parents agree. |
+
+We had blamed the scan, and then the resolutions, which did not show in the profile at all.
+
+## Messages that a newcomer held and denied
+
+In a raid with two founders (seed 83003), each newcomer answered 404 for some twenty messages. It did so in all three runs, on three builds. Those messages had crossed their senders' bans and were rightly hidden,
+so the lab asked for them over federation. The room had been closed while the newcomers awaited their witnesses, and a closed room awaits all of them. Three things were wrong:
+
+| | now |
+|---|---|
+| Ruling 16 gives members the ancestors of our own events meanwhile. But the walk from our last event ended after 4,096, which is seven seconds of a raid. It was also repeated for each event of a page, for 30% of a stuck newcomer's CPU. | One walk for each room is kept as a bitmap, and each question goes on with it. |
+| Plain witnesses were asked one in 30 s, unless a join or a change of levels was waiting. | A member's request for a withheld event hurries them too. |
+| The answer was a denial, on which a peer may give an event up. | It is the refusal for partial state, which is never final. |
+
+Walking from the first of our events after the message was the other way. That is still a thousand events for each, and fails for a user who was silent for a while.
+Under partial state a withheld event is still denied. That wait has no bound, and two partial servers could wait for each other's denials.
+
+With all three, the same seed kept `saved`. They were not measured alone. It broke `join` with waits of 9 s on one newcomer, on cores that were 99% busy.
+
+## Where a newcomer's memory went
+
+At `d993fb32`, `late-surprise` reached a verdict on five busy cores (seed 84001), with 600 and 534 MiB. We had blamed the 6,000 sockets. To count, we wrapped the allocator and kept a stack for each
+allocation that spanned a multiple of 128 KiB. Two minutes into seed 84002, 355 of 517 MiB were live:
+
+| | MiB |
+|---|---|
+| versions of the lists of missing events and of tips | about 135 |
+| events, most of them pending | 60 |
+| all connections, with their TLS sessions | about 50 |
+| the writer's caches, which grow with what is pending | 25 |
+| the index of the state that is being stored, and its list of IDs | 26 |
+
+A room's status shares those lists with the writer, so a clone is free until the writer changes them. The cache of outbox stretches kept a whole status with each entry, and weighed only the events.
+With 2,400 peers at places of their own it had a thousand entries, from minutes of the room's life. It now keeps only the members and the ACL.
+Closing idle connections could save a third as much, at the price of a handshake for each, on a server that lacks CPU. So they stay.
+
+The lab also gave its servers no budget of memory, since it enforces their limit without a cgroup. It now sets `limits.memory_mib` to that limit.
+With both changes, seed 84001 ran beside the engine's tests, and each newcomer had a quarter of a core for three minutes. They levelled off at 560 MiB of their own memory once quotas shrank,
+and peaked at 698 MiB in all. We stopped that run. So a starved newcomer still outgrows 512 MiB.
+
+## On quiet cores
+
+Five shared cores cannot say whether `raid`, `late-surprise` and `overload` keep their times, nor whether a newcomer that has its two cores stays under 512 MiB. They ask for 12, 10 and 8 cores.
+So they run side by side on one machine of 30, each on its own, with the seeds 84011, 84021 and 84031. The next seeds of a scenario follow while time allows.
