@@ -354,6 +354,10 @@ fn read_url(source: &mut Source, name: &'static str) -> Result<Option<String>> {
         url.iter().all(|url| url.starts_with("https://") || url.starts_with("http://")),
         "wrong value for `{name}`: it must begin with https:// or http://"
     );
+    url.as_deref()
+        .map(Url::parse)
+        .transpose()
+        .with_context(|| format!("wrong value for `{name}`"))?;
     Ok(url)
 }
 

@@ -108,18 +108,18 @@ fn variable_for(name: &str) -> String {
     format!("{VARIABLE_PREFIX}{}", name.replace('.', "__").to_uppercase())
 }
 
-/// Where the value will not do as it is, a number stands for its digits and `localhost` for its address.
+/// Where the value will not do as it is, quotes are added to a number or taken off anything, and
+/// `localhost` stands for its address.
 fn as_meant<T: DeserializeOwned>(value: Value) -> Result<T, toml::de::Error> {
     let meant = match &value {
-        Value::Integer(number) => Some(number.to_string()),
-        Value::String(text) => {
-            text.strip_prefix("localhost:").map(|port| format!("127.0.0.1:{port}"))
-        }
+        Value::Integer(number) => Some(Value::from(number.to_string())),
+        Value::String(text) => match text.strip_prefix("localhost:") {
+            Some(port) => Some(format!("127.0.0.1:{port}").into()),
+            None => text.parse().ok(),
+        },
         _ => None,
     };
-    value
-        .try_into()
-        .or_else(|error| meant.and_then(|it| Value::from(it).try_into().ok()).ok_or(error))
+    value.try_into().or_else(|error| meant.and_then(|it| it.try_into().ok()).ok_or(error))
 }
 
 /// A variable is the text itself where the setting is text, and otherwise a TOML value.

@@ -79,6 +79,7 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nfederation.denied_servers = ['b.test:8448']", "without a port"),
         ("server_name = 'a'\nfederation.allowed_servers = ['https://b.test']", "`https://b.test`"),
         ("server_name = 'a.test'\nfederation.denied_servers = ['*.test']", "own name"),
+        ("server_name = 'a'\nclient.public_url = 'https://'", "`client.public_url`"),
         ("server_name = 'a'\nlogin.oauth = true", "`client.public_url`"),
         ("server_name = 'a'\nemail.from = 'a@a.test'", "`email.smtp_url`"),
         (
@@ -144,4 +145,11 @@ fn a_version_may_be_a_number_and_an_address_may_be_localhost() {
     .unwrap();
     assert_eq!(settings.client_listen.to_string(), "127.0.0.1:8108");
     assert_eq!(settings.default_room_version, RoomVersion::V11);
+}
+
+#[test]
+fn a_number_or_a_truth_value_may_be_in_quotes() {
+    let file = "server_name = 'a'\nstorage.space_mib = '36'\nrooms.public_directory = 'true'";
+    let settings = read(file, &[]).unwrap();
+    assert_eq!((settings.database_bytes, settings.has_public_directory), (Some(36 << 20), true));
 }
