@@ -1,10 +1,15 @@
-//! A room's share of the disk (journal/a-rooms-share-of-the-disk.md).
+//! The shares of the disk of rooms, and of [`Writers`] (journal/a-rooms-share-of-the-disk.md).
 //!
 //! A member can make a room as large as it likes. So a room is measured against the space that is still
 //! free: the largest is held back first, and leaves the rest of the disk to the others.
 
+mod writers;
+
 use std::time::Duration;
 
+use ruma::{OwnedServerName, OwnedUserId};
+
+pub use self::writers::Writers;
 use crate::{KIB, MIB, Quota, Rate};
 
 /// A room that is alone on its disk gets there when that is 80% full.
@@ -19,7 +24,37 @@ pub const SLOWED_ROOM_BYTES: Rate = Rate {
     period: Duration::from_hours(1),
 };
 
-/// How a room takes other servers' events.
+/// What one of our users' events takes beside its content, and what a request takes beside its text.
+pub const BYTES_BESIDE_CONTENT: usize = KIB;
+pub const BYTES_BESIDE_A_REQUEST: usize = 128;
+
+/// What may be shared out of the `free` bytes of a disk of `size`. The rest is for those who write little.
+pub fn spare(free: u64, size: u64) -> u64 {
+    free.saturating_sub((size / 16).min(1024 * MIB as u64))
+}
+
+/// Uploads leave twice as much, so that they are refused long before messages are.
+pub fn spare_for_uploads(free: u64, size: u64) -> u64 {
+    spare(spare(free, size), size)
+}
+
+/// Those who write by request.
+#[derive(Default)]
+pub struct Shares {
+    /// Our own, for all that they have us store but uploads.
+    pub users: Writers<OwnedUserId>,
+    /// For their messages to our users' devices.
+    pub servers: Writers<OwnedServerName>,
+}
+
+impl Shares {
+    pub fn set_spare(&self, bytes: u64) {
+        self.users.set_spare(bytes);
+        self.servers.set_spare(bytes);
+    }
+}
+
+/// How a room takes other servers' events, or how a writer may write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Growth {
     Free,

@@ -36,8 +36,8 @@ pub const DEVICE_ID_BYTES: usize = 512;
 pub const TO_DEVICE_RECIPIENTS: usize = 10_000;
 /// What a message costs for each device, beside its length. One for all devices is stored once.
 pub const TO_DEVICE_ROW_BYTES: usize = 128;
-/// What one user, of this server or of a member, may send: about 20,000 room keys a minute. Nothing
-/// bounds what waits, since an abandoned device or a dead server would then block its senders.
+/// What one user, of this server or of a member, may send: about 20,000 room keys a minute. What waits has
+/// no bound but the sender's [share of the disk](crate::disk), or an abandoned device would block all senders.
 pub const TO_DEVICE_FROM_USERS: Rate =
     Rate::each("user_to_device_bytes", 32 * MIB, Duration::from_mins(1));
 /// The same for all the users of a server that shares a room with us.

@@ -12,7 +12,7 @@ use quick_cache::unsync::Cache;
 use crate::{Quota, meter::Exceeded};
 
 /// How many callers a limiter remembers. One who is forgotten starts afresh, within the total.
-const CALLERS: usize = 10_000;
+pub(crate) const CALLERS: usize = 10_000;
 
 /// A [`Quota`] that comes back with time.
 ///

@@ -1,4 +1,5 @@
-//! What one of our own users may cost. The operator chose to let them in, so they have no totals.
+//! What one of our own users may cost. The operator chose to let them in, so they have no totals
+//! but that of the [disk](crate::disk).
 
 use std::time::Duration;
 

@@ -22,7 +22,10 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_http::{MatrixError, Result, UnreadBody};
-use wade_limits::media::{TRANSFER_STALL, TRANSFER_STEP};
+use wade_limits::{
+    disk::spare_for_uploads,
+    media::{TRANSFER_STALL, TRANSFER_STEP},
+};
 use wade_store::media::{MediaKey, MediaRecord};
 
 use crate::{answer::MediaFile, labels::Labels, now_ms};
@@ -72,6 +75,17 @@ impl Folder {
         let limit = self.max_file_bytes;
         let too_large = || MatrixError::too_large(format!("The file is over {limit} bytes"));
         (size <= limit).then_some(()).ok_or_else(too_large)
+    }
+
+    /// How much more of its disk uploads may take. Some network file systems claim to have no size.
+    pub(crate) async fn spare_bytes(&self) -> Result<u64> {
+        self.blocking(|folder| {
+            fs::create_dir_all(&folder.root)?;
+            let disk = rustix::fs::statvfs(&*folder.root)?;
+            let (free, size) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
+            Ok(if size == 0 { u64::MAX } else { spare_for_uploads(free, size) })
+        })
+        .await
     }
 
     /// Writes all of `source` to the disk, unless it is too large or comes too slowly.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::StatusCode;
 use ruma::{OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
 use tokio::{
@@ -19,8 +20,15 @@ use wade_store::{
 use wade_tasks::Turns;
 
 use crate::{
-    Settings, answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, uri::MediaUri,
+    Settings,
+    answer::MediaFile,
+    folder::{Folder, Source},
+    labels::Labels,
+    not_found, now_ms,
+    uri::MediaUri,
 };
+
+const MEASURE_AFTER_BYTES: usize = 1 << 20;
 
 pub struct Uploads {
     server_name: OwnedServerName,
@@ -41,6 +49,27 @@ enum Status {
     Uploaded(MediaRecord),
     ReservedBy(OwnedUserId),
     Unknown,
+}
+
+/// Many uploads may be arriving at once, and need not say how large they are.
+struct WhileThereIsSpace<'f> {
+    body: UnreadBody,
+    folder: &'f Folder,
+    unchecked: usize,
+}
+
+impl Source for WhileThereIsSpace<'_> {
+    async fn chunk(&mut self) -> Result<Option<Bytes>> {
+        let chunk = self.body.chunk().await?;
+        self.unchecked += chunk.as_ref().map_or(0, Bytes::len);
+        if self.unchecked >= MEASURE_AFTER_BYTES {
+            self.unchecked = 0;
+            if self.folder.spare_bytes().await? == 0 {
+                return Err(no_more_space());
+            }
+        }
+        Ok(chunk)
+    }
 }
 
 impl Uploads {
@@ -125,14 +154,15 @@ impl Uploads {
         uri: &MediaUri,
         user: &UserId,
         labels: Labels,
-        mut body: UnreadBody,
+        body: UnreadBody,
         check_uri: impl Fn() -> F,
     ) -> Result<()> {
         let _transfer = self.transfers.take(user.to_owned()).await;
         let declared = body.declared_length().unwrap_or(0);
         self.folder.check_size(declared)?;
         check_uri().await?;
-        self.check_quota(user, declared).await?;
+        self.check_quota(user, declared, declared).await?;
+        let mut body = WhileThereIsSpace { body, folder: &self.folder, unchecked: 0 };
         let draft = self.folder.receive(&mut body, labels).await?;
 
         let _turn = self.changes.take(user.to_owned()).await;
@@ -141,7 +171,7 @@ impl Uploads {
             None => None,
         };
         check_uri().await?;
-        self.check_quota(user, draft.size).await?;
+        self.check_quota(user, draft.size, 0).await?;
         let mut batch = Batch::default();
         batch.add_media(&self.folder.keep(draft, uri.original()).await?, Some(user));
         batch.remove_media_reservation(uri.media_id());
@@ -150,16 +180,26 @@ impl Uploads {
         Ok(())
     }
 
-    async fn check_quota(&self, user: &UserId, size: u64) -> Result<()> {
-        let user = user.to_owned();
-        let used = self.store.read(move |store| store.uploaded_media_usage(&user)).await?;
+    /// For a file of `size`, of which so many bytes are yet `to_come`.
+    async fn check_quota(&self, user: &UserId, size: u64, to_come: u64) -> Result<()> {
+        let owner = user.to_owned();
+        let used = self.store.read(move |store| store.uploaded_media_usage(&owner)).await?;
         let with_it = |used: MediaUsage| used.bytes + size + (used.files + 1) * FILE_OVERHEAD;
+        let spare = self.folder.spare_bytes().await?;
         if with_it(used) > self.quota_bytes {
             return Err(MatrixError::forbidden("You have used up your space for uploads"));
+        } else if to_come > spare {
+            return Err(no_more_space());
+        } else if with_it(used) > spare - to_come {
+            // Each user leaves the others as much as they have themselves.
+            tracing::warn!(%user, spare_bytes = spare, "an upload is refused, since the disk is filling");
+            return Err(MatrixError::forbidden(
+                "You have used up your share of this server's disk",
+            ));
         } else if let Some(total) = self.total_quota_bytes
             && with_it(self.store.read(Store::usage_of_all_uploads).await?) > total
         {
-            return Err(MatrixError::forbidden("This server has no more space for uploads"));
+            return Err(no_more_space());
         }
         Ok(())
     }
@@ -193,7 +233,47 @@ impl Uploads {
     }
 }
 
+fn no_more_space() -> MatrixError {
+    tracing::warn!("an upload is refused, since there is no more space for uploads");
+    MatrixError::forbidden("This server has no more space for uploads")
+}
+
 pub(crate) fn not_yet_uploaded() -> MatrixError {
     let status = StatusCode::GATEWAY_TIMEOUT;
     MatrixError::new(status, ErrorCode::NotYetUploaded, "The media has not been uploaded yet")
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{owned_server_name, user_id};
+
+    use super::*;
+
+    const MORE_THAN_ANY_DISK: u64 = 1 << 55;
+
+    #[tokio::test]
+    async fn whatever_the_quotas_say_a_user_has_no_more_uploads_than_the_disk_has_spare() {
+        let (root, us) = (tempfile::tempdir().unwrap(), owned_server_name!("a.test"));
+        let store = Store::open_in(root.path()).unwrap();
+        let settings = Settings { user_quota_bytes: u64::MAX, ..Settings::default() };
+        let folder = Folder::new(root.path().join("media"), u64::MAX);
+        let uploads = Uploads::new(us.clone(), store.clone(), folder, &settings);
+        let (ada, eve) = (user_id!("@ada:a.test"), user_id!("@eve:a.test"));
+        let record = MediaRecord {
+            key: MediaUri::random(us).original(),
+            file: "huge".to_owned(),
+            size: MORE_THAN_ANY_DISK,
+            content_type: <_>::default(),
+            filename: None,
+            last_used: 0,
+        };
+        let mut batch = Batch::default();
+        batch.add_media(&record, Some(eve));
+        store.commit(batch).await.unwrap();
+
+        let refusal = async |user, size| uploads.check_quota(user, size, size).await.unwrap_err();
+        assert!(refusal(eve, 1).await.message().contains("your share"));
+        assert!(refusal(ada, MORE_THAN_ANY_DISK).await.message().contains("no more space"));
+        uploads.check_quota(ada, 1, 1).await.unwrap();
+    }
 }
