@@ -10,6 +10,7 @@ mod appservices;
 mod devices;
 mod directory;
 mod discovery;
+mod disk_share;
 mod encryption;
 mod filters;
 mod lookups;

@@ -16,8 +16,9 @@ use wade_appservices::{Appservice, Appservices};
 use wade_graph::ServerAcl;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
+use wade_rooms::Rooms;
 
-use crate::{rate_limit::Limiters, settings::Settings, suspension};
+use crate::{disk_share, rate_limit::Limiters, settings::Settings, suspension};
 
 /// A caller with a valid access token, or an application service that acts for one of its users.
 #[derive(Clone, Debug)]
@@ -47,7 +48,7 @@ struct Assertion {
     unstable_device_id: Option<OwnedDeviceId>,
 }
 
-type Parts = (Sessions, Accounts, Appservices, Arc<Limiters>, Arc<Settings>);
+type Parts = (Sessions, Accounts, Rooms, Appservices, Arc<Limiters>, Arc<Settings>);
 
 impl Session {
     /// For paths that name a user, who must be the caller.
@@ -122,7 +123,8 @@ where
 
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         let token = request.access_token()?;
-        let (sessions, accounts, appservices, limiters, settings) = Parts::from_ref(services);
+        let (sessions, accounts, rooms, appservices, limiters, settings) =
+            Parts::from_ref(services);
         let servers = settings.servers.clone();
         let session = match appservices.authenticate(&token, request.ip()).cloned() {
             Some(it) => {
@@ -145,6 +147,9 @@ where
         {
             limiters.changes.admit(&session.user_id)?;
         }
+        if disk_share::cost(request).is_some() {
+            rooms.disk_shares().users.check(&session.user_id)?;
+        }
         Ok(session)
     }
 
@@ -153,10 +158,14 @@ where
         request: &Incoming,
         services: &S,
     ) -> impl Future<Output = Result<()>> + Send + 'static {
-        let (sessions, accounts, ..) = Parts::from_ref(services);
+        let (sessions, accounts, rooms, ..) = Parts::from_ref(services);
+        // Only now is the body's size known. Other requests may have used up the share meanwhile.
+        let spend = |bytes| rooms.disk_shares().users.spend(&self.user_id, bytes);
+        let has_space = disk_share::cost(request).map_or(Ok(()), spend);
         let (session, needs_good_standing) = (self.clone(), needs_good_standing(request));
         let is_logout = is_logout(request);
         async move {
+            has_space?;
             let is_suspended = match &*session.proof {
                 Proof::AccessToken(proof) => {
                     let proof = sessions.confirm(proof.clone()).await?;

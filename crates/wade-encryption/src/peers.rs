@@ -55,6 +55,20 @@ impl Peers {
         self.rooms.is_stranger(server)
     }
 
+    /// Charges `user` for what a request of theirs stores beyond its own text.
+    pub(crate) fn charge_disk(&self, user: &OwnedUserId, bytes: usize) {
+        self.rooms.disk_shares().users.charge(user, bytes);
+    }
+
+    /// Charges a member for what it has us store outside any room.
+    pub(crate) fn spend_disk(
+        &self,
+        member: &OwnedServerName,
+        bytes: usize,
+    ) -> Result<(), Exceeded> {
+        self.rooms.disk_shares().servers.spend(member, bytes)
+    }
+
     /// Charges `user` for those servers of `others` that share no room with us, and gives the ones
     /// that are over the limit.
     fn charge_for_strangers<T>(

@@ -2,7 +2,7 @@
 
 mod unconfirmed;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId,
@@ -28,6 +28,8 @@ const MAX_REMOTE_THREADS: u32 = 20;
 const PER_COMMIT: usize = 500;
 /// One receipt, with its list of events. Real ones have about 100 bytes.
 const MAX_BYTES: usize = 64 << 10;
+/// A stored receipt has up to four IDs.
+const MAX_ROW_BYTES: usize = 4 * ID_MAX_BYTES;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -153,6 +155,13 @@ impl Receipts {
             let Some(room) = self.sharing.room(&room) else { continue };
             while !claimed.is_empty() {
                 let some = claimed.split_off(claimed.len().saturating_sub(PER_COMMIT));
+                // A member has one receipt outside threads, which is smaller than its join.
+                let in_threads =
+                    some.iter().filter(|(.., it)| matches!(it.thread, ReceiptThread::Thread(_)));
+                if let count @ 1.. = in_threads.count() {
+                    let later = |_| MatrixError::limit_exceeded(Duration::from_secs(1));
+                    room.spend_disk(&origin, count * MAX_ROW_BYTES).map_err(later)?;
+                }
                 let unconfirmed = self.unconfirmed.clone();
                 let check = move |view: &View| -> Result<_> {
                     let (mut batch, omitted) = checked(view, some)?;

@@ -17,7 +17,11 @@ use tokio::sync::Semaphore;
 use wade_graph::{
     Body, Event, EventHash, EventIndex, Graph, LateAuth, Node, NodeId, Pdu, RoomVersion, ServerAcl,
 };
-use wade_limits::{Claims, RateLimiter, disk::Growth, members::PENDING_IN_ALL_ROOMS};
+use wade_limits::{
+    Claims, RateLimiter,
+    disk::{self, Growth},
+    members::PENDING_IN_ALL_ROOMS,
+};
 use wade_store::{
     Store,
     rooms::{OutboxIndex, RoomNumber},
@@ -54,6 +58,16 @@ pub(crate) struct Caches {
     pub(crate) erased_users: RwLock<BTreeSet<ruma::OwnedUserId>>,
     /// The rooms that are over their share of the disk.
     pub(crate) over_share: RwLock<BTreeMap<RoomNumber, (Growth, RateLimiter<OwnedServerName>)>>,
+    pub(crate) disk_shares: disk::Shares,
+}
+
+impl Caches {
+    /// Counts an event towards its sender's share of the disk. One request can make thousands. It is
+    /// the request that is refused, since the server itself must be able to send leaves and redactions.
+    pub(crate) fn charge_disk_for(&self, draft: &wade_graph::Draft) {
+        let content = serde_json::to_vec(&draft.content).map_or(0, |json| json.len());
+        self.disk_shares.users.charge(&draft.sender, content + disk::BYTES_BESIDE_CONTENT);
+    }
 }
 
 #[derive(PartialEq, Eq)]
@@ -75,6 +89,7 @@ impl Default for Caches {
             latest_rows: LatestRows::default(),
             erased_users: RwLock::default(),
             over_share: RwLock::default(),
+            disk_shares: disk::Shares::default(),
         }
     }
 }

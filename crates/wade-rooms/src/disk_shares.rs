@@ -10,12 +10,12 @@ use wade_store::Store;
 use crate::{Error, Result, Room, Rooms};
 
 impl Rooms {
-    /// Measures each room, with its events that wait for a key, against `free_bytes`. It blocks.
+    /// Measures each room against `free_bytes`. It blocks.
     pub fn share_disk(&self, store: &Store, free_bytes: u64) -> Result<()> {
-        let keyless = store.parked_bytes()?;
+        let beside = store.bytes_beside_graphs()?;
         for room in self.all() {
             let cache = room.cache();
-            let bytes = store.room_size(cache.number)?.bytes + keyless.get(room.id()).unwrap_or(&0);
+            let bytes = store.room_size(cache.number)?.bytes + beside.get(room.id()).unwrap_or(&0);
             let (growth, mut over) =
                 (Growth::of(bytes, free_bytes), cache.caches.over_share.write());
             if growth == Growth::Free {
@@ -41,6 +41,10 @@ impl Rooms {
 }
 
 impl Room {
+    pub fn is_over_its_disk_share(&self) -> bool {
+        self.cache().caches.over_share.read().contains_key(&self.cache().number)
+    }
+
     /// Fails with [`Error::Busy`] if the room may not grow by `bytes` from `origin` now.
     pub fn spend_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
         let cache = self.cache();

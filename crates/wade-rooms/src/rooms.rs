@@ -101,6 +101,10 @@ impl Rooms {
         .await
     }
 
+    pub fn disk_shares(&self) -> &wade_limits::disk::Shares {
+        &self.0.caches.disk_shares
+    }
+
     /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.
     pub async fn check_not_blocked(&self, id: &RoomId) -> Result<()> {
         blocking::check(&self.0.store, id, Some(Membership::Join)).await
@@ -191,6 +195,8 @@ impl Rooms {
                 now.0 += ruma::uint!(1);
             };
             let mut engine = rooms.add(create.room_id(), version)?;
+            rooms.caches.disk_shares.users.charge(&creator, create.size());
+            drafts.iter().for_each(|draft| rooms.caches.charge_disk_for(draft));
             engine.found(create, &drafts, now)?;
             rooms.commit_and_start(engine, &mut roster)
         })

@@ -1,6 +1,6 @@
 //! Events that a peer was told we have, and that wait for a signing key or for their content.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, RoomId, ServerName, UInt};
 use serde_json::value::RawValue;
@@ -34,12 +34,6 @@ impl Ticket {
 impl Store {
     pub fn parked(&self) -> Result<Vec<Ticket>> {
         self.tickets("SELECT hash, origin, room_id, since FROM parked", params![])
-    }
-
-    pub fn parked_bytes(&self) -> Result<BTreeMap<OwnedRoomId, u64>> {
-        let sql =
-            "SELECT room_id, CAST(SUM(OCTET_LENGTH(json)) AS BIGINT) FROM parked GROUP BY room_id";
-        Ok(BTreeMap::from_iter(self.rows::<(OwnedRoomId, u64)>(sql, params![])?))
     }
 
     pub fn redacted_copies(&self) -> Result<Vec<Ticket>> {

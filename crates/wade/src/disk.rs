@@ -1,4 +1,4 @@
-//! Measuring the rooms against their [shares of the disk](wade_limits::disk).
+//! Measuring rooms and users against their [shares of the disk](wade_limits::disk).
 
 use std::{
     path::PathBuf,
@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use wade_admin::{Monitor, free_bytes};
-use wade_limits::disk::Growth;
+use wade_limits::disk::{Growth, spare};
 use wade_store::Store;
 
 use crate::settings::Settings;
@@ -22,33 +22,32 @@ const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(20);
 const POSTGRESQL_FOLDERS: [&str; 2] = ["/var/lib/postgresql", "/var/lib/pgsql"];
 
 /// What bounds the database.
-pub(crate) enum Space {
-    FileSystemOf(PathBuf),
-    Bytes(u64),
+pub(crate) struct Space {
+    file_system_of: Option<PathBuf>,
+    stated_bytes: Option<u64>,
 }
 
 impl Space {
     pub(crate) fn of(settings: &Settings) -> Result<Self> {
         let data_dir = settings.data_dir.clone();
-        Ok(match (settings.database_bytes, &settings.postgres) {
-            (Some(bytes), _) => Self::Bytes(bytes),
-            (None, None) => Self::FileSystemOf(data_dir),
+        let file_system_of = match (settings.database_bytes, &settings.postgres) {
+            (_, None) => Some(data_dir),
+            (Some(_), Some(_)) => None,
             (None, Some(address)) if address.is_on_this_machine() => {
                 let folder = POSTGRESQL_FOLDERS.iter().map(PathBuf::from).find(|it| it.exists());
-                Self::FileSystemOf(folder.unwrap_or(data_dir))
+                Some(folder.unwrap_or(data_dir))
             }
             (None, Some(address)) => bail!(
                 "the disk of {address} cannot be measured from here; set `storage.space_mib` \
                  to how large the database may become, so that no room can fill that disk"
             ),
-        })
+        };
+        Ok(Self { file_system_of, stated_bytes: settings.database_bytes })
     }
 
     fn left_beside(&self, in_use: u64) -> Result<u64> {
-        Ok(match self {
-            Self::FileSystemOf(folder) => free_bytes(folder)?,
-            Self::Bytes(all) => all.saturating_sub(in_use),
-        })
+        let free = self.file_system_of.as_deref().map_or(Ok(u64::MAX), free_bytes)?;
+        Ok(self.stated_bytes.map_or(free, |all| free.min(all.saturating_sub(in_use))))
     }
 }
 
@@ -69,6 +68,7 @@ pub(crate) async fn measure(space: Space, monitor: Arc<Monitor>) {
 async fn share(space: &Space, monitor: &Monitor, was_short: bool) -> Result<bool> {
     let in_use = monitor.store.read(Store::bytes_in_use).await?;
     let (rooms, free) = (monitor.rooms.clone(), space.left_beside(in_use)?);
+    rooms.disk_shares().set_spare(spare(free, in_use + free));
     let is_short = Growth::of(in_use, free) != Growth::Free;
     if is_short || was_short {
         monitor.store.read(move |store| rooms.share_disk(store, free)).await?;

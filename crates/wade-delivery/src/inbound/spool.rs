@@ -199,10 +199,12 @@ impl Spool {
     }
 }
 
-/// Strangers have no quota here.
+/// Strangers have no quota here, and neither has a room that is filling the disk.
 fn may_be_spooled(room: &Room, events: &[Verified], origin: &OwnedServerName) -> bool {
     let is_member = |status: &Status| status.is_live() && status.destinations.contains(origin);
-    !events.iter().any(|event| room.needs_at_once(event)) && is_member(&room.watch().borrow())
+    !room.is_over_its_disk_share()
+        && !events.iter().any(|event| room.needs_at_once(event))
+        && is_member(&room.watch().borrow())
 }
 
 /// If `events` reach too far past the heads for their parents to be on the way, splits off those that lack one.

@@ -99,6 +99,7 @@ impl ToDevice {
             this.from_users.check_up_to_a_share(&user, cost)?;
             this.peers.admit_strangers(sender, edus.iter().map(|it| &*it.destination))?;
             this.from_users.charge(&user, cost);
+            this.peers.charge_disk(&user, cost.saturating_sub(contents.get().len()));
             Ok(Some((batch, edus)))
         };
         let Some((mut batch, edus)) = self.store.read(prepare).await? else { return Ok(()) };
@@ -154,6 +155,7 @@ impl ToDevice {
         } else {
             self.from_users.check_up_to_a_share(&sender, stored_bytes)?;
             self.from_members.check_up_to_a_share(&origin, stored_bytes)?;
+            self.peers.spend_disk(&origin, stored_bytes)?;
             self.from_users.charge(&sender, stored_bytes);
             self.from_members.charge(&origin, stored_bytes);
             batch.add_to_device_id(origin.as_str(), &id, limits::TO_DEVICE_IDS);

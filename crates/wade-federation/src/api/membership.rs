@@ -232,7 +232,9 @@ impl Resident {
             restricted::entitlement(&self.rooms, &room, &event.sender).await?;
             event = event.countersign(&self.identity)?;
         }
-        let event = room.admit(event.verify(&self.verifier, &way).await?).await?;
+        let event = event.verify(&self.verifier, &way).await?;
+        room.spend_disk(&event.sender().server_name().to_owned(), event.size())?;
+        let event = room.admit(event).await?;
         self.keys.keep(room.id(), event.sender().server_name());
         Ok((room, event))
     }

@@ -146,6 +146,7 @@ impl PeerClient {
             let over = |_| Failure::bad_answer(&self.server, "it has listed too many new events");
             allowance.check(&payer, 1).map_err(over)?;
             let mut some = events.split_off(events.len().saturating_sub(CHARGED_AT_ONCE));
+            self.room.spend_disk(&self.server, some.iter().map(|event| event.size()).sum())?;
             some.append(&mut early);
             let sizes = Vec::from_iter(some.iter().map(|it| (it.id().to_owned(), it.size())));
             early = self.room.store_outliers(some).await?;

@@ -45,6 +45,7 @@ impl Room {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
         self.check_clock(&draft).await?;
+        self.cache.caches.charge_disk_for(&draft);
         if self.has_policy() {
             return self.send_under_policy(draft, transaction).await;
         }
@@ -88,6 +89,7 @@ impl Room {
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
     pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
         self.caught_up().await;
+        self.cache.caches.charge_disk_for(&draft);
         if self.has_policy() {
             return self.replace_under_policy(old, draft).await;
         }

@@ -1,12 +1,20 @@
 //! How much space a room takes.
 
-use ruma::api::Direction;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+};
+
+use ruma::{OwnedRoomId, api::Direction};
 
 use super::RoomNumber;
 use crate::{Result, Store, tables::Table, value::params};
 
-/// From each table, evenly spaced.
+/// From each table, one out of each of so many equal stretches.
 const SAMPLES: u64 = 64;
+/// Chooses which. A member that could foresee it would put small events there, and large ones between.
+static CHOICE: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 /// What an event takes beside its own record: its hash, verdict, log row and index entries.
 const BYTES_BESIDE_AN_EVENT: u64 = 80;
 /// A relation's row, and its entries in three indexes.
@@ -44,6 +52,16 @@ impl Store {
         self.database.bytes_beside(&Vec::from_iter(super::purge::tables_of_history()))
     }
 
+    /// What each room takes beside [`Self::room_size`]: events that wait for a key, and receipts.
+    pub fn bytes_beside_graphs(&self) -> Result<BTreeMap<OwnedRoomId, u64>> {
+        let sql = "SELECT room_id, CAST(SUM(bytes) AS BIGINT) FROM (
+                       SELECT room_id, SUM(OCTET_LENGTH(json)) AS bytes FROM parked GROUP BY room_id
+                       UNION ALL SELECT room_id, SUM(2 * OCTET_LENGTH(room_id || user_id || thread || event_id))
+                           FROM receipts GROUP BY room_id
+                   ) AS parts GROUP BY room_id";
+        Ok(BTreeMap::from_iter(self.rows::<(OwnedRoomId, u64)>(sql, params![])?))
+    }
+
     /// A quick estimate.
     pub fn room_size(&self, room: RoomNumber) -> Result<RoomSize> {
         let (events, event_bytes) = self.sample(Table::Events, room)?;
@@ -59,8 +77,28 @@ impl Store {
         };
         let count = last + 1;
         let samples = SAMPLES.min(count);
-        let found = self.records(table, room, (0..samples).map(|n| n * count / samples))?;
+        let start = |n| n * count / samples;
+        let choose = |n| start(n) + CHOICE.hash_one(n) % (start(n + 1) - start(n));
+        let found = self.records(table, room, (0..samples).map(choose))?;
         let bytes: u64 = found.values().map(|record| record.len() as u64).sum();
         Ok((count, bytes * count / samples))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Batch, tests::TestDatabase};
+
+    #[test]
+    fn small_events_at_even_intervals_do_not_hide_the_large_ones_between_them() {
+        let (database, room, mut batch) = (TestDatabase::sqlite(), RoomNumber(1), Batch::default());
+        let store = database.open();
+        for number in 0..20 * SAMPLES {
+            let bytes = if number % 20 == 0 { 1 } else { 1000 };
+            batch.changes.put(Table::Events, room, number, vec![1; bytes]);
+        }
+        store.commit_blocking(batch).unwrap();
+        assert!(store.room_size(room).unwrap().bytes > 10 * SAMPLES * 1000);
     }
 }
