@@ -4,6 +4,7 @@ mod backfill;
 mod dates;
 mod excerpts;
 mod handshake;
+mod history_sources;
 mod invite;
 mod join;
 mod knock;
@@ -63,6 +64,8 @@ pub struct Remote {
     told: ToldStates,
     /// The servers that gave no answer.
     silent: Recent<OwnedServerName>,
+    /// The servers that were asked for a page of history, and have not given it.
+    slow: Recent<OwnedServerName>,
     /// The rooms whose owed history could not be had in time for a user.
     unfillable: Recent<OwnedRoomId>,
     /// The events that users have named, and that no server had.
@@ -102,6 +105,7 @@ impl Remote {
             stuck: StuckGaps::new(),
             told: ToldStates::new(),
             silent,
+            slow: Recent::new(),
             unfillable,
             asked_for_heads: Recent::new(),
             denied: Recent::new(),

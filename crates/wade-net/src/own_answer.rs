@@ -76,10 +76,14 @@ impl LastAnswers {
         outcome
     }
 
+    pub(crate) fn is_within(&self, server: &ServerName, time: Duration) -> bool {
+        self.0.lock().get(server).is_some_and(|at| at.elapsed() < time)
+    }
+
     /// What `refusal` amounts to. Homeservers deny `/event` without an `errcode`: Synapse with an
     /// empty JSON string, and others with whatever they like.
     pub(crate) fn judge(&self, server: &ServerName, path: &str, refusal: Refusal) -> Error {
-        let is_there = || self.0.lock().get(server).is_some_and(|at| at.elapsed() < PRESENCE_LASTS);
+        let is_there = || self.is_within(server, PRESENCE_LASTS);
         let denies_event = path.starts_with(EVENT_PATH)
             && refusal.status == StatusCode::NOT_FOUND
             && (refusal.body.trim_ascii() == br#""""# || is_there());

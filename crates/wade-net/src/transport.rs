@@ -48,6 +48,9 @@ const MAX_REFUSAL_BYTES: u64 = sizes::SMALL_ANSWER as u64;
 /// A shorter answer takes no more memory than its connection does.
 const WORTH_CHARGING: usize = 16 * 1024;
 
+/// For how long after its last answer a server is taken to be alive.
+const ALIVE_FOR: Duration = Duration::from_mins(10);
+
 /// About what we send to open a connection.
 const HANDSHAKE_BYTES: usize = 2000;
 
@@ -255,6 +258,11 @@ impl Transport {
     /// It has counted our requests. Whoever answers other servers adds that.
     pub fn uplink(&self) -> &Uplink {
         &self.0.uplink
+    }
+
+    /// Whether `server` has answered for itself in the last minutes.
+    pub fn is_alive(&self, server: &ServerName) -> bool {
+        self.0.last_answers.is_within(server, ALIVE_FOR)
     }
 
     fn has_answered(&self, server: &ServerName) {

@@ -32,8 +32,8 @@ const MAX_LIMIT: usize = 1000;
 const FIRST_PARTICIPATION: u32 = 1;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
-/// Many clients take an empty page for the end. So one whose first event awaits its place goes on for
-/// as long as the history grows, and this is enough for all that [can be awaited](View::first_unplaced).
+/// Many clients take an empty page for the end. So one that cannot begin until the order of history is
+/// known goes on for as long as that grows, and this is enough for all that [can be awaited](View::first_unplaced).
 const MAX_BACKFILLS_FOR_A_FIRST_EVENT: usize = 30;
 /// How long a page waits for the events that the timeline has passed, and how often it looks.
 const WAIT_AT_OPEN_GAP: Duration = Duration::from_secs(5);
@@ -377,6 +377,7 @@ impl Pager {
             };
             let most = match unplaced {
                 Some((0, _)) => MAX_BACKFILLS_FOR_A_FIRST_EVENT,
+                _ if entries.is_empty() && rest == range => MAX_BACKFILLS_FOR_A_FIRST_EVENT,
                 _ => MAX_BACKFILLS,
             };
             backfills += 1;

@@ -9,7 +9,6 @@ use tokio::time::{self, Instant};
 use wade_graph::{EventHash, FullState};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
-    fetch::Sources,
     peer_client::{PROMPT_PAGE, PeerClient},
 };
 use wade_rooms::{Gap, History, HistoryIndex, LogIndex, Room, Stop, SuppliedState, View};
@@ -17,7 +16,8 @@ use wade_tasks::{joined, spawn};
 
 use super::{
     Remote,
-    left_out_branches::{CutPages, SLOW_PAGE},
+    history_sources::SERVERS_TO_TRY,
+    left_out_branches::{CheckedPage, CutPages, SLOW_PAGE, ask_for_frontier},
     stuck_gaps::Place,
     told_states::learn_state,
 };
@@ -25,7 +25,8 @@ use super::{
 /// How long a user waits. The work goes on for the next request to find.
 pub(super) const DEADLINE: Duration = Duration::from_secs(10);
 
-pub(super) const SERVERS_TO_TRY: usize = 5;
+/// If a server's page has not come after this long, the next server is asked too.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
 const MAX_PAGES_AHEAD: usize = 10;
 /// So many pages can reach the room's creation from this depth.
@@ -210,11 +211,7 @@ impl Remote {
         if !has_a_short_history(room) {
             self.ask_ahead_about_earlier_stays(room);
         }
-        let mut sources = Sources::new(&room.status());
-        let mut servers = Vec::new();
-        for _ in 0..SERVERS_TO_TRY {
-            servers.extend(sources.next(&servers));
-        }
+        let mut servers = self.history_sources(room, &room.status().via);
         // In a large room the lot would seldom fall on them again.
         let mut debtors = self.stuck.debtors(room.id());
         debtors.retain(|server| !servers.contains(server));
@@ -246,10 +243,18 @@ impl Remote {
             if lacks_only_keys(&unusable) && unheard.iter().all(|it| self.silent.includes(it)) {
                 break;
             }
-            match time::timeout(PROMPT_PAGE, asking.next()).await {
+            let mut next = time::timeout(HEAD_START, asking.next()).await;
+            // A page that has come awaits keys, as any other server's would.
+            if next.is_err() && latest.is_none_or(|server| !self.slow.includes(server)) {
+                next = time::timeout(PROMPT_PAGE - HEAD_START, asking.next()).await;
+                let asked = &servers[..servers.len() - unasked.len()];
+                let silent = asked.iter().filter(|it| next.is_err() && self.slow.includes(it));
+                silent.for_each(|server| self.silent.insert(server.clone()));
+            }
+            match next {
                 Ok(None) => break,
                 Err(_) if latest.is_none() && is_impatient => break,
-                Err(_) => latest.into_iter().for_each(|server| self.silent.insert(server.clone())),
+                Err(_) => {}
                 Ok(Some((page, source))) => {
                     let asked_for = Some(whole_frontier.clone());
                     let page = page.inspect_err(|failure| self.silent.note(failure));
@@ -285,7 +290,7 @@ impl Remote {
                         }
                         Ok(None) => {}
                         Ok(Some(events)) => {
-                            // One that was merely slow is still a better choice than a member drawn by lot.
+                            // One that was merely late is still a better choice than a member drawn by lot.
                             self.silent.remove(&source.server);
                             drop(asking);
                             self.fetch_content(&source, events, unasked.as_slice()).await?;
@@ -306,6 +311,7 @@ impl Remote {
             let is_overdue = |server: &_| unasked.as_slice().is_empty() && !is_awaited(server);
             // A server's answer comes first, since it also says which events it has rejected.
             if servers.iter().filter(|it| self.stuck.owes_a_state(room.id(), it)).all(is_overdue)
+                && (asking.is_empty() || began.elapsed() >= PROMPT_PAGE)
                 && cut_pages.is_empty()
                 && !mem::replace(&mut has_tried_store, true)
                 && let Some(outcome) =
@@ -340,6 +346,19 @@ impl Remote {
             has_passed,
             left_out,
         })
+    }
+
+    /// The server counts as slow until it answers or fails, and so stays if another's page is used first.
+    async fn fetch_frontier(
+        &self,
+        source: &PeerClient,
+        frontier: &[OwnedEventId],
+        has_other_servers: bool,
+    ) -> Result<CheckedPage> {
+        self.slow.insert(source.server.clone());
+        let page = ask_for_frontier(source, frontier).await;
+        self.slow.remove(&source.server);
+        self.check_page(source, frontier, page?, has_other_servers).await
     }
 
     /// `None` if what we hold adds nothing. See [`History::awaits_peers`].

@@ -11,7 +11,6 @@ use ruma::{
 };
 use wade_limits::sizes;
 use wade_net::Limits;
-use wade_resync::fetch::Sources;
 use wade_rooms::Room;
 
 use super::Remote;
@@ -33,13 +32,12 @@ impl Remote {
             Direction::Forward => answer.origin_server_ts >= time,
             Direction::Backward => answer.origin_server_ts <= time,
         };
-        let (mut sources, mut tried) = (Sources::new(&room.status()), Vec::new());
-        while let Some(server) = sources.next(&tried).filter(|_| tried.len() < SERVERS_TO_TRY) {
+        let servers = self.history_sources(room, &room.status().via);
+        for server in servers.into_iter().take(SERVERS_TO_TRY) {
             let request = Request::new(room.id().to_owned(), time, direction);
             let answer = self.peer_clients.transport.send_within(&server, request, LIMITS).await;
-            match answer.ok().filter(is_beyond) {
-                None => tried.push(server),
-                answer => return answer,
+            if let Some(answer) = answer.ok().filter(is_beyond) {
+                return Some(answer);
             }
         }
         None

@@ -12,7 +12,6 @@ use tokio::time::{self, Instant};
 use wade_limits::reading::BACKFILLS;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
-    fetch::Sources,
     peer_client::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE},
 };
 use wade_rooms::{Cut, Excerpt, History, Links, Room, View};
@@ -20,7 +19,8 @@ use wade_tasks::{joined, spawn};
 
 use super::{
     Backfill, Remote,
-    backfill::{Purpose, SERVERS_TO_TRY, is_denial},
+    backfill::{Purpose, is_denial},
+    history_sources::moderators_servers,
 };
 
 const DRAWN_BY_LOT: usize = 20;
@@ -43,22 +43,6 @@ pub enum Existence {
     Denied,
     /// No server has answered in time.
     Unheard,
-}
-
-/// Those who run a room are the likeliest to have its past, and to have applied its redactions.
-fn servers_to_ask(view: &View) -> wade_rooms::Result<Vec<OwnedServerName>> {
-    let status = view.status();
-    let mut servers = Vec::from_iter(status.via.first().cloned());
-    for server in view.moderators_servers(SERVERS_TO_TRY / 2)? {
-        if server != status.us && !servers.contains(&server) && view.is_in_room(&server)? {
-            servers.push(server);
-        }
-    }
-    let mut sources = Sources::new(status);
-    for _ in servers.len()..SERVERS_TO_TRY {
-        servers.extend(sources.next(&servers));
-    }
-    Ok(servers)
 }
 
 impl Remote {
@@ -235,8 +219,10 @@ impl Remote {
         from: Vec<OwnedEventId>,
         limit: usize,
     ) -> Result<Option<Links>> {
-        let mut servers = room.read(servers_to_ask).await?;
-        servers.sort_by_cached_key(|server| self.silent.includes(server));
+        let mut preferred = Vec::from_iter(room.status().via.first().cloned());
+        preferred.extend(room.read(moderators_servers).await?);
+        preferred.extend_from_slice(&room.status().via);
+        let servers = self.history_sources(room, &preferred);
         let ask = |server: OwnedServerName| {
             let (source, from) = (self.peer_clients.source(room, server), from.clone());
             async move {

@@ -124,18 +124,26 @@ impl SeenDepths {
     }
 }
 
+/// The deepest events that `source` has from the whole of `frontier`.
+pub(super) async fn ask_for_frontier(
+    source: &PeerClient,
+    frontier: &[OwnedEventId],
+) -> Result<RawPage> {
+    let ask = |ids: &[_]| source.ask_for_history(ids.to_vec(), EVENTS_IN_A_PAGE, SLOW_PAGE);
+    let parts = Vec::from_iter(frontier.chunks(MAX_STARTING_POINTS).map(ask));
+    Ok(RawPage::merge(try_join_all(parts).await?, frontier))
+}
+
 impl Remote {
-    /// The deepest events that `source` has from the whole of `frontier`. What it leaves out is of interest
-    /// only if the room `has_other_servers`.
-    pub(super) async fn fetch_frontier(
+    /// Stores the `page` that `source` has given for `frontier`. What it leaves out is of interest only if
+    /// the room `has_other_servers`.
+    pub(super) async fn check_page(
         &self,
         source: &PeerClient,
         frontier: &[OwnedEventId],
+        page: RawPage,
         has_other_servers: bool,
     ) -> Result<CheckedPage> {
-        let ask = |ids: &[_]| source.ask_for_history(ids.to_vec(), EVENTS_IN_A_PAGE, SLOW_PAGE);
-        let parts = Vec::from_iter(frontier.chunks(MAX_STARTING_POINTS).map(ask));
-        let page = RawPage::merge(try_join_all(parts).await?, frontier);
         let (order, lacking) = (Link::walk_back(frontier, page.links()), page.lacking.clone());
         let check = async {
             match has_other_servers {

@@ -634,3 +634,29 @@ async fn a_non_members_scroll_is_forbidden_without_full_state_though_the_residen
 
     page.refused(403, "M_FORBIDDEN");
 }
+
+#[tokio::test]
+async fn a_first_page_has_history_though_three_servers_are_asked_for_it_in_vain() {
+    let world = World::new();
+    let plain = || world.gated(Speaks::PlainMatrix);
+    let (hub, second, third, helpful, newcomer) =
+        tokio::join!(plain(), plain(), plain(), world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub.0), newcomer.user("bob"));
+    let mut members = Vec::new();
+    for server in [&second.0, &third.0, &helpful] {
+        let member = server.user("cy").await;
+        member.join(&room, hub.0.name()).await;
+        converge(&member, &ada, &room).await;
+        members.push(member);
+    }
+    ada.say(&room, "Long ago").await;
+    let mute = [&hub, &second, &third];
+    mute.iter().for_each(|(_, gate)| gate.hold("/backfill/"));
+    bob.join(&room, &mute.map(|(server, _)| server.name()).join("&via=")).await;
+    converge(&bob, &ada, &room).await;
+    has_membership(&members[2], &room, &bob, "join").await;
+
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+
+    assert_eq!(texts(&page["chunk"], "/content/body"), ["Long ago"]);
+}

@@ -252,3 +252,28 @@ async fn no_other_server_is_asked_after_a_page_that_only_places_a_message_which_
 
     assert!(others_gate.requests().iter().all(|it| !it.contains("/backfill/")));
 }
+
+#[tokio::test]
+async fn a_scroll_gives_no_empty_page_while_a_long_branch_that_has_turned_up_is_fetched() {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let Scene { servers: [(_, gate), _], newcomer, puppet, room, ada, .. } = &scene;
+    let (pen, mut last) = (scene.pen().await, ada.say(room, "Fork").await);
+    scene.push(&[pen.clone().at_depth(2000).message("Trunk", &last)]).await;
+    let branch = Vec::from_iter((100..110).map(|depth| {
+        let event = pen.clone().at_depth(depth).message("Aside", &last);
+        last = event.id().to_string();
+        event
+    }));
+    let bob = scene.bob_joins().await;
+    scene.scroll(&bob).await;
+    let at_join = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.text("end");
+    gate.falsify("/backfill/", |answer| answer["pdus"].as_array_mut().unwrap().truncate(1));
+    scene.push(&branch).await;
+    push(puppet, newcomer, &[pdu(&branch[9])]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={last}")).await;
+
+    let (read, _) = scroll_until_stopped(&bob, room, at_join).await;
+
+    assert_eq!(read.last().map(String::as_str), Some("Fork"));
+}
