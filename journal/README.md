@@ -7,8 +7,8 @@ are in [docs/performance.md](../docs/performance.md), every earlier run in that 
 Many figures are single runs on an overloaded machine, and say so. Where a rival design was never built, that is said too.
 A file has no section on what failed if no failure is on record.
 
-A name such as `lone-join` is a scenario of [the lab](../docs/lab.md). `saved`, `order`, `join`, `partial` and
-`converge` are the five promises of [the design](../docs/design.md), which also numbers the rulings and limits. A *load*
+A name such as `lone-join` is one of [the lab's scenarios](../docs/scenarios.md). `saved`, `order`, `join`, `partial` and
+`converge` are the five promises of [the design](../docs/design.md), which also numbers the limits. The rulings have [a page of their own](../docs/rulings.md). A *load*
 is the machine's load average.
 
 ## Foundations
@@ -86,6 +86,7 @@ is the machine's load average.
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
 - [A storm must fit into six small witnesses](the-storm.md)
+- [What the promises come to at full size](runs-at-full-size.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)
 - [One budget of memory, and few threads](one-budget-of-memory.md)
@@ -127,3 +128,4 @@ is the machine's load average.
 - [What the audit's runs decided](the-audits-runs.md)
 - [Attacking each cure once](attacking-the-cures.md)
 - [The known wrong answers, and what became of each](the-wrong-answers.md)
+- [The manual states the present, and each fact once](the-manual.md)
