@@ -183,3 +183,26 @@ fn a_message_stays_hidden_if_it_comes_after_its_senders_join_has_lost_for_good()
 
     assert!(!shows(&server, &hello[0]));
 }
+
+/// The state before the gap keeps Bob out too, and no auth event of his leads past the closing.
+#[test]
+fn a_message_of_a_stay_that_lay_in_a_gap_is_shown_once_its_sender_is_let_in_again() {
+    let (mut server, mut model, _) = under_full_state();
+    let closing = model.add(rule("invite"));
+    server.push(&model, &closing);
+    let visit = [rule("public"), member(BOB, BOB, "join"), leave(), rule("knock")];
+    let stay =
+        [member(BOB, BOB, "knock"), member(FOUNDER, BOB, "invite"), member(BOB, BOB, "join")];
+    visit.into_iter().chain(stay).for_each(|it| drop(model.add(it)));
+    let hello = model.add(message(BOB, "Hello"));
+    model.add(leave());
+    let [_, bridge] = ["Near", "Far"].map(|body| model.add(message(FOUNDER, body)));
+    server.push(&model, &bridge);
+    server.supply_state(&model, &bridge);
+    server.resync(&model);
+
+    let invite = model.add(member(FOUNDER, BOB, "invite"));
+    server.push(&model, &invite);
+
+    assert!(shows(&server, &hello));
+}
