@@ -88,6 +88,22 @@ fn the_date_of_an_unproven_event_in_our_name_moves_none_of_ours() {
 }
 
 #[test]
+fn a_rejoin_is_dated_after_a_leave_that_partial_state_omits() {
+    let (mut server, mut model) = set_back(4);
+    let leave = leaves(&mut server, &mut model, ADA);
+    model.add(message(FOUNDER, "Meanwhile"));
+    let join = model.add(member(BOB, BOB, "join"));
+    server.join(&model, &join);
+
+    let (view, ada) = (server.view(), <&UserId>::try_from(ADA).unwrap());
+    let now = MilliSecondsSinceUnixEpoch(model.clock.into());
+    let held = Some((&view, view.status()));
+    let next = dating::from_outside(view.store(), held, view.id(), ada, now).unwrap();
+
+    assert_eq!(u64::from(next.0), date(&model, &leave) + 1);
+}
+
+#[test]
 fn what_is_sent_from_outside_follows_the_users_leave_and_their_knock() {
     let (mut server, mut model) = set_back(4);
     let leave = leaves(&mut server, &mut model, ADA);
