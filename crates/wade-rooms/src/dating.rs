@@ -87,11 +87,17 @@ pub(crate) fn from_outside(
         origin_server_ts: Date,
     }
     let (slot, us) = (Slot::member(user), user.server_name());
-    let in_room = held.map(|(graph, status)| {
-        of_state_event(graph, status.state.known(), &status.unproven, slot, us, now)
-    });
-    let in_room = in_room.transpose()?.unwrap_or(now);
-    let Some(outside) = store.membership(user, room)?.and_then(|it| it.outside) else {
+    let (record, mut in_room) = (store.membership(user, room)?, now);
+    if let Some((graph, status)) = held {
+        // A partial state may omit the user's leave. The state in which they departed has it.
+        let departure = record.as_ref().and_then(|it| it.departure);
+        let omitted = departure.map(|it| it.state).filter(|_| status.state.is_partial());
+        for state in omitted.into_iter().chain([status.state]) {
+            let date = of_state_event(graph, state.known(), &status.unproven, slot, us, now)?;
+            in_room = in_room.max(date);
+        }
+    }
+    let Some(outside) = record.and_then(|it| it.outside) else {
         return Ok(in_room);
     };
     let sent = serde_json::from_str::<Sent>(outside.pdu.get()).ok();
