@@ -49,3 +49,19 @@ through the engine, and judged them by the audit's rule. Seven hid a message. In
 
 A test then showed a second hole. Messages were looked at again only when their sender's membership changed, so it mattered whether the room opened before or after the leave. A new join rule now has them all looked at.
 We cannot say which kind the audit met. It took a join for lost only if the final member event did not cite it, and so reported the second kind too. It now allows for that kind alone.
+
+## A whole stay in a gap
+
+In the audit's `everything` (seed 7101) a server bridged a gap, and hid for good a message whose sender had knocked, been invited, joined and left in it. The state after the gap had his leave.
+Once a gap is filled its messages are tested again, against the state before it, with their auth events applied. But no join rule was ever applied, since none cites the one that it replaces.
+The room had been public, which allows no knock, so his line of member events ended there.
+
+| | |
+|---|---|
+| Treat it as hidden by the state before the gap, if the leave descends from it | Written, and never run. It shows the message only once its sender is let in again. Its test passed without it: the room was closed there, so the invite replaced nothing and was applied. |
+| Show whatever precedes its sender's exit | Not built. An outsider could make up a stay from before the room was closed. |
+| Show what descends from the entries before the gap | Not built. It takes a walk across the gap for each message, and walks are bounded. |
+| **Test each auth event in the gap by its own auth events that have passed, and otherwise by the state before the gap** | Built. Each is tested once in a turn, and at most 1,024 for one message. |
+
+We then played 69 random rooms without any fork, in which three users came and went and the rules and levels changed, all in one gap. 35 had hidden an honest message, and now none does.
+A stay that forks from before a closing, a ban or a mute that we had seen stays hidden, and so does one that a banned moderator has let in.

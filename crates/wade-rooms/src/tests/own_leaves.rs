@@ -1,11 +1,13 @@
 //! Messages that are hidden only because their sender has left of their own accord.
 
+use rand::{RngExt, seq::IndexedRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::Draft;
 
 use super::{
-    latecomers::{ada_joins, follow, room},
+    cases::for_seeds,
+    latecomers::{MALLORY, ada_joins, follow, room},
     model::{FOUNDER, Model, draft, member, message},
     returns::under_full_state,
     server::Server,
@@ -184,25 +186,96 @@ fn a_message_stays_hidden_if_it_comes_after_its_senders_join_has_lost_for_good()
     assert!(!shows(&server, &hello[0]));
 }
 
-/// The state before the gap keeps Bob out too, and no auth event of his leads past the closing.
+/// Under full state, the server bridges all that it lacks of `model`, and then fills that gap.
+fn bridge_and_fill(server: &mut Server, model: &mut Model) {
+    let [_, bridge] = ["Near", "Far"].map(|body| model.add(message(FOUNDER, body)));
+    server.push(model, &bridge);
+    server.supply_state(model, &bridge);
+    server.resync(model);
+}
+
+/// The room is public before the gap, which would not allow his knock.
 #[test]
-fn a_message_of_a_stay_that_lay_in_a_gap_is_shown_once_its_sender_is_let_in_again() {
+fn a_message_is_shown_though_its_senders_knock_and_whole_stay_lay_in_a_gap() {
     let (mut server, mut model, _) = under_full_state();
-    let closing = model.add(rule("invite"));
-    server.push(&model, &closing);
-    let visit = [rule("public"), member(BOB, BOB, "join"), leave(), rule("knock")];
+    let visit = [member(BOB, BOB, "join"), leave(), rule("knock")];
     let stay =
         [member(BOB, BOB, "knock"), member(FOUNDER, BOB, "invite"), member(BOB, BOB, "join")];
     visit.into_iter().chain(stay).for_each(|it| drop(model.add(it)));
     let hello = model.add(message(BOB, "Hello"));
     model.add(leave());
-    let [_, bridge] = ["Near", "Far"].map(|body| model.add(message(FOUNDER, body)));
-    server.push(&model, &bridge);
-    server.supply_state(&model, &bridge);
-    server.resync(&model);
 
-    let invite = model.add(member(FOUNDER, BOB, "invite"));
-    server.push(&model, &invite);
+    bridge_and_fill(&mut server, &mut model);
 
     assert!(shows(&server, &hello));
+}
+
+#[test]
+fn every_message_of_a_gap_without_forks_is_shown_whoever_came_and_went_there() {
+    const USERS: [&str; 3] = [BOB, "@cy:far", "@dee:north"];
+    for_seeds(60, |case| {
+        let ((mut server, mut model, _), rng) = (under_full_state(), &mut case.rng());
+        let mut said = Vec::new();
+        for step in 0..300 {
+            let user = *USERS.choose(rng).unwrap();
+            let actor = *[FOUNDER, USERS[0], USERS[1]].choose(rng).unwrap();
+            let join_rule = ["public", "invite", "knock"].choose(rng);
+            let next = match rng.random_range(0..10) {
+                0 => draft(actor, "m.room.join_rules", Some(""), json!({"join_rule": join_rule})),
+                1 => model.levels(FOUNDER, json!({user: ([-1, 0, 50].choose(rng))})),
+                2 | 3 => member(actor, user, ["invite", "leave", "ban"].choose(rng).unwrap()),
+                4..7 => member(user, user, ["join", "join", "knock", "leave"].choose(rng).unwrap()),
+                _ => message(user, "Hello"),
+            };
+            let id = model.add(next);
+            if step < 50 {
+                server.push(&model, &id);
+            } else if model[&id].accepted && model[&id].event.state_key().is_none() {
+                said.push(id);
+            }
+        }
+
+        bridge_and_fill(&mut server, &mut model);
+
+        let shown = server.shown(Display::Quiet);
+        let hidden = said.iter().filter(|id| !shown.contains(id)).count();
+        assert_eq!(hidden, 0, "of {}", said.len());
+    });
+}
+
+#[test]
+fn a_message_in_a_gap_stays_hidden_if_a_banned_moderator_has_let_its_sender_in() {
+    let opening = draft(MALLORY, "m.room.join_rules", Some(""), json!({"join_rule": "public"}));
+    for admission in [opening, member(MALLORY, BOB, "invite")] {
+        let (mut server, mut model, _) = under_full_state();
+        let start = model.order.len();
+        let fork = vec![model.add(rule("invite"))];
+        model.add(member(FOUNDER, MALLORY, "ban"));
+        follow(&mut server, &model, start);
+        let stay = [admission, member(BOB, BOB, "join"), message(BOB, "Hello")];
+        let hello = stay.into_iter().fold(fork, |last, it| vec![model.add_after(it, &last, &[])]);
+        assert!(model[&hello[0]].accepted);
+        model.add_after(leave(), &hello, &[]);
+
+        bridge_and_fill(&mut server, &mut model);
+
+        assert!(server.view().find(&hello[0]).unwrap().is_some() && !shows(&server, &hello[0]));
+    }
+}
+
+#[test]
+fn a_message_in_a_gap_stays_hidden_if_its_stay_forks_from_before_a_closing_or_a_removal() {
+    for obstacle in [rule("invite"), member(FOUNDER, BOB, "ban"), mute(&room())] {
+        let (mut server, mut model, fork) = under_full_state();
+        let start = model.order.len();
+        model.add(obstacle);
+        follow(&mut server, &model, start);
+        let join = [model.add_after(member(BOB, BOB, "join"), &fork, &[])];
+        let hello = [model.add_after(message(BOB, "Hello"), &join, &[])];
+        model.add_after(leave(), &hello, &[]);
+
+        bridge_and_fill(&mut server, &mut model);
+
+        assert!(server.view().find(&hello[0]).unwrap().is_some() && !shows(&server, &hello[0]));
+    }
 }

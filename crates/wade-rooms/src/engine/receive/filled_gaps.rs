@@ -13,6 +13,7 @@ use wade_store::{
     rooms::{LogIndex, LogRow},
 };
 
+use super::state_before_gap::{Continuations, StateBeforeGap};
 use crate::{
     Result,
     cache::ReadCache,
@@ -65,16 +66,22 @@ impl Engine {
     /// Does one turn's share.
     pub(super) fn reconsider_filled_gaps(&mut self) -> Result<()> {
         let mut share = 0..self.cache().tuning.reconsidered_rows;
+        let mut known = Continuations::new();
         while self.filled_gaps.has_work()
             && share.next().is_some()
             && let Some((row, bridge)) = self.filled_gaps.unvisited.pop_last()
         {
-            self.reconsider_row(row, bridge)?;
+            self.reconsider_row(row, bridge, &mut known)?;
         }
         Ok(())
     }
 
-    fn reconsider_row(&mut self, row: LogIndex, bridge: LogIndex) -> Result<()> {
+    fn reconsider_row(
+        &mut self,
+        row: LogIndex,
+        bridge: LogIndex,
+        known: &mut Continuations,
+    ) -> Result<()> {
         let then = self.buffer.log_row(bridge)?;
         let (Some(then), Some(ancestor)) = (then, self.buffer.log_row(row)?) else { return Ok(()) };
         if bridge < self.horizon.kept_from || !self.filled_gaps.visited.insert(ancestor.event.0) {
@@ -82,8 +89,11 @@ impl Engine {
         }
         if let Some(message) = self.hidden_message(row)?
             && match then.state.full() {
-                Some(state) => !self.soft_fails_against(&message, state.state())?,
-                None => self.passes_under_partial_state(&message, row, then)?,
+                Some(state) => {
+                    let before = StateBeforeGap { row: bridge, state: state.state() };
+                    self.passes_from(before, &message, known)?
+                }
+                None => self.passes_under_partial_state(&message, row, then, known)?,
             }
         {
             self.reconcile(&message, Finding::CurrentState { is_allowed: true })?;
@@ -106,6 +116,7 @@ impl Engine {
         message: &Event,
         row: LogIndex,
         bridge: LogRow,
+        known: &mut Continuations,
     ) -> Result<bool> {
         let join = LogIndex::start_of(bridge.log_index.participation());
         let join = self.buffer.log_row(join)?.filter(|_| join >= self.horizon.kept_from);
@@ -120,9 +131,11 @@ impl Engine {
         let membership = at_join.after.get(&self.buffer, sender)?.and_then(|it| it.membership);
         let is_omitted = matches!(membership, Some(Membership::Join | Membership::Invite))
             && before.get(&self.buffer, sender)?.is_none();
-        Ok(!self.soft_fails_against(message, at_join.after)?
+        let from_join = StateBeforeGap { row: join.log_index, state: at_join.after };
+        let from_bridge = StateBeforeGap { row: bridge.log_index, state: before };
+        Ok(self.passes_from(from_join, message, known)?
             && self.would_pass_if_joined(message, before)?
-            && (is_omitted || !self.soft_fails_against(message, before)?)
+            && (is_omitted || self.passes_from(from_bridge, message, known)?)
             && self.would_pass_if_joined(message, hidden_by)?
             && self.has_only_left(sender, hidden_by)?)
     }

@@ -26,4 +26,5 @@ pub(super) mod shelf_quota;
 pub(super) mod soft_failure;
 mod spooled;
 pub(super) mod stalled_timeline;
+mod state_before_gap;
 pub(super) mod stuck;
