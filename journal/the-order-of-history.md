@@ -113,6 +113,20 @@ Four more ways to pass a branch came to light:
 - When one server failed we turned to our store, which gave its events their places whatever else the frontier lacked. An old event that news had cited then stopped moving ahead of the scroll.
   That fits `outage` with seed 7101, where four stayed 260 generations too early. The store now passes nothing until the peers have been waited for.
 
+### A late event whose parent is lost
+
+In the audit's `proxies` (seed 7101) a server joined across its own ban, so every peer refused it history, and a scroll went on through the state events that it held. The ban came a second later, with a told state.
+It got the next row, which is before all others, and its parent was a message that nobody would give. So no path led to its ancestors, and 16 of them stayed after it.
+The same befell any branch that turned up after a scroll, if every server lacked its first event.
+
+| | |
+|---|---|
+| Give the late event a later place | Rows only ever move back, and tokens rest on that. |
+| Sort by depth after every page | A long branch would move the same rows once for each of its pages, though its parents are on their way. |
+| **Sort when history goes on without an event** | A row that is both shallower and older than a child of the frontier goes before it, as [after the join](#no-page-before-its-order-is-known). It moves alone, so a false depth takes no other row along. |
+
+It looks at the 2,000 oldest rows, as far as a page waits for any branch.
+
 ## What a first scroll cannot know
 
 A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page

@@ -187,6 +187,7 @@ impl Remote {
             || is_lost && has_any_answered && room.pass_lost_history(participation).await?)
             && let Some(gap) = room.read(move |view| view.gap(participation)).await?
         {
+            room.order_cut_off_history(participation).await?;
             self.fill(room, participation, gap.frontier, &place).await?;
         }
         if is_lost {

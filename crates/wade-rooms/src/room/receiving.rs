@@ -180,6 +180,12 @@ impl Room {
         self.writer.call(move |engine| engine.pass_unsettled(participation)).await
     }
 
+    /// History before `participation` goes on without some of its frontier. Moves before each child of
+    /// those events the rows that seem to be its ancestors.
+    pub async fn order_cut_off_history(&self, participation: u32) -> Result<()> {
+        self.writer.call(move |engine| engine.order_cut_off_rows(participation)).await
+    }
+
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.
     pub async fn add_old_heads(&self, heads: Vec<OwnedEventId>) -> Result<()> {
         self.writer.call(move |engine| engine.add_old_heads(&heads)).await

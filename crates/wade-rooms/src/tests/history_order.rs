@@ -15,6 +15,7 @@ use serde_json::json;
 use wade_graph::{Body, RoomVersion, Verified};
 
 use super::{
+    backdated::joined,
     cases::{Case, for_seeds},
     latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message, topic},
@@ -112,6 +113,37 @@ fn a_scroll_is_in_order_though_an_earlier_page_was_taken_from_an_incomplete_stor
     assert_in_real_order(&model, &scroll_back(&mut server, &model, rng));
     let place = |id| shown.iter().position(|it| it == id).unwrap();
     assert!(place(&parent) < place(&missing));
+}
+
+#[test]
+fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messages_between() {
+    let mut model = room();
+    let mut expected = Vec::new();
+    for user in &SENDERS[1..] {
+        expected.push(model.add(member(user, user, "join")));
+        model.add(message(user, "Lost"));
+    }
+    let fork = model.heads();
+    expected.push(model.add(member(FOUNDER, MALLORY, "ban")));
+    let late = model.add(topic(FOUNDER, "After the ban"));
+    let trunk =
+        (0..5).fold(fork, |it, _| vec![model.add_after(message(FOUNDER, "Lost"), &it, &[])]);
+    let mut server = joined(&mut model, &trunk);
+    server.resync(&model);
+    let scroll_without_peers = |server: &mut Server| {
+        while backfill_from_store(server) || server.engine.pass_lost_history(1).unwrap() {}
+        server.engine.pass_unsettled(1).unwrap();
+        server.run();
+    };
+    scroll_without_peers(&mut server);
+    server.push(&model, &late);
+    server.supply_state(&model, &late);
+
+    scroll_without_peers(&mut server);
+
+    let mut shown = read(&server, everything(&server), Direction::Forward);
+    shown.retain(|id| expected.contains(id));
+    assert_eq!(shown, expected);
 }
 
 #[test]

@@ -169,7 +169,7 @@ async fn a_first_scroll_is_in_order_though_one_request_cannot_name_all_branches(
 async fn a_branch_that_turns_up_while_a_page_is_on_its_way_is_in_its_place() {
     let world = World::new();
     let scene = Scene::new(&world).await;
-    let Scene { servers: [(_, gate), _], newcomer, puppet, room, ada, .. } = &scene;
+    let Scene { servers: [(_, gate), (_, others_gate)], newcomer, puppet, room, ada, .. } = &scene;
     let (pen, fork) = (scene.pen().await, ada.say(room, "Fork").await);
     let first = pen.clone().at_depth(100).message("First", &fork);
     let second = pen.clone().at_depth(101).message("Second", first.id().as_str());
@@ -177,12 +177,14 @@ async fn a_branch_that_turns_up_while_a_page_is_on_its_way_is_in_its_place() {
     let bob = scene.bob_joins().await;
     bob.sees(room, &ada.say(room, "Welcome").await).await;
     gate.hold("/backfill/");
+    others_gate.hold("/backfill/");
     let turn_up = async {
         gate.is_asked("/backfill/").await;
         scene.push(&[first.clone(), second.clone()]).await;
         push(puppet, newcomer, &[pdu(&second)]).await.ok();
         newcomer.logs(&format!("added an event to the graph id={}", second.id())).await;
         gate.release();
+        others_gate.release();
     };
 
     let (mut read, ()) = tokio::join!(scene.scroll(&bob), turn_up);
@@ -276,4 +278,28 @@ async fn a_scroll_gives_no_empty_page_while_a_long_branch_that_has_turned_up_is_
     let (read, _) = scroll_until_stopped(&bob, room, at_join).await;
 
     assert_eq!(read.last().map(String::as_str), Some("Fork"));
+}
+
+#[tokio::test]
+async fn a_branch_that_turns_up_after_a_scroll_follows_its_fork_though_every_server_lacks_its_start()
+ {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let Scene { newcomer, puppet, room, ada, .. } = &scene;
+    let (pen, fork) = (scene.pen().await, ada.say(room, "Fork").await);
+    scene.push(&[pen.clone().at_depth(2000).message("Trunk", &fork)]).await;
+    let lost = pen.clone().at_depth(100).message("Lost", &fork);
+    let first = pen.clone().at_depth(101).message("First", lost.id().as_str());
+    let second = pen.at_depth(102).message("Second", first.id().as_str());
+    (0..2).for_each(|server| scene.leave_out(server, "Lost"));
+    let bob = scene.bob_joins().await;
+    scene.scroll(&bob).await;
+    scene.push(&[lost, first, second.clone()]).await;
+    push(puppet, newcomer, &[pdu(&second)]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={}", second.id())).await;
+
+    let mut read = scene.scroll(&bob).await;
+
+    read.retain(|text| text != "Trunk");
+    assert_eq!(read, ["Second", "First", "Fork"]);
 }
