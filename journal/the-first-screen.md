@@ -44,6 +44,22 @@ Asking the plain resident for the page's parents took 0.9 s, within the 1.8 s of
 
 Neither change has been timed.
 
+## Whom a page is asked of
+
+In [a full-size storm](the-storm.md#on-twenty-machines) one newcomer's scroll ended 499 messages early. Its resident's first page had come after 3.8 s and waited 7.7 s for keys, so the resident counted as silent.
+Later pages were asked of members by lot, a third of them dead, and each that did not refuse the connection cost 5 s. Two in a row used up the 10 s of a request, whose page was then empty.
+Reading showed a second way to an empty page: a scroll that waited for a side branch gave up after three rounds, though each had brought history. That log has a dozen rounds, so it may have been either.
+
+| | |
+|---|---|
+| Ask all five servers at once | Not built. Each page would be sent and verified five times, and plain peers do not expect it (ruling 10). |
+| Ask only the witnesses | Not built. A branch that they lack would never be found. |
+| Draw the lot only among members that have answered us in ten minutes | Built for rooms with twenty such members. With fewer, the same ones would always be asked, so there they come first and the old lot follows. |
+| Ask the next server after 1 s, unless the page has come | Built. A page that waits for keys keeps its 5 s, since another server's would wait for the same keys, and its giver is not held to be slow. |
+| Go on for 30 rounds while a page has not passed a single row | Built. A filter that passes nothing still gets its answer after three. |
+
+A server that was merely overtaken is asked later next time, but is still asked for content and states. Only 5 s without a page make it silent.
+
 ## The member list
 
 Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.
