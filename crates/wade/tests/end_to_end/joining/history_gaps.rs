@@ -650,6 +650,10 @@ async fn a_first_page_has_history_though_three_servers_are_asked_for_it_in_vain(
         members.push(member);
     }
     ada.say(&room, "Long ago").await;
+    // Or the resync would fetch that message, as the join's parent.
+    for number in 0..5 {
+        ada.set_topic(&room, &number.to_string()).await;
+    }
     let mute = [&hub, &second, &third];
     mute.iter().for_each(|(_, gate)| gate.hold("/backfill/"));
     bob.join(&room, &mute.map(|(server, _)| server.name()).join("&via=")).await;
