@@ -283,7 +283,8 @@ impl Driver {
         let (queued, latest) = oneshot::channel();
         let earlier = OptionFuture::from(self.last_queued.replace(latest));
         self.consignments.push_back(spawn(async move {
-            let stretch = sender.stretches.for_delegates(&room, &consignment).await;
+            let reserves = || delegates.reserves(&room);
+            let stretch = sender.stretches.for_delegates(&room, &consignment, reserves).await;
             earlier.await;
             let fates = match stretch {
                 Ok(stretch) if !stretch.events.is_empty() => {

@@ -110,10 +110,16 @@ impl Rosters {
     /// Up to `count` of the room's Wade servers: those that our user joined through, and then those
     /// that were there first. No number of names that join later can push one out.
     pub(crate) fn longest_known(&self, room: &Room, count: usize) -> Servers {
-        let (wade, status) = (self.of(room).wade, room.status());
+        let wade = self.of(room).wade;
         if count == 0 || count >= wade.len() {
             return if count == 0 { Servers::new() } else { wade };
         }
+        self.by_standing(room).into_iter().take(count).collect()
+    }
+
+    /// The room's Wade servers, in the order of [`Self::longest_known`].
+    pub(crate) fn by_standing(&self, room: &Room) -> Vec<OwnedServerName> {
+        let (wade, status) = (self.of(room).wade, room.status());
         let (rooms, mut servers) = (self.rooms.lock(), Vec::from_iter(&wade));
         servers.sort_by_cached_key(|&server| {
             let first = status.destinations.owed(server, OutboxIndex(0)..OutboxIndex(u32::MAX));
@@ -122,7 +128,7 @@ impl Rosters {
             let tie = BuildHasherDefault::<DefaultHasher>::new().hash_one((&status.us, server));
             (!status.via.contains(server), first.map(|it| it.start), arrival.copied(), tie)
         });
-        servers.into_iter().take(count).cloned().collect()
+        servers.into_iter().cloned().collect()
     }
 
     fn mark_surveyed(&self, room: &Room) {

@@ -9,6 +9,7 @@ mod assignment;
 mod fate;
 mod job;
 mod quotas;
+mod reserves;
 mod service;
 mod session;
 mod spot_check;
@@ -35,7 +36,7 @@ use wade_protocol::delegation::Task;
 use wade_rooms::{LogIndex, Room, Status};
 
 use self::{
-    assignment::{Assignment, Lane},
+    assignment::{Assignment, Candidates, Lane},
     fate::fill,
     session::Line,
 };
@@ -85,8 +86,7 @@ struct Distribution {
     room: Room,
     payload: Payload,
     lane: Lane,
-    /// The Wade witnesses that may see them.
-    entitled: Servers,
+    entitled: Candidates,
 }
 
 impl Delegates {
@@ -120,6 +120,10 @@ impl Delegates {
         self.rosters.of(room).plain
     }
 
+    pub(super) fn reserves(&self, room: &Room) -> Servers {
+        reserves::choose(self.rosters.by_standing(room))
+    }
+
     pub(super) fn dismiss(&self, room: &Room, delegate: &ServerName) {
         tracing::warn!(room = %room.id(), %delegate, "peers lack what a delegate says they took");
         self.room_delegates(room, |room_delegates| {
@@ -139,8 +143,8 @@ impl Delegates {
             stretch.readers.contains(server)
                 && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
-        let entitled = witnesses_among(room, &roster.wade, is_entitled).await;
-        let coordinator = self.coordinator(room, &roster, &entitled, peers.len());
+        let witnesses = witnesses_among(room, &roster.wade, is_entitled).await;
+        let coordinator = self.coordinator(room, &roster, &witnesses, peers.len());
 
         let mut runs = Vec::new();
         for run in
@@ -148,16 +152,13 @@ impl Delegates {
         {
             let sender = run[0].sender().server_name();
             if sender != self.us && run.iter().any(|it| it.membership() == Some(Membership::Join)) {
+                let share = peers.len() / (witnesses.len() + 1);
                 self.room_delegates(room, |room_delegates| {
-                    room_delegates.assignment.make_way_for(Instant::now(), sender)
+                    room_delegates.assignment.make_way_for(Instant::now(), sender, share)
                 });
             }
-            let job = Distribution {
-                room: room.clone(),
-                payload: run.iter().map(|event| (event.hash(), event.json().to_owned())).collect(),
-                lane: self.lane(room, sender),
-                entitled: entitled.clone(),
-            };
+            let payload = run.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
+            let job = self.distribution(room, sender, payload, witnesses.clone(), is_entitled);
             // We broadcast a peer's joins and leaves for it, and it has those already.
             let known = |peer: &OwnedServerName| match peer {
                 _ if peer == sender => Some(Fate::Taken),
@@ -206,10 +207,20 @@ impl Delegates {
         witnesses.find(|&it| entitled.contains(it) && may_serve(it)).cloned()
     }
 
-    fn lane(&self, room: &Room, sender: &ServerName) -> Lane {
-        self.room_delegates(room, |room_delegates| {
-            room_delegates.assignment.lane(Instant::now(), sender)
-        })
+    fn distribution(
+        &self,
+        room: &Room,
+        sender: &ServerName,
+        payload: Payload,
+        witnesses: Servers,
+        is_entitled: impl Fn(&ServerName) -> bool,
+    ) -> Distribution {
+        let lane = self.room_delegates(room, |it| it.assignment.lane(Instant::now(), sender));
+        let reserves = matches!(lane, Lane::Overflow(..)).then(|| self.reserves(room));
+        let reserves = reserves.into_iter().flatten();
+        let reserves = reserves.filter(|it| !witnesses.contains(it) && is_entitled(it)).collect();
+        let entitled = Candidates { witnesses, reserves };
+        Distribution { room: room.clone(), payload, lane, entitled }
     }
 
     /// Returns once every share is queued. The future gives a fate for each of `peers`.
@@ -219,9 +230,9 @@ impl Delegates {
         peers: Vec<OwnedServerName>,
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let others = job.entitled.iter().filter(|_| attempts > 0);
+        let others = if attempts > 0 { &job.entitled } else { &Candidates::default() };
         let shares = self.room_delegates(&job.room, |RoomDelegates { assignment, .. }| {
-            assignment.share(Instant::now(), &self.us, others, job.lane, &peers)
+            assignment.share(Instant::now(), &self.us, others, &job.lane, &peers)
         });
         let mut parts = Vec::new();
         for (delegate, places) in shares {
@@ -273,7 +284,7 @@ impl Delegates {
                 return Fate::where_taken(taken, &Fate::Reported(delegate));
             }
             let (room, roster) = (&job.room, this.rosters.of(&job.room));
-            let coordinator = || this.coordinator(room, &roster, &job.entitled, peers.len());
+            let coordinator = || this.coordinator(room, &roster, &job.entitled.witnesses, peers.len());
             match for_next_coordinator
                 .filter(|_| attempts > 1)
                 .and_then(|task| Some((task, coordinator()?)))
@@ -303,8 +314,8 @@ impl Delegates {
     }
 }
 
-/// Only a witness may be a delegate. Any other member could join in order to take the content out of
-/// our events, or to sit on them.
+/// Only a witness may be a delegate, but for overflow. Any other member could join in order to take the
+/// content out of our events, or to sit on them.
 async fn witnesses_among(
     room: &Room,
     servers: &Servers,

@@ -9,6 +9,7 @@ use wade_keys::Witnesses;
 use wade_rooms::{Disclosed, OutboxIndex, Outgoing, Result, Room, Status, View};
 
 use super::outbox::DelegatedRange;
+use crate::roster::Servers;
 
 const MAX_KEPT_BYTES: u64 = 4 << 20;
 
@@ -36,7 +37,7 @@ impl Stretch {
     }
 }
 
-/// A stretch that delegates are to pass on, and which of its peers and of the witnesses may read all of it.
+/// A stretch that delegates are to pass on, and which of its peers and of the possible delegates may read all of it.
 #[derive(Default)]
 pub(super) struct Delegable {
     pub(super) events: Vec<Disclosed>,
@@ -81,11 +82,14 @@ impl Stretches {
         &self,
         room: &Room,
         DelegatedRange { range, peers }: &DelegatedRange,
+        reserves: impl FnOnce() -> Servers,
     ) -> Result<Delegable> {
         let stretch = self.get(room, range.clone()).await?;
         // Peers that are behind are each at a place of their own, so there may be dozens of stretches at once.
         let witnesses = Witnesses::of(room).await?;
-        let servers = Vec::from_iter(peers.iter().chain(witnesses.all()).cloned());
+        let is_anothers = |it: &Outgoing| it.event().sender().server_name() != stretch.status.us;
+        let reserves = stretch.events.iter().any(is_anothers).then(reserves).into_iter().flatten();
+        let servers = Vec::from_iter(peers.iter().chain(witnesses.all()).cloned().chain(reserves));
         let sift = move |view: &View| {
             let mut delegable = Delegable::default();
             for server in servers.iter().filter(|it| view.status().destinations.contains(it)) {

@@ -3,6 +3,9 @@
 //! Peers fall into groups by their names, and each group ranks the delegates by a hash. Origins
 //! that know the same delegates so choose alike, which keeps connections warm and transactions
 //! full. Nothing goes wrong when they differ.
+//!
+//! Witnesses carry everything but the *overflow*: the joins and first messages of newcomers that come
+//! faster than a few small servers can bring them to a huge room (journal/the-storm.md).
 
 use std::{
     cmp::Reverse,
@@ -13,6 +16,8 @@ use std::{
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Destinations;
 use wade_tasks::Backoff;
+
+use crate::roster::Servers;
 
 /// The most delegates that one event is handed to.
 pub(super) const GROUPS: usize = 64;
@@ -27,28 +32,44 @@ const CLUMP: Duration = Duration::from_secs(1);
 /// A stranger's first messages follow its join on the same way, and so cannot overtake it.
 const DETOUR_LASTS: Duration = Duration::from_secs(10);
 
+/// A witness keeps up with a clump of strangers while its share has no more peers than this.
+pub(super) const LIGHT_SHARE: usize = 100;
+/// Residents have joins to answer, and carry no overflow while so many others can.
+const ENOUGH_WITHOUT_RESIDENTS: usize = 8;
+
 /// A server that has just entered has no full state to fill gaps from, and no warm connections.
 pub(super) const PROBATION: Duration = Duration::from_mins(5);
 
 /// How long a delegate that has failed is given no work.
 pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_hours(1));
 
+/// The other Wade servers that may read some events, and so may carry them.
+#[derive(Clone, Default)]
+pub(super) struct Candidates {
+    pub(super) witnesses: Servers,
+    /// These carry only overflow.
+    pub(super) reserves: Servers,
+}
+
 /// Which of a group's delegates is meant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
     /// With the hash of the events' server.
     Usual(u64),
     /// With a place in the ranking.
     Detour(usize),
+    /// A detour among the reserves too, which spares these residents.
+    Overflow(usize, Servers),
 }
 
 #[derive(Default)]
 pub(super) struct Assignment {
     destinations: Destinations,
     backoffs: HashMap<OwnedServerName, Suspension>,
-    /// With when each came, and its place in the ranking.
-    strangers: HashMap<OwnedServerName, (Instant, usize)>,
-    last_stranger: Option<Instant>,
+    /// Those that have joined through us, with when each came.
+    strangers: HashMap<OwnedServerName, (Instant, Lane)>,
+    /// When each other resident last had us carry a stranger's events.
+    residents: HashMap<OwnedServerName, Instant>,
     last_detour: Option<usize>,
 }
 
@@ -103,49 +124,75 @@ impl Assignment {
         self.backoffs.insert(delegate.to_owned(), rest);
     }
 
-    /// Chooses a lane for a server whose key the peers are likely to lack.
-    pub(super) fn make_way_for(&mut self, now: Instant, stranger: &ServerName) {
-        self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
+    /// Chooses a lane for a server whose key the peers are likely to lack. Each witness would have a
+    /// `share` of so many peers.
+    pub(super) fn make_way_for(&mut self, now: Instant, stranger: &ServerName, share: usize) {
+        self.forget_strangers(now);
         if self.strangers.contains_key(stranger) {
             return;
         }
-        let mut place = 0;
-        if self.last_stranger.replace(now).is_some_and(|came| now < came + CLUMP) {
+        let is_recent = |came: &Instant| now < *came + CLUMP;
+        let follows_ours = self.strangers.values().any(|(came, _)| is_recent(came));
+        let mut lane = Lane::Detour(0);
+        if follows_ours || self.residents.values().any(is_recent) {
             // Residents start from different places, so that they seldom meet.
             let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
-            place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
+            let place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
+            // Any member can claim to have a stranger, so only the joins that we took cause overflow.
+            lane = match follows_ours && share > LIGHT_SHARE {
+                true => Lane::Overflow(place, self.residents.keys().cloned().collect()),
+                false => Lane::Detour(place),
+            };
         }
-        self.strangers.insert(stranger.to_owned(), (now, place));
+        self.strangers.insert(stranger.to_owned(), (now, lane));
     }
 
-    /// Another resident's stranger is on its way to the peers.
-    pub(super) fn saw_a_stranger(&mut self, now: Instant) {
-        self.last_stranger = Some(now);
+    /// A stranger of another `resident` is on its way to the peers.
+    pub(super) fn saw_a_stranger(&mut self, now: Instant, resident: &ServerName) {
+        self.forget_strangers(now);
+        self.residents.insert(resident.to_owned(), now);
+    }
+
+    fn forget_strangers(&mut self, now: Instant) {
+        self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
+        self.residents.retain(|_, came| now < *came + DETOUR_LASTS);
     }
 
     pub(super) fn lane(&self, now: Instant, sender: &ServerName) -> Lane {
         match self.strangers.get(sender) {
-            Some(&(came, place)) if now < came + DETOUR_LASTS => Lane::Detour(place),
+            Some((came, lane)) if now < *came + DETOUR_LASTS => lane.clone(),
             _ => Lane::Usual(hash(sender)),
         }
     }
 
     /// For each delegate, the places in `peers` of those that fall to it. We are a delegate too.
+    ///
+    /// A resident that is spared has an empty share. Its own newcomers will build on these events, so it
+    /// must not be the last to have them.
     pub(super) fn share<'a>(
         &self,
         now: Instant,
         us: &'a OwnedServerName,
-        others: impl Iterator<Item = &'a OwnedServerName>,
-        lane: Lane,
+        Candidates { witnesses, reserves }: &'a Candidates,
+        lane: &Lane,
         peers: &[OwnedServerName],
     ) -> BTreeMap<&'a OwnedServerName, Vec<usize>> {
-        let delegates = others.filter(|other| self.may_serve(now, other)).chain([us]);
-        let mut delegates = Vec::from_iter(delegates.map(|delegate| (hash(delegate), delegate)));
-        let rank = match lane {
-            Lane::Usual(sender) => sender as usize % (delegates.len() / GROUPS).clamp(1, MAX_LANES),
-            Lane::Detour(place) => place % delegates.len(),
-        };
+        let reserves = reserves.iter().filter(|_| matches!(lane, Lane::Overflow(..)));
+        let others = witnesses.iter().chain(reserves).filter(|other| self.may_serve(now, other));
+        let mut delegates = Vec::from_iter(others.chain([us]).map(|it| (hash(it), it)));
         let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
+        if let Lane::Overflow(_, residents) = lane {
+            let (spared, rest): (Vec<_>, Vec<_>) =
+                delegates.iter().partition(|&&(_, it)| it == us || residents.contains(it));
+            if rest.len() >= ENOUGH_WITHOUT_RESIDENTS && !peers.is_empty() {
+                shares.extend(spared.iter().filter(|it| it.1 != us).map(|it| (it.1, Vec::new())));
+                delegates = rest;
+            }
+        }
+        let rank = match *lane {
+            Lane::Usual(sender) => sender as usize % (delegates.len() / GROUPS).clamp(1, MAX_LANES),
+            Lane::Detour(place) | Lane::Overflow(place, _) => place % delegates.len(),
+        };
         for (place, peer) in peers.iter().enumerate() {
             let group = hash(peer) as usize % GROUPS;
             let delegate = chosen[group].get_or_insert_with(|| {

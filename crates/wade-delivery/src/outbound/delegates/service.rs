@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName, ServerName};
 use tokio::{sync::watch, time};
 use wade_http::MatrixError;
 use wade_keys::Route;
@@ -89,9 +89,10 @@ impl DelegateService {
         let Job { ticket, role, sender, payload, mut peers } = job;
         if sender != self.delegates.us && !room.status().destinations.contains(&sender) {
             self.delegates.room_delegates(&room, |room_delegates| {
-                room_delegates.assignment.saw_a_stranger(Instant::now())
+                room_delegates.assignment.saw_a_stranger(Instant::now(), &origin)
             });
         }
+        let began = Instant::now();
         turn.comes().await;
         let (reception, fates) = match role {
             Role::Delegate => {
@@ -109,9 +110,11 @@ impl DelegateService {
                 };
                 peers.retain(|peer| entitled.contains(peer));
                 let wade = self.delegates.rosters.of(&room).wade;
-                let entitled = witnesses_among(&room, &wade, |it| entitled.contains(it)).await;
-                let lane = self.delegates.lane(&room, &sender);
-                let job = Distribution { room: room.clone(), payload, lane, entitled };
+                let is_entitled = |server: &ServerName| entitled.contains(server);
+                let witnesses = witnesses_among(&room, &wade, is_entitled).await;
+                let job =
+                    self.delegates.distribution(&room, &sender, payload, witnesses, is_entitled);
+                tracing::debug!(%origin, waited = ?began.elapsed(), "sharing out a newcomer's events");
                 let fates = self.delegates.share_out(job, peers.clone(), ATTEMPTS).await;
                 drop(turn);
                 (reception, fates)

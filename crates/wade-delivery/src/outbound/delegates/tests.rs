@@ -10,8 +10,9 @@ use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
 use super::{
-    assignment::{Assignment, BACKOFF, GROUPS, Lane, PROBATION},
+    assignment::{Assignment, BACKOFF, Candidates, GROUPS, LIGHT_SHARE, Lane, PROBATION},
     quotas::{DISTRUST, Quotas},
+    reserves::{self, MAX_RESERVES},
     spot_check::sample,
 };
 
@@ -21,8 +22,8 @@ fn names(kind: &str, count: usize) -> Vec<OwnedServerName> {
 
 /// Each peer's delegate, as the first of `wade` sees it.
 fn plan(wade: &[OwnedServerName], lane: Lane, peers: &[OwnedServerName]) -> Vec<OwnedServerName> {
-    let shares =
-        Assignment::default().share(Instant::now(), &wade[0], wade[1..].iter(), lane, peers);
+    let others = Candidates { witnesses: wade[1..].into(), ..Candidates::default() };
+    let shares = Assignment::default().share(Instant::now(), &wade[0], &others, &lane, peers);
     let mut plan =
         Vec::from_iter(shares.iter().flat_map(|(&by, all)| all.iter().map(move |at| (at, by))));
     plan.sort();
@@ -58,7 +59,7 @@ fn among_a_thousand_an_origin_uses_few_delegates_and_a_delegate_serves_few_peers
 fn strangers_in_a_clump_go_by_different_delegates_and_each_keeps_to_its_own() {
     let (mut assignment, now, strangers) =
         (Assignment::default(), Instant::now(), names("new", 10));
-    strangers.iter().for_each(|stranger| assignment.make_way_for(now, stranger));
+    strangers.iter().for_each(|stranger| assignment.make_way_for(now, stranger, 1));
     let lanes =
         |now| Vec::from_iter(strangers.iter().map(|stranger| assignment.lane(now, stranger)));
     assert_eq!(lanes(now), lanes(now + Duration::from_secs(2)));
@@ -67,6 +68,54 @@ fn strangers_in_a_clump_go_by_different_delegates_and_each_keeps_to_its_own() {
     let delegates: HashSet<_> =
         lanes(now).into_iter().map(|lane| plan(&wade, lane, &peer)).collect();
     assert_eq!(delegates.len(), strangers.len());
+}
+
+/// How many of 1,700 peers fall to each of six witnesses, ourselves first, and then of fourteen reserves.
+fn loads(assignment: &Assignment, now: Instant, sender: &OwnedServerName) -> Vec<usize> {
+    let wade = names("wade", 20);
+    let others = Candidates { witnesses: wade[1..6].into(), reserves: wade[6..].into() };
+    let lane = assignment.lane(now, sender);
+    let shares = assignment.share(now, &wade[0], &others, &lane, &names("plain", 1700));
+    wade.iter().map(|delegate| shares.get(delegate).map_or(0, Vec::len)).collect()
+}
+
+#[test]
+fn reserves_carry_only_for_a_stranger_that_closely_follows_another_of_ours_into_a_huge_room() {
+    let (mut assignment, now, new) = (Assignment::default(), Instant::now(), names("new", 5));
+    let later = now + Duration::from_secs(1);
+    assignment.saw_a_stranger(now, &names("wade", 2)[1]);
+    assignment.make_way_for(now, &new[0], 3 * LIGHT_SHARE);
+    assignment.make_way_for(now, &new[1], LIGHT_SHARE);
+    assignment.make_way_for(now, &new[2], 3 * LIGHT_SHARE);
+    assignment.make_way_for(later, &new[3], 3 * LIGHT_SHARE);
+
+    let overflows = new.iter().map(|sender| loads(&assignment, later, sender)[6..] != [0; 14]);
+    assert_eq!(Vec::from_iter(overflows), [false, false, true, false, false]);
+}
+
+#[test]
+fn overflow_spares_the_residents_and_a_strangers_message_goes_the_way_of_its_join() {
+    let (mut assignment, now, new) = (Assignment::default(), Instant::now(), names("new", 2));
+    let wade = names("wade", 3);
+    assignment.saw_a_stranger(now, &wade[1]);
+    new.iter().for_each(|stranger| assignment.make_way_for(now, stranger, 3 * LIGHT_SHARE));
+    let of_the_join = loads(&assignment, now, &new[1]);
+    assignment.saw_a_stranger(now, &wade[2]);
+
+    assert_eq!(of_the_join[..2], [0, 0]);
+    assert_eq!(loads(&assignment, now, &new[1]), of_the_join);
+}
+
+#[test]
+fn one_site_has_one_place_among_the_reserves_and_latecomers_have_none() {
+    let minted = (0..50).flat_map(|n| {
+        [format!("{n}.Evil.org"), format!("evil.org.:{n}"), format!("[2001:db8:0:{n}::1]:8448")]
+    });
+    let members = minted.chain((0..50).map(|n| format!("matrix.honest{n}.org")));
+    let members = Vec::from_iter(members.map(|it| OwnedServerName::try_from(it).unwrap()));
+
+    let expected = [&members[0], &members[2]].into_iter().chain(&members[150..]);
+    assert_eq!(reserves::choose(members.clone()), expected.take(MAX_RESERVES).cloned().collect());
 }
 
 #[test]
