@@ -144,6 +144,7 @@ impl Inbox {
         origin: &OwnedServerName,
         address: Address,
     ) -> Result<Report> {
+        self.joins.note_push(&id, origin);
         let flow = (origin.clone(), id.clone());
         let is_plain = !self.peer_clients.keys.shares(origin, Extension::Heads);
         let copies =

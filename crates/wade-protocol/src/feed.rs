@@ -12,6 +12,11 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+/// As many events as a client shows at first.
+pub const SCREEN: usize = 20;
+/// More servers than the newcomer and a couple of residents, which may have been cut off together.
+pub const WELL_KNOWN: usize = 5;
+
 metadata! {
     method: POST,
     rate_limited: false,

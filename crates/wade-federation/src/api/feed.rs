@@ -8,7 +8,7 @@ use std::{collections::HashSet, io::Write, sync::Arc};
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction, events::StateEventType};
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
 use wade_http::{JsonStream, MatrixError};
-use wade_protocol::feed::{Page, Request};
+use wade_protocol::feed::{Page, Request, SCREEN, WELL_KNOWN};
 use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
 
 use super::{
@@ -25,9 +25,6 @@ const MAX_ROWS: usize = 3000;
 /// The first page is short, because a new connection carries little in each round trip.
 const FIRST_NEWS: usize = 8;
 const NEWS: usize = 200;
-const SCREEN: u32 = 20;
-/// More servers than the newcomer and a couple of residents, which may have been cut off together.
-const WELL_KNOWN: usize = 5;
 
 /// The newcomer fetches what these limits leave out, like any event that it lacks.
 const MAX_SUPPORT_FOR_ONE: usize = 100;
@@ -59,7 +56,7 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
     let mut walk = Walk::new(view, server, &join);
 
     walk.is_for_this_page = from == 0;
-    let screen = walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())?;
+    let screen = walk_back(view, join.prev_events(), HashSet::new(), (SCREEN as u32).into())?;
     for event in screen.clone() {
         if walk.is_for_this_page && !has_unseen_setting(view, &event, &join, &screen)? {
             let is_rejected = view.meta(event.index)?.is_rejected();

@@ -273,7 +273,7 @@ impl Remote {
         request.omit_members = true;
         let begun = bulk.begin(&signed.server, request, FIRST_BYTE).await?;
         tracing::debug!(resident = %signed.server, "the answer has begun");
-        let begun = if is_brief { begun } else { flow.admit(begun).await };
+        let begun = if is_brief { flow.follow(begun) } else { flow.admit(begun).await };
         let answer = bulk.finish(&signed.server, begun, Spooled::read).await?;
         Ok(Sent { signed, answer, prefetch })
     }

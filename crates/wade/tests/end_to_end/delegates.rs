@@ -151,6 +151,25 @@ async fn a_member_that_is_no_witness_is_given_nothing_to_carry() {
 }
 
 #[tokio::test]
+async fn a_member_helps_with_a_clump_of_joins_to_many_peers_and_carries_nothing_else() {
+    let mut scene = Scene::with_a_mere_member().await;
+    for _ in 0..9 {
+        let clump = join_all((0..10).map(|_| Puppet::new(&scene.world))).await;
+        join_all(clump.iter().map(|puppet| puppet.join(&scene.room, scene.hub.name()))).await;
+        scene.crowd.extend(clump);
+        let text = scene.crowd.len().to_string();
+        scene.hub.user.say(&scene.room, &text).await;
+        scene.all_hear(&text).await;
+    }
+
+    let has_carried = |kind: &str| {
+        let mut pushers = scene.crowd.iter().flat_map(|it| it.pushers_of(|it| it["type"] == kind));
+        pushers.any(|pusher| pusher == scene.delegate.name())
+    };
+    assert!(has_carried("m.room.member") && !has_carried("m.room.message"));
+}
+
+#[tokio::test]
 async fn a_delegate_that_is_dead_costs_no_event() {
     let mut scene = Scene::new().await;
     scene.delegate.server.kill();

@@ -109,9 +109,8 @@ impl Remote {
             let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });
-        Some(Prefetch {
-            keys,
-            feed: Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone()),
-        })
+        let pushers = self.joins.count_pushers(room);
+        let feed = Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone(), pushers);
+        Some(Prefetch { keys, feed })
     }
 }

@@ -5,7 +5,7 @@
 //! It also shows whether the resident is still there. The room hears of a join from its resident, and
 //! pushes us nothing until then. So if the feed falls silent before that, we tell the room ourselves.
 
-use std::{collections::VecDeque, mem::take, pin::pin, time::Duration};
+use std::{collections::VecDeque, mem::take, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt, future::join_all, stream};
 use ruma::OwnedServerName;
@@ -14,6 +14,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{self, Instant},
 };
+use wade_delivery::inbound::joins::Pushers;
 use wade_graph::{Body, EventHash, RoomVersion, Unverified, Verified};
 use wade_keys::{
     Refused, Route, WayIn,
@@ -73,7 +74,7 @@ impl FromIterator<Outcome> for Sorted {
 }
 
 impl Feed {
-    pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed) -> Self {
+    pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed, pushers: Arc<Pushers>) -> Self {
         let (sender, room) = oneshot::channel::<Room>();
         spawn(async move {
             let check = |page| {
@@ -101,7 +102,10 @@ impl Feed {
             };
             let pouring = destination.pour(stream::iter(early).chain(pages));
             let telling = async {
-                let Some(()) = silences.recv().await else { return Ok(()) };
+                // In a storm the pages are merely late, and each second broadcast would make all later.
+                if silences.recv().await.is_none() || pushers.are_many() {
+                    return Ok(());
+                }
                 tracing::info!(room = %room.id(), "the resident is silent, so we push our join");
                 room.push_own_join().await
             };

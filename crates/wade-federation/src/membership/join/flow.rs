@@ -1,7 +1,7 @@
-//! Whether a plain resident's answer to `send_join` is coming in.
+//! Whether a resident's answer to `send_join` is coming in.
 //!
-//! It may have every member, and two such would share our link for minutes. So other residents are
-//! held back while one flows, and no longer.
+//! A plain one's may have every member, and two such would share our link for minutes. And a second join
+//! is broadcast to the whole room. So other residents are held back while one flows, and no longer.
 
 use std::{sync::Arc, time::Duration};
 
@@ -36,6 +36,11 @@ impl Flow {
     /// Gives `answer` back when it may be read.
     pub(super) async fn admit(&self, answer: Begun) -> Begun {
         self.stalled().await;
+        self.follow(answer)
+    }
+
+    /// For an `answer` that is too brief to wait for another.
+    pub(super) fn follow(&self, answer: Begun) -> Begun {
         *self.0.lock() = Instant::now() + PAUSE;
         let until = self.0.clone();
         answer.reporting_to(move |bytes| {

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use wade_protocol::feed;
 
-use super::{converge, public_room};
+use super::{converge, public_room, push};
 use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually, texts};
 
 /// Ada speaks after the hub has made its offer, so that the join does not cite her message, and
@@ -117,6 +118,25 @@ async fn a_newcomer_pushes_its_own_join_when_the_resident_falls_silent() {
     })
     .await;
     newcomer.logs("so we push our join").await;
+}
+
+#[tokio::test]
+async fn a_feed_that_is_late_once_many_servers_push_to_us_sets_off_no_second_broadcast() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let puppets = join_all((0..feed::WELL_KNOWN).map(|_| Puppet::new(&world))).await;
+    // Empty pages would end the feed.
+    gate.falsify(".feed/", |page| page["support"].as_array_mut().unwrap().push(json!({})));
+    bob.join(&room, hub.name()).await;
+    let pushed = [json!({ "room_id": room })];
+    join_all(puppets.iter().map(|puppet| push(puppet, &newcomer, &pushed))).await;
+
+    gate.forbid(&[".feed/"]);
+
+    newcomer.logs("the feed has ended").await;
+    converge(&bob, &ada, &room).await;
+    assert!(!newcomer.log().contains("so we push our join"));
 }
 
 #[tokio::test]
