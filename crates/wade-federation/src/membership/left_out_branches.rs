@@ -13,13 +13,14 @@ use std::{
 use futures_util::future::{join_all, try_join_all};
 use quick_cache::sync::Cache;
 use ruma::OwnedEventId;
+use wade_protocol::feed::SCREEN;
 use wade_resync::{
     failure::Result,
     peer_client::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, RawPage},
 };
-use wade_rooms::{History, Link};
+use wade_rooms::{History, Link, GapReach, Room};
 
-use super::Remote;
+use super::{Remote, backfill::has_a_short_history};
 
 /// How long a server has for a page, though the next is asked long before.
 pub(super) const SLOW_PAGE: Duration = Duration::from_mins(1);
@@ -28,6 +29,8 @@ const MOST_ASKED_SINGLY: usize = 8;
 /// Each round finds at least the deepest parent. The server is taken to lack those that are left.
 const MOST_ROUNDS: usize = 8;
 const DEPTHS_REMEMBERED: usize = 4096;
+/// Some events are no messages, and some are shown already.
+const BEYOND_THE_SCREEN: usize = 8;
 
 /// The depths of events that we have seen and not stored. An ID proves its event's depth.
 #[derive(Clone)]
@@ -124,6 +127,28 @@ impl SeenDepths {
     }
 }
 
+/// How many events of a page will do, if a newcomer waits for its first screen of history, or for the order
+/// of what it has. Each further one costs a key and a member event, and gives late branches more rows to
+/// unsettle (journal/the-first-screen.md).
+async fn needed_for_first_screen(
+    room: &Room,
+    frontier: &[OwnedEventId],
+    order: &[Link],
+) -> Result<Option<usize>> {
+    let status = room.status();
+    let is_newcomer = status.state.is_partial() && status.log_end.participation() == 1;
+    if !is_newcomer || frontier.len() == 1 || has_a_short_history(room) {
+        return Ok(None);
+    }
+    let Some(GapReach { rows, depth, is_settled }) = room.read(|view| view.reach_of_gap(1)).await?
+    else {
+        return Ok(None);
+    };
+    let among_rows = order.iter().rposition(|link| link.depth >= depth).map_or(0, |nth| nth + 1);
+    let length = among_rows + SCREEN.saturating_sub(rows) + BEYOND_THE_SCREEN;
+    Ok(Some(length).filter(|_| rows < SCREEN || !is_settled))
+}
+
 impl Remote {
     /// The deepest events that `source` has from the whole of `frontier`. What it leaves out is of interest
     /// only if the room `has_other_servers`.
@@ -135,8 +160,11 @@ impl Remote {
     ) -> Result<CheckedPage> {
         let ask = |ids: &[_]| source.ask_for_history(ids.to_vec(), EVENTS_IN_A_PAGE, SLOW_PAGE);
         let parts = Vec::from_iter(frontier.chunks(MAX_STARTING_POINTS).map(ask));
-        let page = RawPage::merge(try_join_all(parts).await?, frontier);
+        let mut page = RawPage::merge(try_join_all(parts).await?, frontier);
         let (order, lacking) = (Link::walk_back(frontier, page.links()), page.lacking.clone());
+        if let Some(length) = needed_for_first_screen(&source.room, frontier, &order).await? {
+            page.keep_deepest(frontier, length);
+        }
         let check = async {
             match has_other_servers {
                 true => self.left_out_of(source, frontier, &order, lacking).await,

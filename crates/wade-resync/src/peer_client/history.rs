@@ -53,11 +53,16 @@ impl RawPage {
             whole.lacking = whole.lacking.zip(part.lacking).map(|(a, b)| [a, b].concat());
         }
         if whole.events.len() > length {
-            let deepest = Link::walk_back(from, whole.links()).into_iter().take(length);
-            let mut deepest = HashSet::<_>::from_iter(deepest.map(|link| link.id));
-            whole.events.retain(|(event, _)| deepest.remove(event.id()));
+            whole.keep_deepest(from, length);
         }
         whole
+    }
+
+    /// Makes it what its server would have given for `from`, with a limit of `length`.
+    pub fn keep_deepest(&mut self, from: &[OwnedEventId], length: usize) {
+        let deepest = Link::walk_back(from, self.links()).into_iter().take(length);
+        let mut deepest = HashSet::<_>::from_iter(deepest.map(|link| link.id));
+        self.events.retain(|(event, _)| deepest.remove(event.id()));
     }
 }
 

@@ -31,10 +31,10 @@ const LOADED_AT_ONCE: usize = 6;
 /// Each holds the names of its signers, and a state source may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
 
-/// In the second after a join, a large room's servers all come for our key and are brought our
-/// first message. So many chunks would take our link and the state source's from that, and save little.
+/// In the first seconds after a join, a large room's servers all come for our key and are brought our first
+/// message, and our user waits for history. So many chunks would take our link and the state source's from that.
 const MANY_CHUNKS: usize = 32;
-const FIRST_MESSAGE: Duration = Duration::from_secs(1);
+const FIRST_MESSAGE: Duration = Duration::from_secs(2);
 
 /// A source must not hold the state back by giving it slowly. After a while it is judged by its
 /// pace, and gives way if all the chunks would take longer than so many of its timeouts, which is
