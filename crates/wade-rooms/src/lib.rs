@@ -105,8 +105,8 @@ pub use self::{
     tuning::{CROWD, SMALL_STATE},
     unproven::Unproven,
     view::{
-        Access, CommonDescendant, Cut, Disclosed, Excerpt, HeadStatus, HistoryPage, Lacking,
-        LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing, Scroll,
-        Shown, StateAccess, StateIds, View, precheck::Precheck,
+        Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
+        Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
+        Scroll, Shown, StateAccess, StateIds, View, precheck::Precheck,
     },
 };

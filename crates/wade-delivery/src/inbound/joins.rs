@@ -67,7 +67,8 @@ impl Joins {
 
     /// Waits for the end of the joins of `room` that have begun, or of one after which we `are_in`.
     pub async fn ended(&self, room: &RoomId, are_in: impl Fn() -> bool) {
-        let begun = Vec::from_iter(self.begun.borrow().iter().filter(|it| it.room == room).cloned());
+        let begun =
+            Vec::from_iter(self.begun.borrow().iter().filter(|it| it.room == room).cloned());
         let is_begun = |join: &Arc<BegunJoin>| begun.iter().any(|it| Arc::ptr_eq(it, join));
         self.begun.subscribe().wait_for(|all| !all.iter().any(is_begun) || are_in()).await.ok();
     }

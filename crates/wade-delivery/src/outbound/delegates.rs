@@ -284,7 +284,8 @@ impl Delegates {
                 return Fate::where_taken(taken, &Fate::Reported(delegate));
             }
             let (room, roster) = (&job.room, this.rosters.of(&job.room));
-            let coordinator = || this.coordinator(room, &roster, &job.entitled.witnesses, peers.len());
+            let coordinator =
+                || this.coordinator(room, &roster, &job.entitled.witnesses, peers.len());
             match for_next_coordinator
                 .filter(|_| attempts > 1)
                 .and_then(|task| Some((task, coordinator()?)))

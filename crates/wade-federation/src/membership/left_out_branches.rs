@@ -18,7 +18,7 @@ use wade_resync::{
     failure::Result,
     peer_client::{EVENTS_IN_A_PAGE, MAX_STARTING_POINTS, PROMPT_PAGE, PeerClient, RawPage},
 };
-use wade_rooms::{History, Link, GapReach, Room};
+use wade_rooms::{GapReach, History, Link, Room};
 
 use super::{Remote, backfill::has_a_short_history};
 

@@ -50,6 +50,15 @@ pub struct HistoryPage {
     pub rest: Option<Range<HistoryIndex>>,
 }
 
+/// How far backfill has come in a gap.
+pub struct GapReach {
+    pub rows: usize,
+    /// Of the oldest of those.
+    pub depth: u64,
+    /// Whether pages may have them all.
+    pub is_settled: bool,
+}
+
 /// How many rows of a timeline's stretch are searched for late messages, and how many of those are placed.
 const MOST_SEARCHED: usize = 20_000;
 const MOST_PLACED: usize = 64;
@@ -166,6 +175,13 @@ impl View {
             Some(Unsettled::Lost { below, .. }) if start >= HistoryIndex::of(below) => below,
             _ => gap.oldest,
         }))
+    }
+
+    pub fn reach_of_gap(&self, participation: u32) -> Result<Option<GapReach>> {
+        let Some(Gap { oldest, .. }) = self.gap(participation)? else { return Ok(None) };
+        let rows = LogIndex::start_of(participation).0.saturating_sub(oldest.0) as usize;
+        let is_settled = !matches!(self.unsettled(participation)?, Some(Unsettled::V1 { .. }));
+        Ok(self.depth_at(oldest)?.map(|depth| GapReach { rows, depth, is_settled }))
     }
 
     /// Those of `ids` that have no row, each with its depth if it is stored.

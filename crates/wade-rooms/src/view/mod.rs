@@ -42,7 +42,7 @@ pub use self::{
     disclosure::{Access, Disclosed, Outgoing, StateAccess},
     excerpts::{Cut, Excerpt, Links},
     heads::compare::{HeadStatus, LaggingPeer, Missed},
-    history::{HistoryPage, Order, Scroll},
+    history::{GapReach, HistoryPage, Order, Scroll},
     made_up::MadeUp,
     redaction::Shown,
     told_states::{

@@ -182,7 +182,7 @@ impl Assignment {
         let mut delegates = Vec::from_iter(others.chain([us]).map(|it| (hash(it), it)));
         let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
         if let Lane::Overflow(_, residents) = lane {
-            let (spared, rest): (Vec<_>, Vec<_>) =
+            let (spared, rest): (Vec<(u64, &OwnedServerName)>, _) =
                 delegates.iter().partition(|&&(_, it)| it == us || residents.contains(it));
             if rest.len() >= ENOUGH_WITHOUT_RESIDENTS && !peers.is_empty() {
                 shares.extend(spared.iter().filter(|it| it.1 != us).map(|it| (it.1, Vec::new())));

@@ -21,7 +21,7 @@ use wade_rooms::{Room, View};
 use wade_tasks::spawn_worker;
 
 use super::{
-    ATTEMPTS, Delegates, Distribution, Fate,
+    ATTEMPTS, Delegates, Fate,
     job::{Job, Role},
     quotas::{DISTRUST, QueuePlace, Quotas},
     witnesses_among,

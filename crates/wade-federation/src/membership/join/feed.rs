@@ -74,7 +74,12 @@ impl FromIterator<Outcome> for Sorted {
 }
 
 impl Feed {
-    pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed, pushers: Arc<Pushers>) -> Self {
+    pub(super) fn open(
+        peer_clients: PeerClients,
+        rooms: Rooms,
+        join: Signed,
+        pushers: Arc<Pushers>,
+    ) -> Self {
         let (sender, room) = oneshot::channel::<Room>();
         spawn(async move {
             let check = |page| {
