@@ -13,6 +13,8 @@ use rand::seq::IteratorRandom;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_protocol::auth_events::MAX_ASKED;
 
+use super::missing_events::CROWD;
+
 /// The slower we are, the larger the batches become.
 const MAX_IN_FLIGHT: usize = 3;
 const BETWEEN_BATCHES: Duration = Duration::from_millis(40);
@@ -27,6 +29,9 @@ const BETWEEN_SEARCHES: Duration = Duration::from_secs(1);
 /// it is we who are slow, a request for each event would make us slower.
 const TIMEOUT: Duration = Duration::from_secs(1);
 const SLOWDOWN: u32 = 3;
+/// Of a batch that is late, a few events are sought singly, so that the timeline moves. The rest go to other
+/// servers for this long, since hundreds of requests would make the next batch late too.
+const LONGEST_IN_BATCHES: Duration = Duration::from_secs(5);
 /// How long a server that has failed is left alone.
 const REST: Duration = Duration::from_secs(10);
 
@@ -148,7 +153,13 @@ impl AuthBatches {
             self.turn.take_if(|(whose, _)| whose.as_ref() == Some(&server));
             self.resting.insert((now + REST, server));
             // In a storm most servers are newcomers too, and refuse at once.
-            let has_time = |it: &mut OwnedEventId| matches!(self.wanted.get(it), Some(&Some(asked)) if now < asked + TIMEOUT);
+            let mut few = 0..CROWD;
+            let has_time = |event: &mut OwnedEventId| {
+                self.wanted.get(event).copied().flatten().is_some_and(|asked| {
+                    now < asked + TIMEOUT
+                        || few.next().is_none() && now < asked + LONGEST_IN_BATCHES
+                })
+            };
             self.queue.extend(events.extract_if(.., has_time));
         }
         events.retain(|event| self.wanted.remove(event).is_some());
@@ -212,6 +223,16 @@ mod tests {
         assert!(batches.end(later, batch, None).is_empty());
         let next = ask(&mut batches, later);
         assert_eq!((next.server.as_str(), next.events), ("other", vec![id(0)]));
+    }
+
+    #[test]
+    fn most_of_a_late_batch_goes_to_the_next_server_but_not_for_ever() {
+        let (mut batches, now) = (AuthBatches::default(), Instant::now());
+        (0..100).for_each(|number| batches.want(id(number)));
+        let batch = ask(&mut batches, now);
+        assert_eq!(batches.end(now + TIMEOUT, batch, None).len(), CROWD);
+        let batch = ask(&mut batches, now + TIMEOUT);
+        assert_eq!(batches.end(now + LONGEST_IN_BATCHES, batch, None).len(), 100 - CROWD);
     }
 
     #[test]
