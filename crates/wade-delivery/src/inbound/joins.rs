@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::sync::watch;
 use wade_protocol::feed::WELL_KNOWN;
+use wade_rooms::Destinations;
 use wade_store::joins::BegunJoin;
+
+const MAX_PUSHERS: usize = 64;
 
 /// Clones share their joins.
 #[derive(Clone, Default)]
@@ -26,8 +29,8 @@ pub struct Pushers {
 }
 
 impl Pushers {
-    pub fn are_many(&self) -> bool {
-        self.servers.lock().len() >= WELL_KNOWN
+    pub fn are_many_of(&self, members: &Destinations) -> bool {
+        self.servers.lock().iter().filter(|server| members.contains(server)).count() >= WELL_KNOWN
     }
 }
 
@@ -56,8 +59,9 @@ impl Joins {
     pub(super) fn note_push(&self, room: &RoomId, origin: &ServerName) {
         self.pushers.lock().retain(|pushers| {
             let Some(pushers) = pushers.upgrade() else { return false };
-            pushers.servers.lock().extend((pushers.room == room).then(|| origin.to_owned()));
-            !pushers.are_many()
+            let mut servers = pushers.servers.lock();
+            servers.extend((pushers.room == room).then(|| origin.to_owned()));
+            servers.len() < MAX_PUSHERS
         });
     }
 

@@ -153,8 +153,11 @@ async fn a_member_that_is_no_witness_is_given_nothing_to_carry() {
 #[tokio::test]
 async fn a_member_helps_with_a_clump_of_joins_to_many_peers_and_carries_nothing_else() {
     let mut scene = Scene::with_a_mere_member().await;
-    for _ in 0..9 {
+    for is_last in (0..9).map(|round| round == 8) {
         let clump = join_all((0..10).map(|_| Puppet::new(&scene.world))).await;
+        if is_last {
+            Puppet::on_another_host(&scene.world).await.join(&scene.room, scene.hub.name()).await;
+        }
         join_all(clump.iter().map(|puppet| puppet.join(&scene.room, scene.hub.name()))).await;
         scene.crowd.extend(clump);
         let text = scene.crowd.len().to_string();

@@ -17,6 +17,7 @@ use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Destinations;
 use wade_tasks::Backoff;
 
+use super::reserves::Site;
 use crate::roster::Servers;
 
 /// The most delegates that one event is handed to.
@@ -34,6 +35,8 @@ const DETOUR_LASTS: Duration = Duration::from_secs(10);
 
 /// A witness keeps up with a clump of strangers while its share has no more peers than this.
 pub(super) const LIGHT_SHARE: usize = 100;
+/// A site's joins count towards overflow once in this time. So to keep that up takes hundreds of sites.
+const SITE_COUNTS_EVERY: Duration = Duration::from_mins(10);
 /// Residents have joins to answer, and carry no overflow while so many others can.
 const ENOUGH_WITHOUT_RESIDENTS: usize = 8;
 
@@ -58,8 +61,9 @@ pub(super) enum Lane {
     Usual(u64),
     /// With a place in the ranking.
     Detour(usize),
-    /// A detour among the reserves too, which spares these residents.
-    Overflow(usize, Servers),
+    /// A detour among the reserves too, which spares us and one other resident. To spare more would
+    /// let a member have every witness passed over, by joining through each.
+    Overflow(usize, Option<OwnedServerName>),
 }
 
 #[derive(Default)]
@@ -68,8 +72,10 @@ pub(super) struct Assignment {
     backoffs: HashMap<OwnedServerName, Suspension>,
     /// Those that have joined through us, with when each came.
     strangers: HashMap<OwnedServerName, (Instant, Lane)>,
-    /// When each other resident last had us carry a stranger's events.
-    residents: HashMap<OwnedServerName, Instant>,
+    /// When each of their sites first came.
+    sites: HashMap<Site, Instant>,
+    /// The last to have had us carry a stranger's events, and when.
+    other_resident: Option<(OwnedServerName, Instant)>,
     last_detour: Option<usize>,
 }
 
@@ -132,30 +138,29 @@ impl Assignment {
             return;
         }
         let is_recent = |came: &Instant| now < *came + CLUMP;
-        let follows_ours = self.strangers.values().any(|(came, _)| is_recent(came));
+        // Any member can claim to have a stranger, so only the joins that we took cause overflow.
+        let overflows = share > LIGHT_SHARE && self.sites.values().any(is_recent);
+        self.sites.entry(Site::of(stranger)).or_insert(now);
+        let (resident, its_last) = self.other_resident.clone().unzip();
         let mut lane = Lane::Detour(0);
-        if follows_ours || self.residents.values().any(is_recent) {
+        if self.strangers.values().map(|(came, _)| came).chain(&its_last).any(is_recent) {
             // Residents start from different places, so that they seldom meet.
             let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
             let place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
-            // Any member can claim to have a stranger, so only the joins that we took cause overflow.
-            lane = match follows_ours && share > LIGHT_SHARE {
-                true => Lane::Overflow(place, self.residents.keys().cloned().collect()),
-                false => Lane::Detour(place),
-            };
+            lane = if overflows { Lane::Overflow(place, resident) } else { Lane::Detour(place) };
         }
         self.strangers.insert(stranger.to_owned(), (now, lane));
     }
 
     /// A stranger of another `resident` is on its way to the peers.
     pub(super) fn saw_a_stranger(&mut self, now: Instant, resident: &ServerName) {
-        self.forget_strangers(now);
-        self.residents.insert(resident.to_owned(), now);
+        self.other_resident = Some((resident.to_owned(), now));
     }
 
     fn forget_strangers(&mut self, now: Instant) {
         self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
-        self.residents.retain(|_, came| now < *came + DETOUR_LASTS);
+        self.sites.retain(|_, came| now < *came + SITE_COUNTS_EVERY);
+        self.other_resident.take_if(|(_, came)| now >= *came + DETOUR_LASTS);
     }
 
     pub(super) fn lane(&self, now: Instant, sender: &ServerName) -> Lane {
@@ -181,9 +186,9 @@ impl Assignment {
         let others = witnesses.iter().chain(reserves).filter(|other| self.may_serve(now, other));
         let mut delegates = Vec::from_iter(others.chain([us]).map(|it| (hash(it), it)));
         let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
-        if let Lane::Overflow(_, residents) = lane {
+        if let Lane::Overflow(_, resident) = lane {
             let (spared, rest): (Vec<(u64, &OwnedServerName)>, _) =
-                delegates.iter().partition(|&&(_, it)| it == us || residents.contains(it));
+                delegates.iter().partition(|&&(_, it)| it == us || resident.as_ref() == Some(it));
             if rest.len() >= ENOUGH_WITHOUT_RESIDENTS && !peers.is_empty() {
                 shares.extend(spared.iter().filter(|it| it.1 != us).map(|it| (it.1, Vec::new())));
                 delegates = rest;

@@ -15,13 +15,13 @@ pub(super) const MAX_RESERVES: usize = 24;
 
 /// Ports, subdomains and the end of an IPv6 address cost nothing.
 #[derive(PartialEq, Eq, Hash)]
-enum Site {
+pub(super) enum Site {
     Address(Address),
     Domain(Vec<String>),
 }
 
 impl Site {
-    fn of(server: &ServerName) -> Self {
+    pub(super) fn of(server: &ServerName) -> Self {
         let host = server.host().trim_matches(['[', ']', '.']);
         match host.parse::<IpAddr>() {
             Ok(ip) => Self::Address(ip.into()),

@@ -94,6 +94,18 @@ fn reserves_carry_only_for_a_stranger_that_closely_follows_another_of_ours_into_
 }
 
 #[test]
+fn the_names_of_one_site_cause_overflow_for_a_second_only() {
+    let (mut assignment, start) = (Assignment::default(), Instant::now());
+    let overflows = (0..100).filter(|&port| {
+        let now = start + port * Duration::from_millis(400);
+        let stranger = OwnedServerName::try_from(format!("evil.org:{port}")).unwrap();
+        assignment.make_way_for(now, &stranger, 3 * LIGHT_SHARE);
+        matches!(assignment.lane(now, &stranger), Lane::Overflow(..))
+    });
+    assert_eq!(Vec::from_iter(overflows), [1, 2]);
+}
+
+#[test]
 fn overflow_spares_the_residents_and_a_strangers_message_goes_the_way_of_its_join() {
     let (mut assignment, now, new) = (Assignment::default(), Instant::now(), names("new", 2));
     let wade = names("wade", 3);

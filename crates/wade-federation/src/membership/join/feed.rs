@@ -108,7 +108,9 @@ impl Feed {
             let pouring = destination.pour(stream::iter(early).chain(pages));
             let telling = async {
                 // In a storm the pages are merely late, and each second broadcast would make all later.
-                if silences.recv().await.is_none() || pushers.are_many() {
+                if silences.recv().await.is_none()
+                    || pushers.are_many_of(&room.status().destinations)
+                {
                     return Ok(());
                 }
                 tracing::info!(room = %room.id(), "the resident is silent, so we push our join");

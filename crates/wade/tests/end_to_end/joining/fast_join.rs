@@ -126,6 +126,7 @@ async fn a_feed_that_is_late_once_many_servers_push_to_us_sets_off_no_second_bro
     let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     let puppets = join_all((0..feed::WELL_KNOWN).map(|_| Puppet::new(&world))).await;
+    join_all(puppets.iter().map(|puppet| puppet.join(&room, hub.name()))).await;
     // Empty pages would end the feed.
     gate.falsify(".feed/", |page| page["support"].as_array_mut().unwrap().push(json!({})));
     bob.join(&room, hub.name()).await;
