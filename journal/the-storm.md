@@ -92,3 +92,8 @@ What stays has not been run at full size without them.
 - **A coordinator that shares out once the signature holds.** It must still know who may read the message.
 - **Chunks from the other founders.** Each would spend 9 s of CPU on packing, and newcomers now wait for their own cores.
 - **Faster signing of requests,** which is a tenth of a delegate's profile.
+
+## Reserves, at full size
+
+**The question for seed 64001:** with reserves, does every first message reach its peer in 3 s, and where does a newcomer's CPU go on the slowest machines? Five shared cores cannot say: a single join took
+between 48 and 105 s there, and a clump needs 30 servers with two cores each.
