@@ -87,7 +87,7 @@ impl Stretches {
         let stretch = self.get(room, range.clone()).await?;
         // Peers that are behind are each at a place of their own, so there may be dozens of stretches at once.
         let witnesses = Witnesses::of(room).await?;
-        let is_anothers = |it: &Outgoing| it.event().sender().server_name() != stretch.status.us;
+        let is_anothers = |it: &Outgoing| it.event().sender().server_name() != room.status().us;
         let reserves = stretch.events.iter().any(is_anothers).then(reserves).into_iter().flatten();
         let servers = Vec::from_iter(peers.iter().chain(witnesses.all()).cloned().chain(reserves));
         let sift = move |view: &View| {
