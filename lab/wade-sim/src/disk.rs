@@ -29,6 +29,10 @@ enum Statement {
     Define(&'static str),
 }
 
+fn writes(statements: &[Statement]) -> bool {
+    statements.iter().any(|statement| matches!(statement, Statement::Execute(..)))
+}
+
 /// With its time.
 type Commit = (Duration, Arc<[Statement]>);
 
@@ -41,6 +45,8 @@ pub(crate) struct Disk {
 struct State {
     /// Every commit, from which a copy of any age can be made.
     commits: Vec<Commit>,
+    /// The copy that was last read, and how many commits it has.
+    copy: Option<(Arc<Sqlite>, usize)>,
     /// With its end.
     ailment: Option<(Ailment, Duration)>,
     trap: Option<oneshot::Sender<()>>,
@@ -52,8 +58,8 @@ impl Disk {
     }
 
     pub(crate) fn as_it_was(&self, at: Duration) -> Result<Arc<Self>> {
-        let commits = self.commits_until(at);
-        let database = replay(&commits)?;
+        let (commits, database) = (self.commits_until(at), Sqlite::in_memory()?);
+        replay(&commits, &database)?;
         Ok(Arc::new(Self { database, state: Mutex::new(State { commits, ..State::default() }) }))
     }
 
@@ -118,8 +124,27 @@ impl Disk {
     }
 
     fn room_at(&self, id: &str, at: Duration) -> Result<Option<RoomCopy>> {
-        let store = Store::new(replay(&self.commits_until(at))?)?;
+        let store = self.copy_at(at)?;
         Ok(store.rooms()?.into_iter().find(|it| it.id == id).map(|room| RoomCopy { store, room }))
+    }
+
+    /// The schema costs more than all other commits, so the last copy is brought forward if nobody still reads it.
+    fn copy_at(&self, at: Duration) -> Result<Store> {
+        let commits = self.commits_until(at);
+        if !commits.iter().any(|(_, statements)| writes(statements)) {
+            // No server has yet made the schema.
+            return Store::new(Sqlite::in_memory()?);
+        }
+        let last = self.state.lock().copy.take();
+        let (copy, has) = match last {
+            Some((copy, has)) if has <= commits.len() && Arc::strong_count(&copy) == 1 => {
+                (copy, has)
+            }
+            _ => (Arc::new(Sqlite::in_memory()?), 0),
+        };
+        replay(&commits[has..], &copy)?;
+        self.state.lock().copy = Some((copy.clone(), commits.len()));
+        Store::new(ReadOnly(copy))
     }
 
     /// When it first had the text of `message`.
@@ -134,7 +159,7 @@ impl Disk {
 
     /// Whether it has a key of `server` from that server itself.
     pub(crate) fn has_key_of(&self, server: &str) -> anyhow::Result<bool> {
-        let keys = Store::new(replay(&self.commits_until(Duration::MAX))?)?.server_keys()?;
+        let keys = self.copy_at(Duration::MAX)?.server_keys()?;
         let Some((_, held)) = keys.iter().find(|(name, _)| name == server) else {
             return Ok(false);
         };
@@ -211,15 +236,34 @@ impl Graph for RoomCopy {
     }
 }
 
-fn replay(commits: &[Commit]) -> Result<Sqlite> {
-    let database = Sqlite::in_memory()?;
+fn replay(commits: &[Commit], database: &Sqlite) -> Result<()> {
     database.transaction(&mut |transaction| {
         commits.iter().flat_map(|(_, all)| &**all).try_for_each(|statement| match statement {
             Statement::Execute(sql, params) => transaction.execute(sql, params),
             Statement::Define(script) => transaction.define(script),
         })
-    })?;
-    Ok(database)
+    })
+}
+
+/// A copy that a store leaves as it is, so that later commits still fit.
+struct ReadOnly(Arc<Sqlite>);
+
+impl Database for ReadOnly {
+    fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.0.query(sql, params)
+    }
+
+    fn bytes_in_use(&self) -> Result<u64> {
+        self.0.bytes_in_use()
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn transaction(&self, _: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        Ok(())
+    }
 }
 
 struct Mounted {
@@ -276,8 +320,7 @@ impl Database for Mounted {
         let mut statements = Vec::new();
         self.disk.database.transaction(&mut |transaction| {
             work(&mut Recorder { transaction, statements: &mut statements })?;
-            let writes = statements.iter().any(|s| matches!(s, Statement::Execute(..)));
-            if is_full && writes { Err(Error::Full) } else { Ok(()) }
+            if is_full && writes(&statements) { Err(Error::Full) } else { Ok(()) }
         })?;
         self.disk.state.lock().commits.push((now(), statements.into()));
         self.sync()
