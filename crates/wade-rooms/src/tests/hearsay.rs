@@ -2,6 +2,7 @@
 
 use ruma::OwnedEventId;
 use serde_json::json;
+use wade_graph::Membership;
 
 use super::{
     cases::Case,
@@ -92,6 +93,31 @@ fn whoever_joins_behind_a_guessed_state_reads_what_is_seen_to_follow_their_join(
     assert!(may_read(&server, DEE, &after) && server.serves("later", &after));
     for secret in [before, beside] {
         assert!(!may_read(&server, DEE, &secret) && !server.serves("later", &secret));
+    }
+}
+
+#[test]
+fn a_join_that_crosses_a_kick_behind_a_guessed_state_opens_nothing_that_follows_the_kick() {
+    for (setting, is_open) in [("joined", false), ("shared", true)] {
+        let (mut server, mut model) = among_members();
+        server.send(&mut model, member(DEE, DEE, "join")).unwrap();
+        let fork = [model.add(visibility(setting))];
+        model.add(message(FOUNDER, "Lost"));
+        let across = model.add(message(FOUNDER, "Across"));
+        model.add_after(member(FOUNDER, DEE, "leave"), &[across.clone(), fork[0].clone()], &[]);
+        model.add(member(FOUNDER, BO, "leave"));
+        let secret = model.add(message(FOUNDER, "They are gone"));
+        let renamed = model.add_after(member(DEE, DEE, "join"), &fork, &[]);
+        model.add_after(member(BO, BO, "join"), &[renamed], &[]);
+        let held = fork.iter().chain(&model.order[model.number(&across)..]);
+        held.for_each(|id| server.push(&model, id));
+        assert!(server.is_told_state(&model, &across, &model[&across].before, "far"));
+
+        server.settle_guesses();
+
+        assert_eq!(server.membership(DEE), Membership::Join);
+        assert!(may_read(&server, ADA, &secret));
+        assert_eq!([may_read(&server, DEE, &secret), server.serves("far", &secret)], [is_open; 2]);
     }
 }
 

@@ -164,10 +164,11 @@ impl View {
                 all_or(self.allows_provisionally(server, event, basis, state)?, Share::Undecided)
             }
             Before::NeverTold(ancestor) => all_or(
-                self.has_been_in_since(server, ancestor, |_| Ok(true))?
-                    || self.has_been_in_since(server, basis.guess(), |join| {
-                        self.is_seen_to_follow(event, join)
-                    })?,
+                self.has_been_in_since(server, ancestor, |join| {
+                    Ok(!self.is_closed_by_a_removal(event, basis, join)?)
+                })? || self.has_been_in_since(server, basis.guess(), |join| {
+                    self.is_seen_to_follow(event, join)
+                })?,
                 Share::Redacted,
             ),
             Before::Slow(_) => Share::Undecided,

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use wade_graph::{Entry, Event, Graph, Membership, RoomState};
+use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, RoomState, cites};
 
+use super::Basis;
 use crate::{
     Result, View,
     ancestry::{self, Descent},
@@ -27,9 +28,26 @@ impl View {
         Ok(stay.any(|join| join.index == then.event))
     }
 
-    /// Whether stored events lead from `message` back to `join`. A guessed state does not show that by having it.
-    pub(super) fn is_seen_to_follow(&self, message: &Event, join: Entry) -> Result<bool> {
-        Ok(ancestry::descends(self, message, &self.event(join.event)?.pdu)? == Descent::Yes)
+    /// Whether stored events lead from `message` back to `member`. A guessed state does not show that by having it.
+    pub(super) fn is_seen_to_follow(&self, message: &Event, member: Entry) -> Result<bool> {
+        Ok(ancestry::descends(self, message, &self.event(member.event)?.pdu)? == Descent::Yes)
+    }
+
+    /// Whether `message` is seen to follow a removal that ends `join` and closes the message. A user can seem to have
+    /// stayed all the same, since a join that crossed the removal cites the one before it.
+    pub(super) fn is_closed_by_a_removal(
+        &self,
+        message: &Event,
+        basis: &Basis,
+        join: Entry,
+    ) -> Result<bool> {
+        let Some(guess) = basis.guess() else { return Ok(false) };
+        let Some(member) = guess.known().get(self, join.slot)? else { return Ok(false) };
+        let visibility = self.visibility_at(message, guess)?;
+        Ok(visibility < HistoryVisibility::Shared
+            && !visibility.shows_to(member.membership)
+            && !cites(self, join, member)?
+            && self.is_seen_to_follow(message, member)?)
     }
 
     /// A user's joins after the member event `then`, going by the one that they have `now`.

@@ -114,8 +114,8 @@ impl View {
                 _ => None,
             })
         };
-        if lasting_join_in(ancestor)?.is_some() {
-            return Ok(true);
+        if let Some(join) = lasting_join_in(ancestor)? {
+            return Ok(!self.is_closed_by_a_removal(&entry.event, basis, join)?);
         }
         let later_join = lasting_join_in(basis.guess())?;
         later_join.map_or(Ok(false), |join| self.is_seen_to_follow(&entry.event, join))
