@@ -12,7 +12,7 @@ use super::{
 use crate::{
     client::{Client, items},
     network::Host,
-    pdu::MEMBER,
+    pdu::{MEMBER, Pdu},
     server::Manner,
     story::{Twist, follower::state_of, people::Person, world::World},
 };
@@ -86,7 +86,7 @@ impl<'a> Room<'a> {
             }
             (false, AtHome::Joined(_)) => {
                 // What another homeserver does with what it has been given is its own affair (limit 4).
-                let is_told = event.is_some_and(|it| record[it.id()].holders.contains_key(host));
+                let is_told = holds_the_removal(record, *host, id, event)?;
                 let is_excused = world.home_of(person).manner == Manner::Passive && is_told;
                 let why = event.map_or("no event".to_owned(), ToString::to_string);
                 ensure!(is_excused, "saved: {id} is still joined at home, and the room has {why}");
@@ -137,6 +137,20 @@ impl<'a> Room<'a> {
         agree(record, added_up, &owed)
             .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
     }
+}
+
+/// Whether `host` holds what has put `user` out. That is their member `event` in the room's state. If they have
+/// none, their join has lost in resolution, and it must lose among the events that `host` holds too.
+pub(super) fn holds_the_removal(
+    record: &Record,
+    host: Host,
+    user: &str,
+    event: Option<&Pdu>,
+) -> Result<bool> {
+    Ok(match event {
+        Some(event) => record[event.id()].holders.contains_key(&host),
+        None => record.membership(&record.state_of_events_on(host)?, user) != "join",
+    })
 }
 
 /// The state of `host`, with those `keyless` events of the room's state which it could not store (P3).

@@ -312,8 +312,20 @@ impl Record {
                 heads.insert(pdu.id());
             }
         }
-        let behind = self.ancestry(heads.iter().flat_map(|&id| self[id].pdu.prev_events.clone()));
-        Ok(self.oracle.state_after(heads.difference(&behind).copied())?)
+        self.state_after_all(&heads)
+    }
+
+    /// The current state if all the events that `host` has stored counted.
+    pub(super) fn state_of_events_on(&self, host: Host) -> Result<NamedState> {
+        let counts = |it: &&Entry| {
+            it.verdict == Verdict::Accepted && it.holders.get(&host) == Some(&Holding::Stored)
+        };
+        self.state_after_all(&self.entries().filter(counts).map(|it| it.pdu.id()).collect())
+    }
+
+    fn state_after_all(&self, events: &BTreeSet<Id>) -> Result<NamedState> {
+        let behind = self.ancestry(events.iter().flat_map(|&id| self[id].pdu.prev_events.clone()));
+        self.state_after(events.difference(&behind).copied())
     }
 
     pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {

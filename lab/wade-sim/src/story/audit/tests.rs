@@ -11,7 +11,7 @@ use super::{
     audience::Audience::{Server, User},
     filled,
     limits::{is_closed_by_a_lost_parent, is_false, is_lone_newcomer, is_open, lacks_what_closes},
-    members::with_keyless,
+    members::{holds_the_removal, with_keyless},
     record::{Fate, Holding, Record, Surviving},
     unreachable::not_cited_by,
 };
@@ -119,6 +119,17 @@ fn a_second_join_restarts_the_clock_only_if_the_first_had_lost() {
     let invite = room.member(FOUNDER, BOB, "invite", &[&closed, &join], &[&founder]);
     room.member(BOB, BOB, "join", &[&invite], &[&closed, &invite]);
     assert!(room.record().had_to_join_again(BOB).unwrap());
+}
+
+#[test]
+fn a_passive_server_is_owed_the_event_to_which_its_users_join_has_lost() {
+    let (mut room, _) = Room::found();
+    let public = room.events[2].clone();
+    let closed = room.join_rule("invite", &public);
+    assert!(holds_the_removal(&room.record(), 0, BOB, None).unwrap());
+
+    room.destroyed.push(closed.id());
+    assert!(!holds_the_removal(&room.record(), 0, BOB, None).unwrap());
 }
 
 #[test]
