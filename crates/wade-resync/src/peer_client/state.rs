@@ -145,7 +145,7 @@ impl PeerClient {
         }
         if self.trust(index, improved).await? == Trust::Vouched {
             improved = improve(improved, Trust::Vouched).await?;
-            if self.reject_unproven_outside(second_hand, state.clone()).await? {
+            if self.reject_unproven_outside(index, second_hand, state.clone()).await? {
                 let purged = self.room.without_forgeries(second_hand).await?;
                 improved = improve(purged, Trust::Vouched).await?;
             }
@@ -188,7 +188,7 @@ impl PeerClient {
         }
         let (mut comparison, mut heard) = compare(Trust::Vouched).await?;
         if let Some(ours) = self.room.read(move |view| view.meta(index)).await?.supplied()
-            && self.reject_unproven_outside(ours, state.clone()).await?
+            && self.reject_unproven_outside(index, ours, state.clone()).await?
         {
             (comparison, heard) = compare(Trust::Vouched).await?;
         }

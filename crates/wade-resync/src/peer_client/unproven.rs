@@ -118,16 +118,17 @@ impl PeerClient {
         Ok(proven == doubtful.len())
     }
 
-    /// Rejects the events of our state `ours` that this witness's state lacks and that we cannot
+    /// Rejects the events of `ours`, our state before `event`, that this witness's state lacks and that we cannot
     /// prove to it. Says whether there were any.
     pub(super) async fn reject_unproven_outside(
         &self,
+        event: EventIndex,
         ours: FullState,
         theirs: Arc<StateIds>,
     ) -> Result<bool> {
         let verifier = self.clients.verifier.clone();
         let read = move |view: &View| -> Result<_> {
-            let mut beyond = as_received(view, view.beyond(ours, &theirs)?);
+            let mut beyond = as_received(view, view.denied_by(event, ours, &theirs)?);
             // Nor may a lying witness make the room laxer by leaving out a dead server's event.
             let mut kept = BTreeSet::new();
             for (event, copy) in &beyond {

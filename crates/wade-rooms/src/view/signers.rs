@@ -1,11 +1,11 @@
 //! Finding the events whose signatures must be checked again.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex, FullState, Graph, Pdu, Prefix};
 
-use crate::{Lacking, Result, StateIds, View};
+use crate::{Result, View};
 
 impl View {
     /// The next few stored events, starting at `from`, that may bear `server`'s signature.
@@ -20,37 +20,6 @@ impl View {
         let events = events.collect::<Result<Vec<_>>>()?;
         let all = self.auth_chain(events.iter().copied())?.chain(events.iter().copied());
         Ok(all.filter(|index| self.status.unproven.unlisted().contains(index)).collect())
-    }
-
-    /// The events that `ours` has or rests on, and that `theirs` neither has nor rests on.
-    pub fn beyond(&self, ours: FullState, theirs: &StateIds) -> Result<Vec<Arc<Event>>> {
-        let edits = match self.edits_towards(ours.state(), theirs)? {
-            Err(Lacking::Few(few)) => self.edits_towards(ours.state(), &theirs.without(&few))?,
-            edits => edits,
-        };
-        let Ok(edits) = edits else { return Ok(Vec::new()) };
-        let mut beyond = BTreeSet::new();
-        for (&slot, new) in &edits {
-            beyond.extend(
-                ours.state().get(self, slot)?.filter(|old| Some(*old) != *new).map(|old| old.event),
-            );
-        }
-        if beyond.is_empty() {
-            return Ok(Vec::new());
-        }
-        beyond.extend(self.auth_chain(beyond.clone())?);
-
-        let mut their_events = Vec::from_iter(edits.values().flatten().map(|entry| entry.event));
-        for entry in ours.entries(self, Prefix::ALL) {
-            let entry = entry?;
-            their_events.extend((!edits.contains_key(&entry.slot)).then_some(entry.event));
-        }
-        for index in
-            self.auth_chain(their_events.iter().copied())?.chain(their_events.iter().copied())
-        {
-            beyond.remove(&index);
-        }
-        beyond.into_iter().map(|index| self.event(index)).collect()
     }
 
     /// The pushed events that still wait for others.

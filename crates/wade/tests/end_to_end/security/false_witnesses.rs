@@ -117,6 +117,51 @@ async fn outlasts_a_witness_that_omits_it(kind: &str, content: Value) -> bool {
     bob.state(&room).await == ada.state(&room).await
 }
 
+/// The hub tells a state that has later events, as any server does that has filled it in from its own.
+#[tokio::test]
+async fn a_dead_servers_member_stays_though_a_witness_lacks_it_on_a_branch_from_before_it_joined() {
+    let world = World::new();
+    let ((hub, hubs_gate), (witness, its_gate), mut dead, newcomer, rogue) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated_wade(),
+        world.wade(),
+        world.wade(),
+        Puppet::new(&world)
+    );
+    let ((ada, room), cleo, dan, bob) = tokio::join!(
+        public_room(&hub),
+        witness.user("cleo"),
+        dead.user("dan"),
+        newcomer.user("bob")
+    );
+    introduce(&bob, &witness, &cleo).await;
+    cleo.join(&room, hub.name()).await;
+    let mallory = Pen::of(&rogue, &hub, &ada, &room).await.at_depth(12);
+    let (fork, state_then) = (ada.say(&room, "Hi").await, ada.state(&room).await);
+    dan.join(&room, hub.name()).await;
+    let late = mallory.message("Late", mallory.message("Lost", &fork).id().as_str());
+    for _ in 0..12 {
+        ada.say(&room, "Meanwhile").await;
+    }
+    converge(&cleo, &ada, &room).await;
+    let later_state = ada.state(&room).await;
+    dead.kill();
+    its_gate.invent("/key/v2/query", json!({ "server_keys": [] }));
+    // As if the history were too long to prove Dan's join.
+    [&hubs_gate, &its_gate].iter().for_each(|gate| gate.forbid(&["/backfill/"]));
+    bob.join(&room, &format!("{}&via={}", hub.name(), witness.name())).await;
+    converge(&bob, &ada, &room).await;
+    for (gate, state) in [(&hubs_gate, later_state), (&its_gate, state_then)] {
+        let answer = json!({ "pdu_ids": Vec::from_iter(state.values()), "auth_chain_ids": [] });
+        gate.invent(&late.id().as_str()[1..], answer);
+    }
+
+    push(&rogue, &newcomer, &[pdu(&late)]).await.ok();
+
+    newcomer.logs(UNPROVED).await;
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
 /// The founder is dead, so the liar is our only witness. Any member can make itself a later resident.
 #[tokio::test]
 async fn a_later_resident_does_not_strike_out_a_keyless_event_of_our_only_witness() {
