@@ -19,7 +19,7 @@ pub(crate) struct Restrictions {
     /// Those that are pending or shelved.
     pub(crate) waiting: Unsettled,
     /// Those that only partial state has rejected, which a forgery may have brought about. Our users'
-    /// removals that it may have passed by a bridge are here too.
+    /// removals that it has set aside, or may have passed by a bridge, are here too.
     pub(crate) rejected: Unsettled,
 }
 

@@ -132,11 +132,12 @@ impl Engine {
     /// `event` has been added to the graph.
     pub(crate) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
-        // A removal of our user may be behind a bridge, whose provisional state it then does not reach.
+        // A removal of our user may be behind a bridge, whose provisional state it then does not reach. Or a
+        // forged ban of its sender may have had it set aside.
         let is_ours = |user: &UserId| user.server_name() == self.identity.server_name;
         let may_be_passed = self.join.is_partial()
             && event.target().is_some_and(|it| is_ours(it) && it != event.sender())
-            && self.last_bridge().is_some();
+            && (self.last_bridge().is_some() || self.buffer.is_from_outside(event.index)?);
         let (is_final, held) =
             (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
         // Until a costly fork is resolved, the current state may lack even an accepted one.

@@ -219,3 +219,32 @@ fn a_message_after_a_kick_that_partial_state_rejects_is_kept_from_its_target_unt
         }
     }
 }
+
+/// A ban of its sender has the kick set aside. Full state counts the kick if that ban is forged.
+#[test]
+fn a_message_after_a_kick_that_partial_state_sets_aside_is_kept_from_its_target_until_full_state() {
+    const CAROL: &str = "@carol:far";
+    for is_forged in [true, false] {
+        let mut model = room();
+        let [_, mallorys] = [CAROL, MALLORY].map(|it| [model.add(member(it, it, "join"))]);
+        model.add(model.levels(FOUNDER, json!({MALLORY: 90, CAROL: 50})));
+        is_forged.then(|| model.add(member(MALLORY, MALLORY, "leave")));
+        let (mut model, mut server) = joined_partially(model);
+        let (start, fork) = (model.order.len(), model.heads());
+        let ban = [model.add_after(member(MALLORY, CAROL, "ban"), &fork, &mallorys)];
+        let kick = [model.add_after(member(CAROL, ADA, "leave"), &fork, &[])];
+        let after = model.add_after(message(CAROL, "A secret"), &kick, &[]);
+        let beside = model.add_after(message(FOUNDER, "Carry on"), &ban, &[]);
+        follow(&mut server, &model, start);
+        assert!(!may_read(&server, ADA, &after));
+        let since = server.engine.cache().store.position();
+
+        server.resync(&model);
+
+        assert_eq!(server.view().is_joined(ADA.try_into().unwrap()).unwrap(), !is_forged);
+        if !is_forged {
+            assert!(may_read(&server, ADA, &beside));
+            assert!(server.view().noticed_from(since).unwrap().is_some());
+        }
+    }
+}

@@ -121,14 +121,20 @@ impl View {
         later_join.map_or(Ok(false), |join| self.is_seen_to_follow(&entry.event, join))
     }
 
-    /// Whether `entry` came after a removal of `user` which the provisional `state` lacks, perhaps for a forgery.
+    /// Whether `entry` came after a removal of `user` which provisional state has not counted, perhaps for a forgery.
     fn may_follow_a_rejected_removal(
         &self,
         user: &UserId,
         entry: &LogEntry,
         state: RoomState,
     ) -> Result<bool> {
-        let Some(join) = state.known().get(self, Slot::member(user))? else { return Ok(false) };
+        let slot = Slot::member(user);
+        let join = match state.known().get(self, slot)? {
+            // Then it is our current state that may wrongly lack the removal.
+            Some(member) if !is_join(&member) => self.status.state.known().get(self, slot)?,
+            member => member,
+        };
+        let Some(join) = join.filter(is_join) else { return Ok(false) };
         // The disk may be ahead of the status, which then lacks the reason for the mark.
         let is_in_doubt = entry.log_index >= self.status.log_end
             || self.may_be_ended(join, &[&self.status.restrictions.rejected])?;
