@@ -63,7 +63,10 @@ impl Start {
         let Some(mark) = at else { return Ok(Self::Afresh) };
         let membership = mark.state.known_membership(view, &ask.session.user_id)?;
         Ok(if membership == Some(Membership::Join) && !is_held_back(ask, mark) {
-            Self::Following(mark)
+            match may_have_been_kept_out(view, ask, record, mark)? {
+                true => Self::Returning { log_end: mark.log_end, shown_until: mark.log_end },
+                false => Self::Following(mark),
+            }
         } else {
             // Only the last departure is kept. If it came later, another may lie anywhere before.
             let left = record.departure.map_or(LogIndex::MIN, |left| left.log_end);
@@ -77,6 +80,24 @@ impl Start {
             Self::Returning { .. } | Self::Afresh => None,
         }
     }
+}
+
+/// Whether the user has joined since the token, when the state at `mark` had a join from before their departure.
+/// Resolution can undo a user's own leave, and their clients are not told of that.
+fn may_have_been_kept_out(
+    view: &View,
+    ask: &Ask,
+    record: &MembershipRecord,
+    mark: Mark,
+) -> Result<bool> {
+    let has_joined =
+        record.membership == Membership::Join && Some(record.position) > ask.position();
+    let Some(left) = record.departure.filter(|it| has_joined && it.log_end <= mark.log_end) else {
+        return Ok(false);
+    };
+    let member_at = |mark: Mark| mark.state.known().get(view, Slot::member(&ask.session.user_id));
+    // An event is numbered after its auth events.
+    Ok(member_at(mark)?.zip(member_at(left)?).is_some_and(|(join, exit)| join.event < exit.event))
 }
 
 /// A client that asks for all members gets the room when it is full (ruling 7).

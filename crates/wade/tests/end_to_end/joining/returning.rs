@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{converge, has_membership, public_room};
+use super::{Pen, converge, has_membership, pdu, promote, public_room, push};
 use crate::harness::{Puppet, Speaks, User, World, eventually};
 
 async fn is_joined(user: &User) -> bool {
@@ -208,4 +208,45 @@ async fn a_change_of_state_is_put_off_if_our_clock_has_gone_back_by_days() {
     user.post(&format!("/rooms/{room}/leave"), json!({})).await.refused(503, "M_UNKNOWN");
 
     home.logs("check the system's time").await;
+}
+
+/// A ban beats Dee's leave, and then falls with its sender. Partial state cannot sign the leave again.
+#[tokio::test]
+async fn a_user_whose_leave_had_lost_in_resolution_is_given_the_whole_state_on_joining_again() {
+    let world = World::new();
+    let ((hub, gate), home, rogue) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob, dee) =
+        tokio::join!(public_room(&hub), home.user("bob"), home.user("dee"));
+    promote(&ada, &room, rogue.user().as_str()).await;
+    let mallory = Pen::of(&rogue, &hub, &ada, &room).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    dee.join(&room, hub.name()).await;
+    let fork = ada.say(&room, "Welcome").await;
+    dee.sees(&room, &fork).await;
+    let about_dee = mallory.clone().citing(&ada, &dee.id).await;
+    gate.hold("/v1/send/");
+    dee.leave(&room).await;
+    let farewell = bob.say(&room, "Goodbye").await;
+    let ban =
+        about_dee.event("m.room.member", Some(&dee.id), json!({ "membership": "ban" }), &fork);
+    let merge = mallory.merge("m.room.message", None, json!({}), &[ban.id().as_str(), &farewell]);
+    push(&rogue, &home, &[pdu(&ban), pdu(&merge)]).await.ok();
+    bob.sees(&room, merge.id().as_str()).await;
+    bob.say(&room, "She had left anyway").await;
+    ada.post(&format!("/rooms/{room}/kick"), json!({ "user_id": rogue.user() })).await.ok();
+    bob.sees(&room, &ada.say(&room, "Mallory has gone").await).await;
+    let before = dee.sync(None).await;
+    assert!(before["rooms"]["join"].get(&room).is_none());
+
+    gate.stop_holding("/v1/send/");
+    eventually("Dee joins", async || {
+        (dee.try_join(&room, hub.name()).await.status == 200).then_some(())
+    })
+    .await;
+
+    let sync = dee.sync(before["next_batch"].as_str()).await;
+    let state = sync["rooms"]["join"][&room]["state"]["events"].as_array().unwrap();
+    assert!(state.iter().any(|event| event["type"] == "m.room.create"), "{sync}");
 }
