@@ -169,7 +169,7 @@ async fn a_first_scroll_is_in_order_though_one_request_cannot_name_all_branches(
 async fn a_branch_that_turns_up_while_a_page_is_on_its_way_is_in_its_place() {
     let world = World::new();
     let scene = Scene::new(&world).await;
-    let Scene { servers: [(_, gate), _], newcomer, puppet, room, ada, .. } = &scene;
+    let Scene { servers: [(_, gate), (_, others_gate)], newcomer, puppet, room, ada, .. } = &scene;
     let (pen, fork) = (scene.pen().await, ada.say(room, "Fork").await);
     let first = pen.clone().at_depth(100).message("First", &fork);
     let second = pen.clone().at_depth(101).message("Second", first.id().as_str());
@@ -177,12 +177,14 @@ async fn a_branch_that_turns_up_while_a_page_is_on_its_way_is_in_its_place() {
     let bob = scene.bob_joins().await;
     bob.sees(room, &ada.say(room, "Welcome").await).await;
     gate.hold("/backfill/");
+    others_gate.hold("/backfill/");
     let turn_up = async {
         gate.is_asked("/backfill/").await;
         scene.push(&[first.clone(), second.clone()]).await;
         push(puppet, newcomer, &[pdu(&second)]).await.ok();
         newcomer.logs(&format!("added an event to the graph id={}", second.id())).await;
         gate.release();
+        others_gate.release();
     };
 
     let (mut read, ()) = tokio::join!(scene.scroll(&bob), turn_up);
@@ -251,4 +253,53 @@ async fn no_other_server_is_asked_after_a_page_that_only_places_a_message_which_
     assert_eq!(scene.scroll(&bob).await.len(), line.len() + 2);
 
     assert!(others_gate.requests().iter().all(|it| !it.contains("/backfill/")));
+}
+
+#[tokio::test]
+async fn a_scroll_gives_no_empty_page_while_a_long_branch_that_has_turned_up_is_fetched() {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let Scene { servers: [(_, gate), _], newcomer, puppet, room, ada, .. } = &scene;
+    let (pen, mut last) = (scene.pen().await, ada.say(room, "Fork").await);
+    scene.push(&[pen.clone().at_depth(2000).message("Trunk", &last)]).await;
+    let branch = Vec::from_iter((100..110).map(|depth| {
+        let event = pen.clone().at_depth(depth).message("Aside", &last);
+        last = event.id().to_string();
+        event
+    }));
+    let bob = scene.bob_joins().await;
+    scene.scroll(&bob).await;
+    let at_join = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.text("end");
+    gate.falsify("/backfill/", |answer| answer["pdus"].as_array_mut().unwrap().truncate(1));
+    scene.push(&branch).await;
+    push(puppet, newcomer, &[pdu(&branch[9])]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={last}")).await;
+
+    let (read, _) = scroll_until_stopped(&bob, room, at_join).await;
+
+    assert_eq!(read.last().map(String::as_str), Some("Fork"));
+}
+
+#[tokio::test]
+async fn a_branch_that_turns_up_after_a_scroll_follows_its_fork_though_every_server_lacks_its_start()
+ {
+    let world = World::new();
+    let scene = Scene::new(&world).await;
+    let Scene { newcomer, puppet, room, ada, .. } = &scene;
+    let (pen, fork) = (scene.pen().await, ada.say(room, "Fork").await);
+    scene.push(&[pen.clone().at_depth(2000).message("Trunk", &fork)]).await;
+    let lost = pen.clone().at_depth(100).message("Lost", &fork);
+    let first = pen.clone().at_depth(101).message("First", lost.id().as_str());
+    let second = pen.at_depth(102).message("Second", first.id().as_str());
+    (0..2).for_each(|server| scene.leave_out(server, "Lost"));
+    let bob = scene.bob_joins().await;
+    scene.scroll(&bob).await;
+    scene.push(&[lost, first, second.clone()]).await;
+    push(puppet, newcomer, &[pdu(&second)]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={}", second.id())).await;
+
+    let mut read = scene.scroll(&bob).await;
+
+    read.retain(|text| text != "Trunk");
+    assert_eq!(read, ["Second", "First", "Fork"]);
 }
