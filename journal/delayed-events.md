@@ -15,3 +15,5 @@ So it is sent first, under a transaction ID that is its `delay_id`, and the room
 - A restore drops all that are scheduled, since any may have been cancelled in the lost time.
 - Joins, invites, knocks and aliases are refused. They need a handshake or a look-up, and their limits would be passed by.
 - A new password drops the user's. We first missed that: a thief could schedule a hundred bans for the day after being locked out.
+- We first asked for an access token on every path. The first call through a real LiveKit showed lk-jwt-service getting 401: on MSC4140's paths it has only the `delay_id`, and Synapse takes that for proof. A caller who dropped off stayed in the call for the whole delay.
+  Our IDs were digests of the request, so that a repeat finds its event, and could be guessed. Each now ends in 128 random bits, and a repeat is found by the first half. A keyed digest would have needed a secret that all of a server's processes share.

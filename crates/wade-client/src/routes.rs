@@ -99,7 +99,9 @@ fn delayed_events(routes: Api) -> Api {
         .serve_raw(Method::GET, "/_matrix/client/v1/delayed_events/{delay_id}", rooms::delayed::get)
         .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::get)
         .serve_raw(Method::POST, "/_matrix/client/v1/delayed_events/{delay_id}/{action}", rooms::delayed::act)
-        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/{action}", rooms::delayed::act)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/cancel", rooms::delayed::act_by_id)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/restart", rooms::delayed::act_by_id)
+        .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}/send", rooms::delayed::act_by_id)
         .serve_raw(Method::POST, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{delay_id}", rooms::delayed::act)
         .serve_raw(Method::GET, "/_matrix/client/unstable/org.matrix.msc4140/delayed_events", rooms::delayed::list)
 }

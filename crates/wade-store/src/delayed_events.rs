@@ -22,6 +22,12 @@ pub struct DelayedEvent {
 }
 
 impl Store {
+    /// The ID of one of `user`'s delayed events that begins with the hexadecimal digits `start`.
+    pub fn delay_id_beginning(&self, user: &UserId, start: &str) -> Result<Option<String>> {
+        let sql = "SELECT delay_id FROM delayed_events WHERE user_id = ?1 AND delay_id LIKE ?2";
+        self.value(sql, params![user, format!("{start}%")])
+    }
+
     pub fn delayed_event(&self, id: &str) -> Result<Option<DelayedEvent>> {
         let sql =
             "SELECT delay_id, user_id, room_id, type, state_key, content, delay, since, outcome, sticky_for

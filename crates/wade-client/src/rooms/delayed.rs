@@ -13,14 +13,14 @@ use serde_json::{Value, json, value::RawValue};
 use sha2::{Digest, Sha256};
 use wade_federation::AUTHORISER;
 use wade_graph::Membership;
-use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
 use wade_limits::users::LONGEST_DELAY_MS;
 use wade_rooms::{Error, Rooms};
 use wade_store::{Store, delayed_events::DelayedEvent};
 
 use super::{
     find,
-    scheduler::{Action, Scheduler, draft_of, now},
+    scheduler::{Scheduler, draft_of, now},
     send::{self, MessageParts, StateParts},
 };
 use crate::session::Session;
@@ -113,24 +113,24 @@ async fn add(
     let (sender, room_id, kind) = (session.user_id, request.path_arg(0)?, request.path_arg(1)?);
     let made_by = json!([sender, session.device_id, room_id, kind, transaction]);
     let id = hex::encode(&Sha256::digest(made_by.to_string())[..16]);
-    let answer = json!({ "delay_id": id });
-    if scheduler.get(&id).await?.is_none() {
-        let event = DelayedEvent {
-            id,
-            sender,
-            room_id,
-            kind,
-            sticky_for: extras.sticky_for(state_key.as_deref())?,
-            state_key,
-            content,
-            delay,
-            since: now(),
-            outcome: None,
-        };
-        check(&rooms, &event).await?;
-        scheduler.add(event).await?;
+    // A repeat is answered even if the event could no longer be sent.
+    if let Some(id) = scheduler.made_by(&sender, &id).await? {
+        return Ok(Json(json!({ "delay_id": id })));
     }
-    Ok(Json(answer))
+    let event = DelayedEvent {
+        id,
+        sender,
+        room_id,
+        kind,
+        sticky_for: extras.sticky_for(state_key.as_deref())?,
+        state_key,
+        content,
+        delay,
+        since: now(),
+        outcome: None,
+    };
+    check(&rooms, &event).await?;
+    Ok(Json(json!({ "delay_id": scheduler.add(event).await? })))
 }
 
 /// Refuses what could not be sent now, and what takes more than sending.
@@ -185,8 +185,24 @@ pub(crate) async fn act(
         Some(in_path) => json!(in_path),
         None => request.json::<Value>()?["action"].clone(),
     };
-    let action: Action = serde_json::from_value(action).map_err(MatrixError::invalid_param)?;
-    match scheduler.act(&session.user_id, &request.path_args()[0], action).await {
+    let action = serde_json::from_value(action).map_err(MatrixError::invalid_param)?;
+    answer(&request, scheduler.act(&session.user_id, &request.path_args()[0], action).await)
+}
+
+/// In MSC4140 the ID is proof enough. A caller gives it to lk-jwt-service, which has no access token,
+/// and which restarts their leave for as long as they are connected to LiveKit.
+pub(crate) async fn act_by_id(
+    scheduler: Scheduler,
+    _: Anyone,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let action = json!(request.http().uri().path().rsplit('/').next());
+    let action = serde_json::from_value(action).map_err(MatrixError::invalid_param)?;
+    answer(&request, scheduler.act_by_id(&request.path_args()[0], action).await)
+}
+
+fn answer(request: &Incoming, outcome: Result<()>) -> Result<Json<Value>> {
+    match outcome {
         // Element Call joins again only if it is told so in the earlier way.
         Err(error)
             if error.status() == StatusCode::CONFLICT

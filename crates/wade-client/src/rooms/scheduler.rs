@@ -77,9 +77,21 @@ impl Scheduler {
         scheduler
     }
 
-    pub(super) async fn add(&self, event: DelayedEvent) -> Result<()> {
+    /// The ID of the event that `user` has scheduled by the request whose digest is `request`.
+    pub(super) async fn made_by(&self, user: &UserId, request: &str) -> Result<Option<String>> {
+        let (user, request) = (user.to_owned(), request.to_owned());
+        Ok(self.store.read(move |store| store.delay_id_beginning(&user, &request)).await?)
+    }
+
+    /// `event` has the digest of its request for an ID. Gives its whole ID, which ends in a secret.
+    pub(super) async fn add(&self, mut event: DelayedEvent) -> Result<String> {
         let (_turn, sender) =
             (self.turns.take(event.sender.to_string()).await, event.sender.clone());
+        if let Some(id) = self.made_by(&sender, &event.id).await? {
+            return Ok(id);
+        }
+        event.id += &hex::encode(rand::random::<[u8; 16]>());
+        let id = event.id.clone();
         let scheduled = self.store.read(move |store| store.scheduled_by(&sender)).await?;
         if scheduled.len() >= SCHEDULED_EVENTS {
             let until_the_next = Duration::from_millis(scheduled[0].1.saturating_sub(now()));
@@ -90,10 +102,10 @@ impl Scheduler {
         // Even a commit that fails may have reached the disk.
         let outcome = self.store.commit(batch).await;
         self.added.notify_one();
-        Ok(outcome.map(drop)?)
+        Ok(outcome.map(|_| id)?)
     }
 
-    pub(super) async fn get(&self, id: &str) -> Result<Option<DelayedEvent>> {
+    async fn get(&self, id: &str) -> Result<Option<DelayedEvent>> {
         let id = id.to_owned();
         Ok(self.store.read(move |store| store.delayed_event(&id)).await?)
     }
@@ -127,6 +139,16 @@ impl Scheduler {
                 Ok(self.store.commit(batch).await.map(drop)?)
             }
         }
+    }
+
+    /// [`Self::act`] for whoever has been given the ID, at its sender's rate.
+    pub(super) async fn act_by_id(&self, id: &str, action: Action) -> Result<()> {
+        let event = self.get(id).await?;
+        let sender = event.ok_or_else(|| MatrixError::not_found("No such delayed event"))?.sender;
+        if action == Action::Restart {
+            self.limiters.changes.admit(&sender)?;
+        }
+        self.act(&sender, id, action).await
     }
 
     async fn run(self) {

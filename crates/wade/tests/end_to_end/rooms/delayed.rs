@@ -83,6 +83,27 @@ async fn only_its_sender_restarts_sends_or_cancels_a_delayed_event_and_only_whil
 }
 
 #[tokio::test]
+async fn a_service_that_is_given_a_delayed_events_id_restarts_and_sends_it_without_a_token() {
+    let (server, ada, bob, room) = scene().await;
+    let (first, repeat) =
+        tokio::join!(schedule(&ada, &room, "Gone", HOUR), schedule(&ada, &room, "Gone", HOUR));
+    let id = first.text("delay_id");
+    assert_eq!(repeat.text("delay_id"), id);
+    let by_id = async |id: &str, action| {
+        let path =
+            format!("/_matrix/client/unstable/org.matrix.msc4140/delayed_events/{id}/{action}");
+        server.client().post(&path, json!({})).await
+    };
+
+    // That much follows from the request, which others could guess.
+    by_id(&id[..32], "send").await.refused(404, "M_NOT_FOUND");
+    by_id(&id, "restart").await.ok();
+    by_id(&id, "send").await.ok();
+    by_id(&id, "restart").await.refused(404, "M_NOT_FOUND");
+    assert_eq!(bob.history(&room).await, ["Gone"]);
+}
+
+#[tokio::test]
 async fn a_delayed_event_is_authorized_both_when_it_is_scheduled_and_when_it_is_sent() {
     let (_server, ada, bob, room) = scene().await;
     let topic = format!("/rooms/{room}/state/m.room.topic?org.matrix.msc4140.delay=1");
