@@ -43,7 +43,8 @@ What a user stores lies in some twenty tables, and their events in rooms that ot
 | **What each has written lately, against the free space** | It is the rooms' rule with a decaying sum in place of a size, and needs no table and no setting. |
 
 Only the last was built. With decay alone, free space would tend to nothing, with a time constant of 50 days for one writer. So writers are measured against the free space less a reserve.
-In a model of 16 GiB, one writer gets a fifth at once, and leaves over 512 MiB after three years. A hundred leave that after three months.
+At first nothing of that reserve counted, and the total stopped everybody (`444b8439`). No flood then got past it in years, but a second reader showed that an honest server with 900 MiB free fell silent after 64 MiB of talk.
+So a sixteenth of what is free always counts, and a light writer is never stopped. In a model of 16 GiB, one writer gets a fifth at once, and leaves over 256 MiB after a year. A hundred leave that after a fortnight.
 Requests are refused, and events are only counted: one small upgrade copies a whole state, but an admin's redactions are sent in the spammer's name and must pass.
 
 Uploads have a stored total already, so that is measured against the free space. It is measured again after each mebibyte, since a chunked upload states no size.

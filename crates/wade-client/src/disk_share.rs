@@ -18,6 +18,8 @@ pub(crate) fn cost(request: &Incoming) -> Option<usize> {
                 | ["logout" | "delete_devices" | "account", ..]
                 | ["keys", "query" | "claim"]
                 | ["user", _, "openid", _]
+                // A new filter is charged where it is saved.
+                | ["user", _, "filter"]
                 | ["delayed_events", ..]
                 | ["org.matrix.msc4140", "delayed_events", ..]
                 | ["rooms", _, "typing" | "read_markers" | "forget", ..]

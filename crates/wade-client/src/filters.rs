@@ -9,6 +9,8 @@ use ruma::{
 };
 use sha2::{Digest, Sha256};
 use wade_http::{MatrixError, Result};
+use wade_limits::disk::BYTES_BESIDE_A_REQUEST;
+use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use crate::session::Session;
@@ -19,19 +21,27 @@ const MAX_KEPT_BYTES: usize = 4096;
 #[derive(Clone)]
 pub(crate) struct Filters {
     store: Store,
+    rooms: Rooms,
     /// A filter never changes.
     recent: Arc<Cache<(OwnedUserId, String), FilterDefinition>>,
 }
 
 impl Filters {
-    pub(crate) fn new(store: Store) -> Self {
-        Self { store, recent: Cache::new(KEPT).into() }
+    pub(crate) fn new(store: Store, rooms: Rooms) -> Self {
+        Self { store, rooms, recent: Cache::new(KEPT).into() }
     }
 
     /// Clients upload the same filter at every start. Naming it by its content keeps one copy.
     async fn save(&self, user_id: &UserId, filter: &FilterDefinition) -> Result<String> {
         let json = serde_json::to_string(filter).map_err(MatrixError::internal)?;
         let filter_id = hex::encode(&Sha256::digest(&json)[..12]);
+        // A user who is over their share of the disk must still be able to start a client.
+        let (user, id) = (user_id.to_owned(), filter_id.clone());
+        if self.store.read(move |store| store.filter(&user, &id)).await?.is_some() {
+            return Ok(filter_id);
+        }
+        let bytes = BYTES_BESIDE_A_REQUEST + json.len();
+        self.rooms.disk_shares().users.spend(&user_id.to_owned(), bytes)?;
         let mut batch = Batch::default();
         batch.add_filter(user_id, &filter_id, json);
         self.store.commit(batch).await?;

@@ -258,7 +258,7 @@ impl Services {
             identity_keys: encryption.identity_keys,
             one_time_keys: encryption.one_time_keys,
             invites: Invites::new(store.clone(), settings.rate_limits),
-            filters: Filters::new(store.clone()),
+            filters: Filters::new(store.clone(), rooms.clone()),
             limiters,
             indexer,
             previews: web.previews.map(|web| Previews::new(media.clone(), web)),

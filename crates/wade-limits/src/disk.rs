@@ -28,14 +28,20 @@ pub const SLOWED_ROOM_BYTES: Rate = Rate {
 pub const BYTES_BESIDE_CONTENT: usize = KIB;
 pub const BYTES_BESIDE_A_REQUEST: usize = 128;
 
-/// What may be shared out of the `free` bytes of a disk of `size`. The rest is for those who write little.
-pub fn spare(free: u64, size: u64) -> u64 {
-    free.saturating_sub((size / 16).min(1024 * MIB as u64))
+/// The end of a disk of `size`, which is for those who write little.
+fn reserve(size: u64) -> u64 {
+    (size / 16).min(1024 * MIB as u64)
 }
 
-/// Uploads leave twice as much, so that they are refused long before messages are.
+/// What writers are measured against, of the `free` bytes of a disk of `size`. A sixteenth of the
+/// reserve counts, or ordinary users would be stopped while there is room for months of their talk.
+pub fn spare(free: u64, size: u64) -> u64 {
+    free.saturating_sub(reserve(size)).max(free / 16)
+}
+
+/// Uploads leave two reserves, so that they are refused long before messages are.
 pub fn spare_for_uploads(free: u64, size: u64) -> u64 {
-    spare(spare(free, size), size)
+    free.saturating_sub(2 * reserve(size))
 }
 
 /// Those who write by request.

@@ -46,16 +46,22 @@ impl Room {
     }
 
     /// Fails with [`Error::Busy`] if the room may not grow by `bytes` from `origin` now.
-    pub fn spend_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
+    pub fn check_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
         let cache = self.cache();
         match cache.caches.over_share.read().get(&cache.number) {
             None => Ok(()),
             Some((Growth::Stopped, _)) => Err(Error::Busy),
-            Some((_, rate)) => {
-                rate.check_up_to_a_share(origin, bytes).or(Err(Error::Busy))?;
-                rate.charge(origin, bytes);
-                Ok(())
-            }
+            Some((_, rate)) => rate.check_up_to_a_share(origin, bytes).or(Err(Error::Busy)),
         }
+    }
+
+    pub fn charge_disk(&self, origin: &OwnedServerName, bytes: usize) {
+        if let Some((_, rate)) = self.cache().caches.over_share.read().get(&self.cache().number) {
+            rate.charge(origin, bytes);
+        }
+    }
+
+    pub fn spend_disk(&self, origin: &OwnedServerName, bytes: usize) -> Result<()> {
+        self.check_disk(origin, bytes).map(|()| self.charge_disk(origin, bytes))
     }
 }

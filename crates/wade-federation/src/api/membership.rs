@@ -233,8 +233,11 @@ impl Resident {
             event = event.countersign(&self.identity)?;
         }
         let event = event.verify(&self.verifier, &way).await?;
-        room.spend_disk(&event.sender().server_name().to_owned(), event.size())?;
+        let (origin, size) = (event.sender().server_name().to_owned(), event.size());
+        room.check_disk(&origin, size)?;
+        // What is refused is not stored, and must not use up what the members may still send.
         let event = room.admit(event).await?;
+        room.charge_disk(&origin, size);
         self.keys.keep(room.id(), event.sender().server_name());
         Ok((room, event))
     }

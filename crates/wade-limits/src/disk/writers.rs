@@ -23,8 +23,8 @@ const SLOWED_BYTES: Rate =
 const WRITERS_TO_A_SHARE: f64 = 16.0;
 /// What was written counts half as much after this long.
 const HALF_LIFE: Duration = Duration::from_hours(7 * 24);
-/// So much counts as spare however full the disk is, so that those who write little can go on.
-const LEAST_SPARE: u64 = 4 * MIB as u64;
+/// Whoever has written no more than this is at most slowed, whatever the others have done.
+const NEVER_STOPPED_BYTES: f64 = (4 * MIB) as f64;
 /// The operator may free some space at any time.
 const LONGEST_WAIT: Duration = Duration::from_mins(1);
 
@@ -65,8 +65,11 @@ impl<K: Eq + Hash> Ledger<K> {
     }
 
     fn growth(&self, own: Written, now: Instant) -> Growth {
-        let weight = self.all.as_of(now).max(own.as_of(now) * WRITERS_TO_A_SHARE);
-        Growth::of(weight as u64, self.spare.max(LEAST_SPARE))
+        let (own, all) = (own.as_of(now), self.all.as_of(now));
+        match Growth::of(all.max(own * WRITERS_TO_A_SHARE) as u64, self.spare) {
+            Growth::Stopped if own <= NEVER_STOPPED_BYTES => Growth::Slowed,
+            growth => growth,
+        }
     }
 }
 
@@ -160,13 +163,22 @@ mod tests {
     }
 
     #[test]
-    fn one_writer_does_not_fill_the_disk_in_three_years() {
-        assert!(flood(&Writers::default(), 1, 3 * 365 * 24) > 512);
+    fn one_writer_does_not_fill_the_disk_in_a_year() {
+        assert!(flood(&Writers::default(), 1, 365 * 24) > 256);
     }
 
     #[test]
-    fn a_hundred_writers_do_not_fill_the_disk_in_three_months() {
-        assert!(flood(&Writers::default(), 100, 90 * 24) > 512);
+    fn a_hundred_writers_do_not_fill_the_disk_in_a_fortnight() {
+        assert!(flood(&Writers::default(), 100, 14 * 24) > 256);
+    }
+
+    #[test]
+    fn a_writer_who_has_written_little_goes_on_whatever_the_others_have_written() {
+        let writers = Writers::default();
+        writers.charge(&0, 1000 * MIB);
+        writers.charge(&1, MIB);
+        writers.set_spare(0);
+        assert_eq!([0, 1].map(|name| writers.spend(&name, 1000).is_ok()), [false, true]);
     }
 
     #[test]

@@ -27,9 +27,9 @@ async fn with_16_mib(world: &World) -> Server {
     home
 }
 
-/// Repeats `write`, which stores so many noises, until it is refused. That must be within 8 MiB.
-async fn is_soon_refused(noises: usize, write: impl AsyncFn(usize) -> Answer) {
-    for number in 0..140 / noises {
+/// Repeats `write`, which stores one noise, until it is refused. That must be within 8 MiB.
+async fn is_soon_refused(write: impl AsyncFn(usize) -> Answer) {
+    for number in 0..140 {
         let answer = write(number).await;
         if answer.status != 200 {
             let why = "Too many requests: the limit on disk space has been reached";
@@ -108,7 +108,7 @@ async fn a_member_cannot_fill_the_disk_with_messages_for_an_absent_device() {
         push_edu(from, &home, "m.direct_to_device", content).await
     };
 
-    is_soon_refused(1, async |id| send(&eves, id).await).await;
+    is_soon_refused(async |id| send(&eves, id).await).await;
 
     home.logs("somebody is filling the disk").await;
     send(&honest, 0).await.ok();
@@ -120,10 +120,13 @@ async fn a_user_who_is_refused_more_of_the_disk_can_still_read_and_others_still_
     let (ada, eve) = tokio::join!(home.user("ada"), home.user("eve"));
     let room = ada.create_public_room().await;
     eve.join(&room, home.name()).await;
+    let filters = format!("/user/{}/filter", eve.id);
+    eve.post(&filters, json!({})).await.ok();
 
-    is_soon_refused(1, async |_| eve.try_say(&room, &noise()).await).await;
+    is_soon_refused(async |_| eve.try_say(&room, &noise()).await).await;
 
     eve.sees(&room, &ada.say(&room, "Stop that").await).await;
+    eve.post(&filters, json!({})).await.ok();
     eve.post("/keys/query", json!({ "device_keys": {} })).await.ok();
     eve.on_another_device().await.post("/logout", json!({})).await.ok();
     home.set("storage.space_mib", 1024).crash_and_restart().await;
@@ -135,7 +138,15 @@ async fn a_user_cannot_fill_the_disk_with_messages_for_a_device() {
     let home = with_16_mib(&World::new()).await;
     let eve = home.user("eve").await;
     let body = || json!({ "messages": { &eve.id: { "*": { "noise": noise() } } } });
-    is_soon_refused(1, async |id| eve.put(&format!("/sendToDevice/test/{id}"), body()).await).await;
+    is_soon_refused(async |id| eve.put(&format!("/sendToDevice/test/{id}"), body()).await).await;
+}
+
+#[tokio::test]
+async fn a_user_cannot_fill_the_disk_with_filters() {
+    let home = with_16_mib(&World::new()).await;
+    let eve = home.user("eve").await;
+    let path = format!("/user/{}/filter", eve.id);
+    is_soon_refused(async |_| eve.post(&path, json!({ "event_fields": [noise()] })).await).await;
 }
 
 #[tokio::test]
@@ -150,5 +161,5 @@ async fn a_user_cannot_fill_the_disk_with_small_requests_that_copy_a_rooms_state
         *room.lock() = answer.body["replacement_room"].as_str().unwrap_or_default().to_owned();
         answer
     };
-    is_soon_refused(1, upgrade).await;
+    is_soon_refused(upgrade).await;
 }
