@@ -170,7 +170,7 @@ int fdatasync(int fd) { return sync_with(SYS_fdatasync, fd); }
 
 static int open_at(int dir, const char *path, int flags, mode_t mode) {
     bool creates = flags & O_CREAT && faccessat(dir, path, F_OK, 0) != 0;
-    int fd = forget(syscall(SYS_openat, dir, path, flags & ~O_TRUNC, mode));
+    int fd = forget(syscall(SYS_openat, dir, redirected(path), flags & ~O_TRUNC, mode));
     if (fd < 0) return -1;
     if (creates && refused(fd)) {
         unlinkat(dir, path, 0);

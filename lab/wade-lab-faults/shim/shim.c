@@ -1,4 +1,4 @@
-// Start-up, the source address and the wall clock.
+// Start-up, the limit on memory, the source address and the wall clock.
 
 #include "shim.h"
 
@@ -8,6 +8,7 @@
 #include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -18,6 +19,7 @@
 static struct control no_faults;
 struct control *control = &no_faults;
 const char *shim_dir, *data_dir;
+static char memory_limit[PATH_MAX];
 static int (*true_clock)(clockid_t, struct timespec *);
 
 void fail(const char *what) {
@@ -38,7 +40,16 @@ __attribute__((constructor)) static void load(void) {
     close(fd);
     control = shared;
     data_dir = getenv("LAB_SHIM_DISK");
+    snprintf(memory_limit, sizeof memory_limit, "%s/memory_limit", shim_dir);
     control->loaded = 1;
+}
+
+// A server reads its limit from its cgroup, in either version. The lab has no right to make one.
+const char *redirected(const char *path) {
+    if (strstr(path, "/sys/fs/cgroup/") != path) return path;
+    const char *name = strrchr(path, '/') + 1;
+    if (strcmp(name, "memory.max") && strcmp(name, "memory.limit_in_bytes")) return path;
+    return access(memory_limit, R_OK) == 0 ? memory_limit : path;
 }
 
 // Left alone, every connection on loopback comes from 127.0.0.1.

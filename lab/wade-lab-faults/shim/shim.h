@@ -23,5 +23,8 @@ struct control {
 INTERNAL extern struct control *control;
 INTERNAL extern const char *shim_dir, *data_dir;
 
+// The file to open in place of `path`.
+INTERNAL const char *redirected(const char *path);
+
 // A fault that silently missed would make a run worthless, so the shim's own failures are fatal.
 INTERNAL _Noreturn void fail(const char *what);

@@ -51,7 +51,7 @@ pub struct ServerSpec {
 pub struct Limits {
     /// It is pinned to this many cores, and sizes its thread pools by them.
     pub cores: Option<usize>,
-    /// [`Server::sample`] kills it once its resident set has passed this.
+    /// [`Server::sample`] kills it once its resident set has passed this. It sees it as its cgroup's limit.
     pub memory_bytes: Option<u64>,
 }
 
@@ -106,6 +106,9 @@ impl Server {
         if let Fsync::Takes(time) = spec.disk.fsync {
             control.set(Word::ModelsFsync, 1);
             control.set(Word::FsyncNanos, time.as_nanos() as u64);
+        }
+        if let Some(bytes) = spec.limits.memory_bytes {
+            fs::write(scratch.path().join("memory_limit"), bytes.to_string())?;
         }
         let cores = spec.limits.cores.map(|count| machine.take_cores(count));
         let (used, machine) = (Usage::default(), machine.clone());

@@ -232,12 +232,6 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
             federation.insert("name_servers".into(), vec![name_server.to_string()].into());
         }
     }
-    // The lab enforces the limit itself, so there is no cgroup from which the server could read it.
-    if let Some(bytes) = template.servers.limits_of(part.role).memory_bytes
-        && let Some(limits) = settings["limits"].as_table_mut()
-    {
-        limits.insert("memory_mib".into(), (bytes >> 20).cast_signed().into());
-    }
     if part.role != Role::Resident && !template.servers.retention.is_empty() {
         settings.insert("retention".to_owned(), template.servers.retention.clone().into());
     }

@@ -72,6 +72,15 @@ async fn a_server_is_held_to_its_cores_and_its_memory() {
 }
 
 #[tokio::test]
+async fn a_server_finds_its_limit_on_memory_in_its_cgroup() {
+    let limits = Limits { cores: None, memory_bytes: Some(100_000_000) };
+    let subject = Subject::with(limits, Fsync::Real).await;
+    for file in ["system.slice/memory.max", "memory/memory.limit_in_bytes"] {
+        assert_eq!(subject.ask(&format!("read /sys/fs/cgroup/{file}")), "100000000");
+    }
+}
+
+#[tokio::test]
 async fn skew_moves_the_wall_clock_at_once_and_lasts_across_a_restart() {
     const DAY_MS: i64 = 86_400_000;
     let days_ahead = |subject: &Subject| {
