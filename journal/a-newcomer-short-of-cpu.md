@@ -186,7 +186,8 @@ A room's status shares those lists with the writer, so a clone is free until the
 With 2,400 peers at places of their own it had a thousand entries, from minutes of the room's life. It now keeps only the members and the ACL.
 Closing idle connections could save a third as much, at the price of a handshake for each, on a server that lacks CPU. So they stay.
 
-The lab also gave its servers no budget of memory, since it enforces their limit without a cgroup. It now sets `limits.memory_mib` to that limit.
+The lab also gave its servers no budget of memory, since it enforces their limit without a cgroup. We first had it set `limits.memory_mib`, but earlier builds refuse that setting.
+Its preload library now answers for the cgroup's file.
 With both changes, seed 84001 ran beside the engine's tests, and each newcomer had a quarter of a core for three minutes. They levelled off at 560 MiB of their own memory once quotas shrank,
 and peaked at 698 MiB in all. We stopped that run. So a starved newcomer still outgrows 512 MiB.
 
