@@ -194,4 +194,24 @@ and peaked at 698 MiB in all. We stopped that run. So a starved newcomer still o
 ## On quiet cores
 
 Five shared cores cannot say whether `raid`, `late-surprise` and `overload` keep their times, nor whether a newcomer that has its two cores stays under 512 MiB. They ask for 12, 10 and 8 cores.
-So they run side by side on one machine of 30, each on its own, with the seeds 84011, 84021 and 84031. The next seeds of a scenario follow while time allows.
+So they ran side by side on one virtual machine of 30, each on its own cores, at `7e1ac5e2` without link-time optimization. **None of them kept `join`.**
+
+| | seed | worst memory, MiB | `join` | the other four promises |
+|---|---|---|---|---|
+| `raid` | 84011 | 251 | One message was 3.06 s late on one newcomer, two seconds after its join. The lab kept its schedule. | kept |
+| | 84014 | 277 | Two newcomers showed messages up to 8 s late. | kept |
+| | 84012 | 468 among the newcomers | The residents fell behind, one of them by 30 s. Three newcomers were still partial 200 s after the raid. | stopped |
+| `late-surprise` | 84021 | 434 | One newcomer was heard after 5.2 s, and four messages in the side room took up to 3.3 s. | kept, but the lab was once 1.2 s behind |
+| | 84022 | 486 and 791 | One newcomer was full after 240 s. The other had fallen behind, and was still partial after 360 s. | stopped |
+| `overload` | 84031 | 748, and 312 at the median | 272,307 deliveries were outstanding seven and a half minutes after the surge. | stopped in the audit |
+
+I started 84014 while 84011 was being audited, to save time. That was a mistake: it shared its cores with that run's checker, and 84012 then shared them with the audit of 84014.
+So only 84011 is a fair run of `raid`. But 84012 shows that servers which are short of CPU in a raid do not recover soon after it.
+The server's change to memory and the lab's were not measured apart. In 84021 no server reached half of its budget, so there the lab's change did nothing.
+
+| what grew with the lag | share of that newcomer's CPU | now |
+|---|---|---|
+| In 84012, changes of state were compared with the old heads once for each open bridge, each time after a walk. | 75% | The comparison is made once, and first. That decides nothing differently, and has not been measured. It still costs what the states differ by. |
+| Another newcomer there read old events for `edits_to_believe` and `overlooked_heads`. | 41% | Left. |
+| In 84022 the newcomer that was behind stored 1,200 events of the state a second, and the other 7,000. It went on with that download after it had the whole state from the other. | a flat profile | Left. |
+| A re-authorization walks from each ban to the messages that crossed it (seed 84003). | 44% | Left. Pruning by depth and time would end most such walks, but is a guess. |
