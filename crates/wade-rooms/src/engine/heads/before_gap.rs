@@ -8,7 +8,7 @@
 //! only to one that seems newer and wins. A member without power has no say in its depth or time.
 //! It can hide one behind a gap, though, so that holds only until the event has come by another way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::events::StateEventType::{RoomJoinRules, RoomPowerLevels};
 use wade_graph::{
@@ -58,7 +58,11 @@ impl Engine {
             && heads.indexes().count() > 1
             && (is_power_event(event, slot) || self.has_a_head_before_a_gap(heads)?)
         {
-            for bridge in self.open_bridges_before(row, MOST_BRIDGES)? {
+            let bridges = self.open_bridges_before(row, MOST_BRIDGES)?;
+            if bridges.is_empty() || !self.may_outlive_a_head(event, &bridges, heads)? {
+                return Ok(());
+            }
+            for bridge in bridges {
                 if self.is_any_older_than(&bridge, heads.indexes())?
                     && descends(&mut self.buffer, event, &bridge)? != Descent::No
                 {
@@ -67,6 +71,28 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// The first test of [`Self::drop_outlived_by`], made once for all `bridges`. Nearly every event fails it,
+    /// and would otherwise cost a walk and a comparison of states for each.
+    fn may_outlive_a_head(
+        &mut self,
+        event: &Event,
+        bridges: &[Arc<Event>],
+        heads: &Heads,
+    ) -> Result<bool> {
+        let Some(result) = self.buffer.meta(event.index)?.under_full_state else {
+            return Ok(false);
+        };
+        for (head, state) in heads.with_states() {
+            let head = self.buffer.event(head)?;
+            if bridges.iter().any(|bridge| seems_newer(bridge, &head))
+                && self.power_events_since(&head, state, result.after)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Such a head may be harmless beside a power event, until a later change puts one of its entries in conflict.
