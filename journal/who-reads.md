@@ -56,6 +56,9 @@ Showing a message early used to walk 64 ancestors and every waiting removal. In 
   So where the known ancestor does not let a reader in, their join in the guessed state counts if a walk from the message reaches it. A lie can put a join into a state, but not among the ancestors.
 - **"Our users' events go by the state that we signed them on" was applied to our other users too.** In the audit's `clocks`, seed 7101, a user whose join had lost across a partition read a message from a user of the same server,
   three seconds before the gap was filled. Another server checks again before it shows an event, but after us nobody does. Our users now wait for each other's messages as for anybody's.
+- **"Whoever joins later never reads a message whose state nobody can tell."** In the audit's `liars`, seed 8103, one invented parent so hid seven honest messages for good from two returning users, in a private room whose history had always been shared.
+  What the lost parent could hide is a first stricter setting. But settlement already takes that risk for every later message, and so does a newcomer's history. So once a guess has settled, and we hold no stricter setting, whoever is joined reads it.
+  We also weighed asking that their join descend from the message. That closes no leak, and its bounded walk would fail for whoever joins much later.
 
 ## Measurements
 
@@ -73,4 +76,5 @@ Five of the 11 were leaks, against two before. In each of the five the reader ha
 
 - In an open room a user reads on past a ban or a first stricter setting that has not reached us. So does a lone newcomer under partial state, where all history is shared, if a peer still sends us the message.
 - Where nobody can tell the state, so does whoever was joined at the known ancestor. A harmless lost parent looks the same.
+- Once that has settled, a later member reads past a first stricter setting that no witness in reach has.
 - A witness that lies about the state across a gap opens the messages on that branch to a later user. `hearsay.rs` had caught some of that by dates. The witness could as well repeat those messages to them.

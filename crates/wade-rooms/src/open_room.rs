@@ -41,7 +41,8 @@ pub(crate) fn has_a_lone_newcomer<G: Graph>(
         && shares_all_history(graph, state.known(), held)?)
 }
 
-fn shares_all_history<G: Graph>(
+/// Whether neither `state` nor any event that we hold has a history visibility stricter than `shared`.
+pub(crate) fn shares_all_history<G: Graph>(
     graph: &G,
     state: State,
     held: &Restrictions,

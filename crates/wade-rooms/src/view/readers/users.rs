@@ -11,7 +11,7 @@ use super::{
 use crate::{
     LogEntry, Result, View,
     engine::{may_predate, withheld_field},
-    open_room::has_a_lone_newcomer,
+    open_room::{has_a_lone_newcomer, shares_all_history},
 };
 
 impl View {
@@ -100,7 +100,8 @@ impl View {
         {
             return Ok(false);
         } else if (self.is_open()?
-            || self.was_shown_to_a_lone_newcomer(user, entry, &basis.meta)?)
+            || self.was_shown_to_a_lone_newcomer(user, entry, &basis.meta)?
+            || joined_until == LogIndex::MAX && self.has_settled_as_shared(entry.event.index)?)
             && !self.may_predate_the_setting(&entry.event, &basis.meta)?
         {
             return Ok(true);
@@ -139,6 +140,14 @@ impl View {
         let is_in_doubt = entry.log_index >= self.status.log_end
             || self.may_be_ended(join, &[&self.status.restrictions.rejected])?;
         Ok(is_in_doubt && entry.event.sender() != user && self.was_withheld(entry.event.index)?)
+    }
+
+    /// Whether the witnesses have told what they can of the state before `event`, and no stricter setting
+    /// has turned up. Later members then read it, as they do the messages after the settlement.
+    fn has_settled_as_shared(&self, event: EventIndex) -> Result<bool> {
+        let Some(state) = self.status.state.full() else { return Ok(false) };
+        Ok(self.no_witness_can_tell(event)?
+            && shares_all_history(self, state.state(), &self.status.restrictions)?)
     }
 
     fn was_shown_to_a_lone_newcomer(
