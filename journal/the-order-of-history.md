@@ -123,9 +123,11 @@ The same befell any branch that turned up after a scroll, if every server lacked
 |---|---|
 | Give the late event a later place | Rows only ever move back, and tokens rest on that. |
 | Sort by depth after every page | A long branch would move the same rows once for each of its pages, though its parents are on their way. |
-| **Sort when history goes on without an event** | A row that is both shallower and older than a child of the frontier goes before it, as [after the join](#no-page-before-its-order-is-known). It moves alone, so a false depth takes no other row along. |
+| Sort the 2,000 oldest rows by depth and time, when history goes on without an event | Built first. A second reader found two holes, and a test shows each: an ancestor with a fast clock stayed behind, and so did all beyond the bound. |
+| Sort all rows, by depth alone | One liar pulls down the depths of honest descendants, and those then went before older history. |
+| **Sort all rows by depth, and by time too above an event that is no deeper than its parent** | A row that is shallower than a child of the frontier goes before it, 512 in a turn. |
 
-It looks at the 2,000 oldest rows, as far as a page waits for any branch.
+A scroll among dead servers goes on without an event in most pages, and a pass over all rows for each would cost their square. So a gap records whether any row has been put before a shallower one since the last pass, and otherwise makes none.
 
 ## What a first scroll cannot know
 

@@ -104,6 +104,10 @@ impl HistoryOrder {
         self.unchecked.clear();
     }
 
+    pub(crate) fn put_before(&mut self, event: &Pdu, place: HistoryIndex) {
+        self.unchecked.insert((place, event.hash()));
+    }
+
     /// The parents of `child` may lack rows, or come after its `place`.
     pub(crate) fn put_parents_before(&mut self, child: &Pdu, place: HistoryIndex) {
         self.unchecked.extend(parents_of(child).map(|parent| (place, parent)));
@@ -143,7 +147,7 @@ impl Engine {
             self.history_order.awaited.0.remove(&event.hash());
         }
         if let Some(before) = before {
-            self.history_order.unchecked.insert((before, event.hash()));
+            self.history_order.put_before(event, before);
         }
         Ok(())
     }

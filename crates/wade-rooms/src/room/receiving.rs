@@ -177,13 +177,23 @@ impl Room {
 
     /// Lets a scroll that has asked once have all the rows before `participation`, since no server gives what may belong among them.
     pub async fn pass_unsettled_history(&self, participation: u32) -> Result<()> {
+        self.order_cut_off_history(participation).await?;
         self.writer.call(move |engine| engine.pass_unsettled(participation)).await
     }
 
     /// History before `participation` goes on without some of its frontier. Moves before each child of
-    /// those events the rows that seem to be its ancestors.
+    /// those events the shallower rows, which may be its ancestors.
     pub async fn order_cut_off_history(&self, participation: u32) -> Result<()> {
-        self.writer.call(move |engine| engine.order_cut_off_rows(participation)).await
+        let mut rest = None;
+        loop {
+            rest = self
+                .writer
+                .call(move |engine| engine.order_cut_off_rows(participation, rest))
+                .await?;
+            if rest.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// Has backfill show those of a witness's `heads` that are stored, and are from before our join.

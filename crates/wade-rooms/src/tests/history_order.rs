@@ -124,6 +124,8 @@ fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messa
         model.add(message(user, "Lost"));
     }
     let fork = model.heads();
+    // The moderator's clock is slow.
+    model.clock -= 35;
     expected.push(model.add(member(FOUNDER, MALLORY, "ban")));
     let late = model.add(topic(FOUNDER, "After the ban"));
     let trunk =
@@ -132,8 +134,7 @@ fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messa
     server.resync(&model);
     let scroll_without_peers = |server: &mut Server| {
         while backfill_from_store(server) || server.engine.pass_lost_history(1).unwrap() {}
-        server.engine.pass_unsettled(1).unwrap();
-        server.run();
+        give_up_on_the_frontier(server);
     };
     scroll_without_peers(&mut server);
     server.push(&model, &late);
@@ -144,6 +145,67 @@ fn a_ban_that_is_found_late_follows_its_ancestors_though_no_peer_gives_the_messa
     let mut shown = read(&server, everything(&server), Direction::Forward);
     shown.retain(|id| expected.contains(id));
     assert_eq!(shown, expected);
+}
+
+fn give_up_on_the_frontier(server: &mut Server) {
+    let mut rest = server.engine.order_cut_off_rows(1, None).unwrap();
+    while rest.is_some() {
+        rest = server.engine.order_cut_off_rows(1, rest).unwrap();
+    }
+    server.engine.pass_unsettled(1).unwrap();
+    server.run();
+}
+
+#[test]
+fn a_branch_whose_start_is_lost_follows_its_ancestors_though_thousands_were_fetched_before_it() {
+    let mut model = room();
+    let start = model.heads().remove(0);
+    let mut say = |parent: &OwnedEventId| {
+        model.add_after(message(FOUNDER, "Hello"), std::slice::from_ref(parent), &[])
+    };
+    let fork = (0..2100).fold(start, |last, _| say(&last));
+    let (trunk, lost) = (say(&fork), say(&fork));
+    let cut_off = say(&lost);
+    let (late, trunk) = (say(&cut_off), (0..5).fold(trunk, |last, _| say(&last)));
+    let mut history = model.history();
+    history.events.retain(|id| *id != lost && *id != late);
+    let mut server = joined(&mut model, &[trunk]);
+    server.resync(&model);
+    server.store_outliers(&model, history.events.clone());
+    server.engine.backfill(1, &history).unwrap();
+    server.push(&model, &late);
+    server.supply_state(&model, &late);
+    server.engine.backfill(1, &history).unwrap();
+
+    give_up_on_the_frontier(&mut server);
+
+    let shown = read(&server, everything(&server), Direction::Forward);
+    let place = |id| shown.iter().position(|it| it == id).unwrap();
+    assert!(place(&fork) < place(&cut_off));
+    assert!(shown[..place(&fork)].is_sorted_by_key(|id| model[id].event.depth()));
+}
+
+#[test]
+fn a_message_whose_depth_a_liar_has_pulled_down_stays_after_the_history_beyond_a_loss() {
+    let mut model = room();
+    chatter(&mut model);
+    let older = model.add(topic(FOUNDER, "Beyond the loss"));
+    model.add(message(FOUNDER, "Lost"));
+    let given = vec![
+        model.add(message(FOUNDER, "Before the lie")),
+        model.add_at_depth(message(MALLORY, "Lie"), 1),
+        model.add(message(FOUNDER, "After the lie")),
+    ];
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, given.clone());
+
+    while backfill_from_store(&mut server) || server.engine.pass_lost_history(1).unwrap() {}
+    give_up_on_the_frontier(&mut server);
+
+    let mut shown = read(&server, everything(&server), Direction::Forward);
+    shown.retain(|id| *id == older || given.contains(id));
+    assert_eq!(shown, [vec![older], given].concat());
 }
 
 #[test]

@@ -1,38 +1,95 @@
 //! The order of history where a parent is lost (journal/the-order-of-history.md).
 //!
 //! Backfill puts each new row first, and then moves its ancestors before it. If no peer gives its parent, no
-//! path leads to those. So the rows that are both shallower and older are taken for its ancestors.
+//! path leads to those. But they are all shallower, so every shallower row is moved.
 
-use wade_graph::{Event, Graph};
-use wade_store::rooms::{Display, LogIndex};
+use ruma::MilliSecondsSinceUnixEpoch;
+use serde::{Deserialize, Serialize};
+use wade_graph::Graph;
+use wade_store::rooms::{Display, HistoryIndex, LogIndex};
 
-use super::history::MOST_UNASKED;
 use crate::{Result, engine::Engine};
 
+const ROWS_IN_A_TURN: usize = 512;
+
+/// How far the rows of a gap are in the order of their depths, which spares most gaps the [`Sorting`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum DepthOrder {
+    V1 {
+        least_depth: u64,
+        /// Since the last sorting, a row has been put before a shallower one.
+        is_broken: bool,
+    },
+}
+
+/// A pass over the rows of a gap, from its oldest up, which takes as many turns as it needs.
+pub(crate) struct Sorting {
+    first: LogIndex,
+    next: LogIndex,
+    /// The depths, times and rows of the frontier's children so far, but for those that are moved.
+    cut_off: Vec<(u64, MilliSecondsSinceUnixEpoch, LogIndex)>,
+    /// One liar pulls down the depths of honest descendants. So from there on a row must be older too.
+    has_met_a_false_depth: bool,
+}
+
 impl Engine {
-    /// See [`crate::Room::order_cut_off_history`].
-    pub(crate) fn order_cut_off_rows(&mut self, participation: u32) -> Result<()> {
-        let (gap, start) = (self.gap(participation)?, LogIndex::start_of(participation));
-        let (mut rows, mut cut_off) = (Vec::new(), Vec::new());
-        for index in (gap.oldest.0..start.0).take(MOST_UNASKED as usize).map(LogIndex) {
-            let row = self.buffer.log_row(index)?.filter(|_| index >= self.horizon.shown_from);
-            let Some(row) = row else { continue };
-            let event = self.buffer.event(row.event)?;
-            if event.prev_events().iter().any(|parent| gap.frontier.contains(parent)) {
-                cut_off.push((event.clone(), index));
-            }
-            rows.extend((row.display != Display::Hidden).then_some((event, index)));
-        }
-        rows.sort_by_key(|(event, _)| event.depth());
-        for (event, row) in rows {
-            let seems_later = |other: &Event| {
-                other.depth() > event.depth() && other.origin_server_ts() > event.origin_server_ts()
-            };
-            let mut below = cut_off.iter().take_while(|(_, other)| *other < row);
-            if let Some(&(_, anchor)) = below.find(|(other, _)| seems_later(other)) {
-                self.move_alone(&event, row, anchor)?;
-            }
-        }
+    /// An event of this `depth` is put before the `oldest` row of a gap.
+    pub(super) fn note_depth_before(&mut self, oldest: LogIndex, depth: u64) -> Result<()> {
+        let (least, was_broken) = match **self.depth_order(oldest.participation())? {
+            Some(DepthOrder::V1 { least_depth, is_broken }) => (least_depth, is_broken),
+            None => (self.depth_at(oldest)?, false),
+        };
+        let (least_depth, is_broken) = (least.min(depth), was_broken || depth > least);
+        **self.depth_order(oldest.participation())? =
+            Some(DepthOrder::V1 { least_depth, is_broken });
         Ok(())
+    }
+
+    /// One turn of [`crate::Room::order_cut_off_history`]. Gives what is left to do.
+    pub(crate) fn order_cut_off_rows(
+        &mut self,
+        participation: u32,
+        begun: Option<Sorting>,
+    ) -> Result<Option<Sorting>> {
+        let order = **self.depth_order(participation)?;
+        let Some(DepthOrder::V1 { least_depth, is_broken: true }) =
+            order.filter(|_| !self.horizon.closes_gap(participation))
+        else {
+            return Ok(None);
+        };
+        let (gap, end) = (self.gap(participation)?, LogIndex::start_of(participation));
+        let Sorting { first, mut next, mut cut_off, mut has_met_a_false_depth } =
+            begun.unwrap_or(Sorting {
+                first: gap.oldest,
+                next: gap.oldest,
+                cut_off: Vec::new(),
+                has_met_a_false_depth: false,
+            });
+        for index in (next.0..end.0).take(ROWS_IN_A_TURN).map(LogIndex) {
+            next = index.next();
+            let Some(row) = self.buffer.log_row(index)? else { continue };
+            let event = self.buffer.event(row.event)?;
+            let (depth, time) = (self.plausible_depth(&event)?, event.origin_server_ts());
+            has_met_a_false_depth |= depth > event.depth();
+            let seems_later = |&&(their_depth, their_time, _): &&_| {
+                their_depth > depth && (!has_met_a_false_depth || their_time > time)
+            };
+            match cut_off.iter().find(seems_later) {
+                Some(&(.., anchor)) if row.display != Display::Hidden => {
+                    self.history_order.put_before(&event, HistoryIndex::of(anchor));
+                }
+                None if event.prev_events().iter().any(|it| gap.frontier.contains(it)) => {
+                    cut_off.push((depth, time, index));
+                }
+                _ => {}
+            }
+        }
+        self.move_rows(2 * ROWS_IN_A_TURN)?;
+        if next < end {
+            return Ok(Some(Sorting { first, next, cut_off, has_met_a_false_depth }));
+        }
+        let is_broken = gap.oldest != first;
+        **self.depth_order(participation)? = Some(DepthOrder::V1 { least_depth, is_broken });
+        Ok(None)
     }
 }

@@ -18,6 +18,7 @@ use wade_store::{
 use super::{
     ancestry::Ancestry,
     authorize::BackfillAuth,
+    cut_off_rows::DepthOrder,
     page::Judgement,
     redaction::{Levels, LevelsInForce},
     side_branches::WaitingBranches,
@@ -145,6 +146,7 @@ struct GapRecords {
     gap: Saved<Gap>,
     levels: Saved<LevelsInForce>,
     unsettled: Saved<Option<Unsettled>>,
+    depths: Saved<Option<DepthOrder>>,
 }
 
 impl Gaps {
@@ -166,6 +168,7 @@ impl Gaps {
                 gap: Saved::load(cache, &gap_field(participation))?,
                 levels: Saved::load(cache, &format!("levels in gap {participation}"))?,
                 unsettled: Saved::load(cache, &unsettled_field(participation))?,
+                depths: Saved::load(cache, &format!("depths in gap {participation}"))?,
             }),
         })
     }
@@ -174,8 +177,9 @@ impl Gaps {
 impl Part for Gaps {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.waiting.save(cache, batch);
-        for GapRecords { gap, levels, unsettled } in self.each.values_mut() {
+        for GapRecords { gap, levels, unsettled, depths } in self.each.values_mut() {
             unsettled.save(cache, batch);
+            depths.save(cache, batch);
             gap.save(cache, batch);
             levels.save(cache, batch);
         }
@@ -251,6 +255,13 @@ impl Engine {
         participation: u32,
     ) -> Result<&mut Saved<Option<Unsettled>>> {
         Ok(&mut self.gaps.get(&self.buffer.cache, participation)?.unsettled)
+    }
+
+    pub(super) fn depth_order(
+        &mut self,
+        participation: u32,
+    ) -> Result<&mut Saved<Option<DepthOrder>>> {
+        Ok(&mut self.gaps.get(&self.buffer.cache, participation)?.depths)
     }
 
     /// Has backfill go on from `ids`, which a lost event has cut off from our join.
@@ -386,6 +397,7 @@ impl Engine {
                     if lacks_an_event {
                         self.unsettle(gap.oldest, gap.oldest.previous())?;
                     }
+                    self.note_depth_before(gap.oldest, depths[&event.index])?;
                     self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
                     if is_shown && self.is_owed_unasked(&gap, &event) {
@@ -437,7 +449,7 @@ impl Engine {
     }
 
     /// The depth of `event`, unless its parents show that to be too small.
-    fn plausible_depth(&mut self, event: &Event) -> Result<u64> {
+    pub(super) fn plausible_depth(&mut self, event: &Event) -> Result<u64> {
         let mut depth = event.depth();
         for parent in event.prev_events() {
             if let Some(parent) = self.buffer.find(parent)? {

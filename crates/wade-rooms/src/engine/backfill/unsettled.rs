@@ -52,7 +52,7 @@ impl Engine {
         if let Some(Unsettled::V1 { below, reached }) = **saved {
             **saved = Some(Unsettled::Lost { below, reached });
         }
-        self.order_cut_off_rows(participation)
+        Ok(())
     }
 
     pub(super) fn settle(&mut self, participation: u32) -> Result<()> {
