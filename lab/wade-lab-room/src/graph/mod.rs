@@ -138,7 +138,7 @@ impl Graph {
     }
 
     /// This event and all that were kept after it, parents first.
-    pub(crate) fn since(&self, first: Index) -> impl Iterator<Item = Index> {
+    pub(crate) fn since(&self, first: Index) -> impl DoubleEndedIterator<Item = Index> {
         (first.0..self.events.len()).map(Index)
     }
 
@@ -162,7 +162,8 @@ impl Graph {
         self.events[index.0].1
     }
 
-    fn version_within(&self, newest: Index, ancestry: &Ancestry) -> Option<Index> {
+    /// The latest among `newest` and the versions before it that is in `ancestry`.
+    pub(crate) fn version_within(&self, newest: Index, ancestry: &Ancestry) -> Option<Index> {
         successors(Some(newest), |&index| self.replaced_by(index))
             .find(|&index| ancestry.contains(self[index].node.position))
     }
