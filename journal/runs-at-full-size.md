@@ -8,3 +8,43 @@ Each needs more cores than one machine has. They were written down before the ru
 |---|---|---|
 | Does `storm` at `d993fb32` hide messages, and where does a newcomer's time go? The [last run](the-storm.md#on-twenty-machines) had changes that are gone, and broke `saved`. Seed 61001, as then. | Seventy servers of two cores each are bound by CPU. `storm-small` has too few peers to load a delegate. | 20 |
 | Do a thousand real servers still keep the five promises? `peak-1000` last ran on `736b8f4`, before rulings 16 to 25. Seed 65001. | `peak-300` fills 32 cores, and its p99 of 4.9 s may be the machine's. | 30 |
+
+The storm's answer is in [its own entry](the-storm.md).
+
+## A thousand servers
+
+| `peak-1000`, seed 65001, `d993fb32` without link-time optimization | |
+|---|---|
+| `saved`, `partial`, `order` | kept, over 91 million copies |
+| `join` | **broken.** Three of ten were heard after 3.0 to 3.4 s. Full state took 15 to 48 s for five, and 114, 202, 358, 495 and 712 s for the rest |
+| `converge` | **broken** for the slowest newcomer's client, whose syncs lacked one change of membership |
+| visible everywhere | 90 s median, 394 s at p99 |
+| a founder's memory; CPU for a delivery | 192 MiB, against 101 on `736b8f4`; 716 µs |
+
+The machines were 32 to 84% busy. The residents' sends took 16 s at p99 before anybody joined, probably because a thousand cold servers survey each other's keys.
+
+That client's syncs came every 0.1 s until the lab stopped it, when the time for settling had run out. Its server was then 44 s of events short of the change, and was audited two minutes later.
+So the record shows a server that was behind, and no wrong answer.
+
+### Why full state took twelve minutes
+
+Every newcomer had stored the state within a minute. The slow ones then spent a core on authorizing their logs again.
+
+**A wrong guess:** that the pass was sent back to its start again and again, since each correction of a told state can do that. A profile with many reads from disk seemed to agree, and we planned to put such restarts off.
+A small scenario with slow links and a partition showed none, and was full within 3 s of having the state.
+
+What settled it was a copy of the slowest newcomer's database, run by itself. It never started over. In 90 s it did not finish one pass, and 88% of that pass was `Predecessors::of`.
+
+Servers that lagged went on making events that were shallower than the join, by up to 1,279. The newcomer is owed those, so it had thousands of events *below its join*, and 3,422 told states.
+Such an event is never a head. To find the heads that a new event supersedes, the engine looks through it to its parents, and so on. Thousands of later events each cited one, and each walked nearly all of them.
+The same walk is made when an event first arrives, so it also kept the newcomer behind.
+
+| on that database, busy machine | rows passed | in |
+|---|---|---|
+| each event walks | 3,000 | 14 s |
+| an event below the join is looked through once | 42,000, which is all | 23 s |
+
+The heads now remember which of those events have been looked through. They forget it whenever an event that is already in the graph can become a head again.
+Rejected events and outsiders' are still walked each time, since their verdicts can change, and nothing honest makes long chains of them.
+
+**Not to look through them at all** would be simpler. But a parent that comes late can be a head behind such an event, and tips are removed by the same walk.

@@ -203,7 +203,7 @@ impl Copier {
     /// These heads serve only the checkpoints, at which old history is later made to expire.
     fn advance_heads(&mut self, event: &Event, after: State) -> Result<()> {
         let Engine { buffer, heads, .. } = &mut self.engine;
-        let predecessors = Predecessors::of(buffer, AuthMode::Full, event, LogIndex::MAX)?;
+        let predecessors = Predecessors::of(buffer, heads, AuthMode::Full, event, LogIndex::MAX)?;
         heads.supersede(&predecessors);
         if heads.is_full() {
             **heads = Heads::default();

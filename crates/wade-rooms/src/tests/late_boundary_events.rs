@@ -107,3 +107,29 @@ fn an_ancestor_of_our_join_that_came_under_partial_state_is_not_hidden_for_its_s
 
     assert!(server.shown(Display::Quiet).contains(&said));
 }
+
+#[test]
+fn a_lagging_servers_branch_below_our_join_is_walked_once_however_many_events_cite_it() {
+    let mut model = room();
+    let mut tip = model.add(message(FOUNDER, "the last in common"));
+    for _ in 0..100 {
+        model.add(message(FOUNDER, "ahead"));
+    }
+    let mut server = ada_joins(&mut model);
+    let join = model.heads();
+    for _ in 0..50 {
+        tip = model.add_after(message(MALLORY, "lagging"), &[tip], &[]);
+        server.push(&model, &tip);
+        server.fetch_all(&model);
+    }
+    let parents = [join, vec![tip]].concat();
+    let citers = ["one", "two"].map(|text| model.add_after(message(FOUNDER, text), &parents, &[]));
+    citers.iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+
+    let citer = server.view().find(&citers[1]).unwrap().unwrap();
+    assert_eq!(server.engine.count_predecessors(&citer).unwrap(), parents.len());
+    server.assert_agrees(&model);
+    server.restart();
+    assert!(server.engine.count_predecessors(&citer).unwrap() > 50, "the branch is below the join");
+}

@@ -7,6 +7,7 @@ use std::{
     ops::{Deref, DerefMut},
 };
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph, State};
 use wade_store::{
@@ -62,6 +63,10 @@ pub(crate) struct Heads {
     /// The heads' states when it was last found that no head [has lost a race](super::removed_senders).
     #[serde(skip)]
     tested: Option<Merge>,
+    /// The events below our join whose [`Predecessors`] have been superseded. In a room that lags there
+    /// are thousands, and as many later events cite one (journal/runs-at-full-size.md).
+    #[serde(skip)]
+    looked_through: RoaringBitmap,
 }
 
 /// The parents that are missing behind accepted events. If one turns up later, it is not a head.
@@ -85,6 +90,7 @@ impl RoomHeads {
 
     pub(crate) fn forget_behind(&mut self, event: EventHash) {
         self.behind.remove(&event);
+        self.heads.look_through_again();
     }
 
     /// Gives the old heads.
@@ -129,9 +135,11 @@ impl Part for RoomHeads {
 }
 
 /// The accepted events that an event directly follows, looking through those that are never heads.
+/// Each event below our join is looked through only once.
 #[derive(Default)]
 pub(crate) struct Predecessors {
     in_graph: Vec<EventIndex>,
+    below_join: Vec<EventIndex>,
     pub(crate) not_in_graph: Vec<EventHash>,
     pub(crate) all: Vec<EventHash>,
     pub(crate) has_any_from_outside: bool,
@@ -141,6 +149,7 @@ impl Predecessors {
     /// Only events that were authorized in `mode` before `log_index` count as being in the graph.
     pub(crate) fn of(
         buffer: &mut WriteBuffer,
+        heads: &Heads,
         mode: AuthMode,
         event: &Event,
         log_index: LogIndex,
@@ -165,7 +174,10 @@ impl Predecessors {
                     found.in_graph.push(index);
                     let is_from_outside = buffer.is_from_outside(index)?;
                     found.has_any_from_outside |= is_from_outside;
-                    if mode.rejects(&meta) || meta.below_join || is_from_outside {
+                    if (mode.rejects(&meta) || meta.below_join || is_from_outside)
+                        && !heads.looked_through.contains(index.0)
+                    {
+                        found.below_join.extend(meta.below_join.then_some(index));
                         unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
@@ -256,6 +268,7 @@ impl Heads {
         parents: &[(EventIndex, Basis)],
         successors: &[EventIndex],
     ) {
+        self.look_through_again();
         self.states.remove(&head);
         self.states.extend(parents.iter().map(|&(at, it)| (at, (it.state, it.provenance))));
         if author == Author::Theirs && self.own.remove(&head) {
@@ -269,6 +282,12 @@ impl Heads {
             self.states.remove(index);
             self.uncounted.remove(index);
         }
+        self.looked_through.extend(predecessors.below_join.iter().map(|index| index.0));
+    }
+
+    /// For when an event that is in the graph already may become a head.
+    pub(crate) fn look_through_again(&mut self) {
+        self.looked_through.clear();
     }
 
     pub(crate) fn add(
@@ -304,8 +323,11 @@ impl Heads {
     }
 
     pub(crate) fn add_uncounted(&mut self, event: EventIndex) {
-        if !self.states.contains_key(&event) && self.uncounted.len() < USUAL_PARENTS {
-            self.uncounted.insert(event);
+        if !self.states.contains_key(&event)
+            && self.uncounted.len() < USUAL_PARENTS
+            && self.uncounted.insert(event)
+        {
+            self.look_through_again();
         }
     }
 

@@ -346,8 +346,13 @@ impl Engine {
                 let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
                 self.weigh_redaction(&event, self.levels_in(current)?)?;
             }
-            let predecessors =
-                Predecessors::of(&mut self.buffer, AuthMode::Full, &event, row.log_index)?;
+            let predecessors = Predecessors::of(
+                &mut self.buffer,
+                &reauth.heads,
+                AuthMode::Full,
+                &event,
+                row.log_index,
+            )?;
             self.note_counted(&event, &predecessors)?;
             reauth.behind.extend(&predecessors.not_in_graph);
             reauth.heads.supersede(&predecessors);

@@ -31,6 +31,7 @@ impl Engine {
     /// For an event that is known to be no ancestor of our join, whatever its depth. It may be in the
     /// graph already.
     pub(crate) fn add_as_head(&mut self, event: &Event, basis: Basis) -> Result<AuthResult> {
+        self.heads.look_through_again();
         self.add(event, basis, Arrival::Pushed, false)
     }
 
@@ -253,10 +254,18 @@ impl Engine {
 
     fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {
         let mode = self.mode();
-        let predecessors = Predecessors::of(&mut self.buffer, mode, event, LogIndex::MAX)?;
+        let predecessors =
+            Predecessors::of(&mut self.buffer, &self.heads, mode, event, LogIndex::MAX)?;
         self.heads.supersede(&predecessors);
         predecessors.all.iter().for_each(|&cited| self.tips.remove(cited));
         Ok(predecessors)
+    }
+
+    /// How many events would be read to find the heads that `event` supersedes.
+    #[cfg(test)]
+    pub(crate) fn count_predecessors(&mut self, event: &Event) -> Result<usize> {
+        let mode = self.mode();
+        Ok(Predecessors::of(&mut self.buffer, &self.heads, mode, event, LogIndex::MAX)?.all.len())
     }
 
     /// An outsider's old event leads backfill to its parents once an event that counts follows it.
