@@ -1,5 +1,10 @@
 //! A resident that lies about the state is found out by another server (ruling 9).
 
+mod awaited_witnesses;
+mod cost;
+mod digests;
+mod unlisted_servers;
+
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::join_all;
@@ -76,6 +81,17 @@ impl Scene {
 
 fn id_of(pdu: &Value) -> String {
     Unverified::parse(RoomVersion::V12, &to_raw_value(pdu).unwrap()).unwrap().id().to_string()
+}
+
+/// Keeps `speaker` talking until Bob's server has been corrected.
+async fn converge_speaking(speaker: &User, scene: &Scene) {
+    let speak = async || {
+        speaker.say(&scene.room, "Are we agreed?").await;
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        scene.newcomer.log().contains(CORRECTED).then_some(())
+    };
+    eventually("the newcomer is corrected", speak).await;
+    scene.ends_right().await;
 }
 
 #[tokio::test]
@@ -170,133 +186,6 @@ async fn a_user_who_fails_to_join_again_while_a_lie_has_him_out_is_back_once_it_
     assert!(!newcomer.log().contains("a user has left again"));
 }
 
-/// The hub has hidden Eve's ban from the newcomer. Cleo moderates, on a plain server.
-async fn a_hidden_ban_of_a_stranger() -> (Scene, Server, User) {
-    let scene = Scene::new(Speaks::PlainMatrix).await;
-    let Scene { room, ada, .. } = &scene;
-    let outside = scene.world.wade().await;
-    let eve = outside.user("eve").await;
-    promote(ada, room, &scene.cleo.id).await;
-    ada.act(room, "ban", &eve).await.ok();
-    scene.lie(scene.member_event(&eve.id).await, Vec::new()).await;
-    (scene, outside, eve)
-}
-
-#[tokio::test]
-async fn a_plain_witness_is_heard_before_we_let_in_a_user_whose_ban_the_resident_hid() {
-    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
-    let Scene { hub, newcomer, room, bob, .. } = &scene;
-    // Or the history might correct the state before the witness does.
-    scene.liar.forbid(&["/backfill/"]);
-    bob.join(room, hub.name()).await;
-    newcomer.logs("the room has full state").await;
-
-    assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
-
-    newcomer.logs(CORRECTED).await;
-    eve.try_join(room, newcomer.name()).await.refused(403, "M_FORBIDDEN");
-    outside.user("gus").await.join(room, newcomer.name()).await;
-}
-
-#[tokio::test]
-async fn no_server_is_let_in_while_a_witness_is_silent_though_we_restart() {
-    let (mut scene, _outside, eve) = a_hidden_ban_of_a_stranger().await;
-    scene.witness.hold("/state");
-    scene.liar.forbid(&["/backfill/"]);
-    scene.bob.join(&scene.room, scene.hub.name()).await;
-    scene.newcomer.logs("the room has full state").await;
-    scene.newcomer.crash_and_restart().await;
-
-    assert_ne!(eve.try_join(&scene.room, scene.newcomer.name()).await.status, 200);
-}
-
-#[tokio::test]
-async fn a_silent_member_does_not_keep_the_witness_from_being_heard() {
-    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
-    let Scene { world, hub, liar, newcomer, room, bob, cleo, .. } = &scene;
-    let (hung, silence) = world.gated_wade().await;
-    let dan = hung.user("dan").await;
-    dan.join(room, scene.honest.name()).await;
-    has_membership(&scene.ada, room, &dan, "join").await;
-    cleo.sees(room, &scene.ada.say(room, "Welcome").await).await;
-    liar.forbid(&["/backfill/"]);
-    liar.hold("/state");
-    scene.witness.hold("/state");
-    silence.hold("/state");
-    bob.join(room, hub.name()).await;
-    has_membership(&dan, room, bob, "join").await;
-    bob.sees(room, &dan.say(room, "Hello").await).await;
-    liar.stop_holding("/state");
-    newcomer.logs("the room has full state").await;
-    silence.is_asked("/state_ids/").await;
-    scene.witness.release();
-
-    outside.user("gus").await.try_join(room, newcomer.name()).await.ok();
-
-    assert_ne!(eve.try_join(room, newcomer.name()).await.status, 200);
-}
-
-#[tokio::test]
-async fn a_short_history_stands_in_for_a_silent_witness() {
-    let (scene, outside, eve) = a_hidden_ban_of_a_stranger().await;
-    let Scene { hub, newcomer, room, bob, .. } = &scene;
-    scene.witness.hold("/state");
-    bob.join(room, hub.name()).await;
-    newcomer.logs("the room has full state").await;
-
-    outside.user("gus").await.try_join(room, newcomer.name()).await.ok();
-
-    eve.try_join(room, newcomer.name()).await.refused(403, "M_FORBIDDEN");
-}
-
-/// A page with a hole would have the later server take the message for lost.
-#[tokio::test]
-async fn a_later_server_is_given_no_page_that_lacks_what_awaits_the_witnesses() {
-    let (scene, ..) = a_hidden_ban_of_a_stranger().await;
-    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, .. } = &scene;
-    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
-    witness.hold("/state");
-    bob.join(room, hub.name()).await;
-    newcomer.logs("the room has full state").await;
-    let said = bob.say(room, "Early").await;
-    ada.sees(room, &said).await;
-    let later = Puppet::new(world).await;
-    later.join(room, hub.name()).await;
-    bob.sees(room, &ada.say(room, "Welcome").await).await;
-    let page = || {
-        let from = vec![said.parse().unwrap()];
-        later.ask(newcomer.name(), backfill::Request::new(room.parse().unwrap(), from, 10u8.into()))
-    };
-
-    page().await.refused(403, "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE");
-
-    witness.release();
-    newcomer.logs(CORRECTED).await;
-    eventually("the page is served", async || (page().await.status == 200).then_some(())).await;
-}
-
-#[tokio::test]
-async fn a_message_that_awaits_the_witnesses_is_not_denied_and_is_served_once_they_answer() {
-    let (scene, ..) = a_hidden_ban_of_a_stranger().await;
-    let Scene { world, hub, liar, witness, newcomer, room, ada, bob, .. } = &scene;
-    let member = Puppet::new(world).await;
-    member.join(room, hub.name()).await;
-    scene.cleo.sees(room, &ada.say(room, "Welcome").await).await;
-    [liar, witness].into_iter().for_each(|gate| gate.forbid(&["/backfill/"]));
-    witness.hold("/state");
-    bob.join(room, hub.name()).await;
-    newcomer.logs("the room has full state").await;
-    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "invite" })).await;
-    let said = ada.say(room, "The room is closed").await;
-    bob.sees(room, &said).await;
-    let ask = || member.ask(newcomer.name(), get_event::Request::new(said.parse().unwrap()));
-
-    ask().await.refused(403, "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE");
-
-    witness.release();
-    eventually("the message is served", async || (ask().await.status == 200).then_some(())).await;
-}
-
 /// Cleo moderates. The hub hides a member, and may tell a further `lie`.
 async fn the_first_state_shown_is_right(lie: impl FnOnce(&Scene)) {
     let scene = Scene::new(Speaks::Wade).await;
@@ -376,37 +265,6 @@ async fn a_list_cut_short_is_completed_by_a_plain_server_that_only_the_user_name
     scene.cleo.sees(&scene.room, &hello).await;
     let requests = [scene.witness.requests(), scene.liar.requests()].concat();
     assert!(requests.iter().all(|request| !request.contains("riverbend")), "{requests:?}");
-}
-
-/// Returns once a member that the resident left out has heard the newcomer, whose state is still partial.
-async fn an_unlisted_server_hears_the_newcomer(is_witness_listed: bool) -> Scene {
-    let scene = Scene::new(Speaks::Wade).await;
-    let unlisted = Puppet::new(&scene.world).await;
-    unlisted.join(&scene.room, scene.hub.name()).await;
-    converge(&scene.cleo, &scene.ada, &scene.room).await;
-    scene.ada.say(&scene.room, "Nothing to see").await;
-    let listed = json!(Vec::from_iter(is_witness_listed.then(|| scene.honest.name())));
-    scene.liar.falsify("/send_join/", move |answer| answer["servers_in_room"] = listed.clone());
-    [&scene.liar, &scene.witness].into_iter().for_each(|gate| gate.hold("/state"));
-
-    scene.bob.join(&scene.room, &format!("{}&via={}", scene.hub.name(), scene.honest.name())).await;
-    scene.bob.say(&scene.room, "Hello").await;
-
-    unlisted.is_pushed(|event| event["content"]["body"] == "Hello").await;
-    assert!(!scene.newcomer.log().contains("the room has full state"));
-    scene
-}
-
-/// By repair, after a minute: a witness that is left out too looks like a banned server that lists an accomplice.
-#[tokio::test]
-async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_partial_state() {
-    an_unlisted_server_hears_the_newcomer(false).await;
-}
-
-#[tokio::test]
-async fn a_listed_witness_tells_the_newcomer_of_that_server() {
-    let scene = an_unlisted_server_hears_the_newcomer(true).await;
-    scene.newcomer.logs("a witness knows more servers").await;
 }
 
 #[tokio::test]
@@ -566,75 +424,6 @@ async fn a_server_that_joined_later_shows_what_the_resident_left_out_if_nobody_e
     }
 }
 
-/// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second supplied
-/// state. Returns how often her plain server was asked for a state in checking them.
-async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
-    let scene = Scene::new(Speaks::PlainMatrix).await;
-    let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
-    // In a small room answers are short, and each state is asked about.
-    let tools = Vec::from_iter((0..200).map(|number| format!("org.example.tool/{number}")));
-    join_all(tools.iter().map(|tool| ada.set_state(room, tool, json!({})))).await;
-    promote(ada, room, &cleo.id).await;
-    converge(cleo, ada, room).await;
-    let fay = format!("@fay:{}", hub.name());
-    let fays_join = scene.member_event(&fay).await;
-    liar.hold("/send/");
-    witness.hold("/send/");
-    cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": fay })).await.ok();
-    let ban = state_ids(cleo, room, &[("m.room.member", &fay)]).await;
-    let remark = cleo.say(room, "Good riddance").await;
-    if hub_hides == Hides::TheBan {
-        scene.falsify(ban, fays_join);
-    } else if hub_hides == Hides::NothingAndBansEmil {
-        let emil = json!({ "user_id": format!("@emil:{}", hub.name()) });
-        ada.post(&format!("/rooms/{room}/ban"), emil).await.ok();
-    }
-    for _ in 0..12 {
-        ada.say(room, "Meanwhile").await;
-    }
-    // Her server garbles its answers until the fork is merged, so the hub tells both states.
-    let asked = Arc::new(Mutex::new(None::<usize>));
-    let count = asked.clone();
-    witness.falsify("/state_ids/", move |answer| match &mut *count.lock().unwrap() {
-        Some(count) => *count += 1,
-        None => *answer = json!({}),
-    });
-    bob.join(room, hub.name()).await;
-    liar.release();
-    witness.release();
-    ada.sees(room, &remark).await;
-    let merge = ada.say(room, "All together now").await;
-    bob.sees(room, &merge).await;
-    newcomer.logs(&format!("added an event to the graph id={merge}")).await;
-    bob.state(room).await;
-    *asked.lock().unwrap() = Some(0);
-
-    newcomer.logs(CHECKED).await;
-    converge(bob, ada, room).await;
-    asked.lock().unwrap().unwrap()
-}
-
-#[derive(PartialEq, Eq)]
-enum Hides {
-    Nothing,
-    NothingAndBansEmil,
-    TheBan,
-}
-
-#[tokio::test]
-async fn one_question_covers_every_supplied_state_unless_the_resident_lied_about_one() {
-    let [honest, lying] = [Hides::Nothing, Hides::TheBan].map(questions_about_a_ragged_join);
-    // The fork is the older supplied state, and once it is corrected there is no need to ask about
-    // the other.
-    assert_eq!(tokio::join!(honest, lying), (1, 2));
-}
-
-/// Emil is joined on the fork and banned at the join, which is how a hidden ban would look.
-#[tokio::test]
-async fn a_state_whose_members_decide_who_reads_gets_a_question_of_its_own() {
-    assert_eq!(questions_about_a_ragged_join(Hides::NothingAndBansEmil).await, 2);
-}
-
 /// The hub is the liar here too, and Bob joins through Cleo's server.
 #[tokio::test]
 async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key_is_back() {
@@ -656,72 +445,4 @@ async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key
 
     newcomer.logs("its key has turned up").await;
     converge(bob, ada, room).await;
-}
-
-/// Keeps `speaker` talking until Bob's server has been corrected.
-async fn converge_speaking(speaker: &User, scene: &Scene) {
-    let speak = async || {
-        speaker.say(&scene.room, "Are we agreed?").await;
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        scene.newcomer.log().contains(CORRECTED).then_some(())
-    };
-    eventually("the newcomer is corrected", speak).await;
-    scene.ends_right().await;
-}
-
-/// The hub's accomplice confirms its lie, and the honest server is silent and so is not asked.
-async fn a_lie_that_passed_its_check() -> (Scene, Server, Gate) {
-    let mut scene = Scene::new(Speaks::Wade).await;
-    let (accomplice, echo) = scene.world.gated_wade().await;
-    let dan = accomplice.user("dan").await;
-    dan.join(&scene.room, scene.hub.name()).await;
-    promote(&scene.ada, &scene.room, &dan.id).await;
-    converge(&dan, &scene.ada, &scene.room).await;
-    let fay = scene.member_event(&format!("@fay:{}", scene.hub.name())).await;
-    scene.lie(fay, Vec::new()).await;
-    agree_to_anything(&echo);
-
-    // The accomplice must know Bob by the time it is asked, or its seat goes to the honest server.
-    scene.liar.hold("/state");
-    scene.bob.join(&scene.room, scene.hub.name()).await;
-    has_membership(&dan, &scene.room, &scene.bob, "join").await;
-    scene.liar.release();
-    scene.newcomer.logs(CHECKED).await;
-    scene.newcomer.crash_and_restart().await;
-    assert_ne!(scene.bob.state(&scene.room).await, scene.ada.state(&scene.room).await);
-    (scene, accomplice, echo)
-}
-
-#[tokio::test]
-async fn a_wrong_server_that_only_listens_is_repaired_by_the_digests_that_it_is_sent() {
-    let (scene, ..) = &a_lie_that_passed_its_check().await;
-    converge_speaking(&scene.cleo, scene).await;
-    scene.newcomer.logs(MISMATCH).await;
-}
-
-#[tokio::test]
-async fn a_wrong_server_that_only_speaks_is_repaired_by_the_answers_and_misleads_nobody() {
-    let (scene, ..) = &a_lie_that_passed_its_check().await;
-    converge_speaking(&scene.bob, scene).await;
-    scene.honest.logs(MISMATCH).await;
-    converge(&scene.cleo, &scene.ada, &scene.room).await;
-}
-
-#[tokio::test]
-async fn checking_an_honest_resident_costs_two_digests_and_is_not_repeated_after_a_crash() {
-    let mut scene = Scene::new(Speaks::Wade).await;
-    promote(&scene.ada, &scene.room, &scene.cleo.id).await;
-    scene.lie(Vec::new(), Vec::new()).await;
-    let answers = Arc::new(Mutex::new(Vec::new()));
-    let record = answers.clone();
-    scene.witness.falsify("/state_ids/", move |answer| record.lock().unwrap().push(answer.clone()));
-
-    scene.bob.join(&scene.room, scene.hub.name()).await;
-    scene.newcomer.logs(CHECKED).await;
-    scene.newcomer.crash_and_restart().await;
-    scene.cleo.sees(&scene.room, &scene.bob.say(&scene.room, "Back again").await).await;
-
-    let same = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
-    // One before the room turns full, and one after.
-    assert_eq!(*answers.lock().unwrap(), [same.clone(), same]);
 }
