@@ -107,7 +107,7 @@ impl World {
             let server = server(count, Manner::Passive)?;
             let victims = if twists.contains(&Twist::Liar) { &servers[..] } else { &[] };
             let lies = !victims.is_empty() || twists.contains(&Twist::InventedParents);
-            servers.push(if lies { server.lying_to(victims) } else { server });
+            servers.push(if lies { server.lying_to(victims, &servers[FOUNDER]) } else { server });
         }
         let latecomer = server(servers.len(), Manner::Wade)?;
         try_join_all(servers.iter().map(Server::start)).await?;
