@@ -18,8 +18,8 @@ pub(crate) struct Restrictions {
     pub(crate) stricter_settings: imbl::OrdSet<EventIndex>,
     /// Those that are pending or shelved.
     pub(crate) waiting: Unsettled,
-    /// Those that only partial state has rejected, which a forgery may have brought about. Our users'
-    /// removals that it has set aside, or may have passed by a bridge, are here too.
+    /// Those that only partial state has rejected, which a forgery may have brought about. Here too
+    /// are the kicks and bans that it has undone, and all those of our own users.
     pub(crate) rejected: Unsettled,
 }
 

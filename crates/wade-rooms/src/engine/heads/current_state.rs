@@ -192,7 +192,7 @@ impl Engine {
             self.current.background.is_stale |= self.set_aside_raced_heads()?;
             self.resolve_current()?;
             if !self.review_outsiders()? {
-                return Ok(());
+                return self.check_recent_removals();
             }
             self.current.background.is_stale = true;
         }

@@ -1,8 +1,8 @@
 //! Keeping the list of [restrictions](crate::restrictions) as events come and get their verdicts.
 
-use ruma::{UserId, events::StateEventType};
+use ruma::events::StateEventType;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu};
+use wade_graph::{Entry, Event, EventIndex, Graph, Membership, Pdu, cites};
 use wade_store::{Batch, StreamPosition, rooms::Verdict};
 
 use crate::{
@@ -23,6 +23,8 @@ pub(crate) struct HeldRestrictions {
     saved: Saved<Record>,
     /// The waiting one that was last seen to be still there.
     last_checked: Option<Restriction>,
+    /// The kicks and bans that partial state has accepted since the heads were last resolved.
+    recent_removals: Vec<Entry>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +47,7 @@ impl HeldRestrictions {
             let event = cache.event(index)?;
             Restriction::of(&event).inspect(|&it| list.rejected.insert(it, &event));
         }
-        let mut held = Self { list, saved, last_checked: None };
+        let mut held = Self { list, saved, last_checked: None, recent_removals: Vec::new() };
         if held.list.stricter_settings.is_empty() {
             held.note_replaced_settings(cache)?;
         }
@@ -76,6 +78,14 @@ impl HeldRestrictions {
             if self.list.stricter_settings.insert(event.index).is_none() {
                 stricter_settings.push(event.index);
             }
+        }
+    }
+
+    fn keep_until_full_state(&mut self, event: &Event) {
+        if let Some(new) = Restriction::of(event).filter(|&it| !self.list.rejected.contains(it)) {
+            let Record::V1 { rejected, .. } = &mut *self.saved;
+            rejected.push(event.index);
+            self.list.rejected.insert(new, event);
         }
     }
 
@@ -132,12 +142,9 @@ impl Engine {
     /// `event` has been added to the graph.
     pub(crate) fn settle_restriction(&mut self, event: &Event, verdict: Verdict) -> Result<()> {
         let Some(restriction) = Restriction::of(event) else { return Ok(()) };
-        // A removal of our user may be behind a bridge, whose provisional state it then does not reach. Or a
-        // forged ban of its sender may have had it set aside.
-        let is_ours = |user: &UserId| user.server_name() == self.identity.server_name;
-        let may_be_passed = self.join.is_partial()
-            && event.target().is_some_and(|it| is_ours(it) && it != event.sender())
-            && (self.last_bridge().is_some() || self.buffer.is_from_outside(event.index)?);
+        let target = event.target().filter(|&it| self.join.is_partial() && it != event.sender());
+        // A bridge may pass the removal of our user, and a forgery may undo it.
+        let is_ours = target.is_some_and(|it| it.server_name() == self.identity.server_name);
         let (is_final, held) =
             (self.buffer.meta(event.index)?.is_rejected(), &mut self.restrictions);
         // Until a costly fork is resolved, the current state may lack even an accepted one.
@@ -149,13 +156,37 @@ impl Engine {
         if verdict == Verdict::Accepted {
             held.note_stored(event);
         }
-        if (verdict == Verdict::Rejected || may_be_passed)
-            && !is_final
-            && !held.list.rejected.contains(restriction)
+        if (verdict == Verdict::Rejected || is_ours) && !is_final {
+            held.keep_until_full_state(event);
+        } else if verdict == Verdict::Accepted && target.is_some() {
+            held.recent_removals.extend(event.entry());
+        }
+        Ok(())
+    }
+
+    /// Call it once the current state has followed the heads.
+    pub(crate) fn check_recent_removals(&mut self) -> Result<()> {
+        if self.current.is_interim() {
+            return Ok(());
+        }
+        let recent = std::mem::take(&mut self.restrictions.recent_removals);
+        recent.into_iter().try_for_each(|removal| self.keep_if_undone(removal))
+    }
+
+    /// Keeps a kick or a ban that partial state does not count, since it may have lost to a forgery.
+    pub(crate) fn keep_if_undone(&mut self, member: Entry) -> Result<()> {
+        let is_out = |it: Entry| matches!(it.membership, Some(Membership::Leave | Membership::Ban));
+        if !self.join.is_partial() || !is_out(member) {
+            return Ok(());
+        }
+        if let Some(now) = self.current.state().get(&self.buffer, member.slot)?
+            && (is_out(now) || cites(&self.buffer, now, member)?)
         {
-            let Record::V1 { rejected, .. } = &mut *held.saved;
-            rejected.push(event.index);
-            held.list.rejected.insert(restriction, event);
+            return Ok(());
+        }
+        let removal = self.buffer.event(member.event)?;
+        if removal.target() != Some(removal.sender()) {
+            self.restrictions.keep_until_full_state(&removal);
         }
         Ok(())
     }

@@ -73,6 +73,7 @@ impl Engine {
             for change in changes.iter().filter(|_| !new.is_partial()) {
                 self.reconsider_if_out(change.slot, change.old)?;
             }
+            changes.iter().filter_map(|it| it.old).try_for_each(|it| self.keep_if_undone(it))?;
             self.adjust_destinations(changes, new)?;
         }
         Ok(())

@@ -248,3 +248,41 @@ fn a_message_after_a_kick_that_partial_state_sets_aside_is_kept_from_its_target_
         }
     }
 }
+
+#[test]
+fn a_kick_that_loses_to_a_forgery_under_partial_state_still_keeps_its_target_from_reading() {
+    const CAROL: &str = "@carol:hub";
+    for (target, is_forgery_first) in
+        [DEE, "@eve:far"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut model = room();
+        let [_, mallorys] = [CAROL, MALLORY].map(|it| [model.add(member(it, it, "join"))]);
+        model.add(model.levels(FOUNDER, json!({MALLORY: 90, CAROL: 50})));
+        model.add(member(MALLORY, MALLORY, "leave"));
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        model.add(member(FOUNDER, FOUNDER, "join"));
+        model.add(member(target, target, "join"));
+        let before = [model.add(message(FOUNDER, "Welcome"))];
+        follow(&mut server, &model, start);
+        let reads = |server: &_, id| match target {
+            DEE => may_read(server, DEE, id),
+            _ => is_given(server, "far", id),
+        };
+        assert!(reads(&server, &before[0]));
+        let mut race = [
+            model.add_after(member(CAROL, target, "leave"), &before, &[]),
+            model.add_after(member(MALLORY, CAROL, "ban"), &before, &mallorys),
+        ];
+        race.rotate_left(is_forgery_first.into());
+        let secret = model.add_after(message(FOUNDER, "A secret"), &race, &[]);
+
+        for id in race.iter().chain([&secret]) {
+            server.push(&model, id);
+            server.fetch_all(&model);
+        }
+        server.restart();
+
+        assert!(!reads(&server, &secret), "{target}, {is_forgery_first}");
+    }
+}
