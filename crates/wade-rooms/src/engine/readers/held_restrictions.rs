@@ -191,6 +191,21 @@ impl Engine {
         Ok(())
     }
 
+    /// Old parents can bring an old `join` into a partial state, which omits its end. We may hold that all
+    /// the same, from a page of history or a resync that is under way.
+    pub(crate) fn keep_removals_that_end(&mut self, join: Entry) -> Result<()> {
+        if !self.join.is_partial() {
+            return Ok(());
+        }
+        for citer in self.buffer.citers(join.event, join.event)?.into_iter().take(MOST_EXAMINED) {
+            let event = self.buffer.event(citer)?;
+            if event.slot() == Some(join.slot) && !self.buffer.meta(citer)?.is_rejected() {
+                self.restrictions.keep_until_full_state(&event);
+            }
+        }
+        Ok(())
+    }
+
     /// An event can stop waiting without a verdict, in several ways. So each turn goes round the list
     /// as far as the next one that does still wait.
     pub(crate) fn prune_restrictions(&mut self) -> Result<()> {

@@ -100,6 +100,9 @@ impl Engine {
                 if self.join.confirmed_state().is_some() && !self.is_surely_public()? {
                     continue;
                 }
+                for join in of_server.iter().filter_map(|change| change.new) {
+                    self.keep_removals_that_end(join)?;
+                }
                 // During partial state it may have been here all along, unlisted.
                 let is_owed_all = self.join.is_partial() && self.history_is_shared()?;
                 let start = if is_owed_all { self.outbox.floor() } else { self.outbox.end() };

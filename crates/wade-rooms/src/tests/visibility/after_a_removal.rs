@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{DEE, may_read};
 use crate::tests::{
-    disclosure::{is_given, joined_partially},
+    disclosure::{ada_says, is_given, joined_partially},
     history_states::read_page,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, draft, member, message},
@@ -285,4 +285,22 @@ fn a_kick_that_loses_to_a_forgery_under_partial_state_still_keeps_its_target_fro
 
         assert!(!reads(&server, &secret), "{target}, {is_forgery_first}");
     }
+}
+
+#[test]
+fn an_old_join_that_old_parents_bring_back_earns_its_server_nothing_if_we_hold_its_ban() {
+    let mut model = room();
+    let join = model.add(member("@eve:far", "@eve:far", "join"));
+    let ban = model.add(member(FOUNDER, "@eve:far", "ban"));
+    chatter(&mut model);
+    let (mut model, mut server) = joined_partially(model);
+    server.store_outliers(&model, [join.clone(), ban]);
+    let parents = [model.heads(), vec![join]].concat();
+    let merge = model.add_after(message(MALLORY, "Remember Eve?"), &parents, &[]);
+    server.push(&model, &merge);
+    server.fetch_all(&model);
+
+    let secret = ada_says(&mut model, &mut server);
+
+    assert!(is_given(&server, "rogue", &secret) && !is_given(&server, "far", &secret));
 }
