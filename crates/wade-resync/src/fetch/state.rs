@@ -242,6 +242,7 @@ impl StateSearches {
         }
         self.awaits_first_state = self.resync.is_some();
         self.is_joins_turn = [self.awaits_first_state; 2];
+        self.others_wait_until = [Some(now + JOIN_PARENTS_MAY_COME); 2];
         self.unseen = self.resync.iter().flat_map(|resync| resync.join_parents.clone()).collect();
         self.ask_about_join(now + JOIN_PARENTS_MAY_COME);
     }
@@ -254,6 +255,11 @@ impl StateSearches {
 
     fn add(&mut self, now: Instant, event: OwnedEventId, origin: OwnedServerName) {
         let was_unseen = self.unseen.extract_if(.., |parent| *parent == event).count() > 0;
+        // The first parent to turn up takes the next turn anyway.
+        let seen = self.resync.as_ref().map(|it| it.join_parents.len() - self.unseen.len());
+        if was_unseen && seen == Some(1) {
+            self.others_wait_until = [None; 2];
+        }
         let later = now + PARENTS_MAY_COME;
         let due = match (was_unseen, self.awaits_first_state) {
             (true, _) => [now, now],

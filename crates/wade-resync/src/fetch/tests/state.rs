@@ -106,6 +106,15 @@ fn a_resync_is_one_question_to_the_resident_about_the_joins_parent() {
 }
 
 #[test]
+fn no_other_state_is_downloaded_first_because_the_joins_parent_is_late() {
+    let mut story = Story::joined_through(&["wade"], &[]);
+    story.boundary_event("beside", "wade");
+    story.now += 2 * PARENTS_MAY_COME;
+    assert_eq!(story.step(Input::Woke), []);
+    assert_eq!(story.boundary_event("parent", "wade"), [ask("parent", "wade")]);
+}
+
+#[test]
 fn a_resync_goes_round_every_server_and_never_gives_up() {
     let mut story = Story::just_joined();
     story.boundary_event("parent", "resident");
