@@ -34,12 +34,18 @@ impl Presented {
     }
 
     pub(crate) fn acceptor(self: &Arc<Self>) -> Result<TlsAcceptor> {
-        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+        let mut provider = default_provider();
+        // Processors have instructions for SHA-256. SHA-384 is a tenth of a handshake.
+        provider
+            .cipher_suites
+            .sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(self.clone());
         // Thousands of peers would push each other out of a cache, so each holds its own session.
         config.ticketer = Ticketer::new()?;
+        config.ignore_client_order = true;
         config.send_tls13_tickets = 1;
         config.alpn_protocols = vec![b"http/1.1".to_vec(), ACME_PROTOCOL.to_vec()];
         Ok(Arc::new(config).into())
