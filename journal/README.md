@@ -85,7 +85,7 @@ is the machine's load average.
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Servers compare heads, and repair](repair.md)
 - [A server that is behind must get cheaper for each event](falling-behind.md)
-- [A storm must fit into six small witnesses](the-storm.md)
+- [A storm needs more delegates than six small witnesses](the-storm.md)
 - [What the promises come to at full size](runs-at-full-size.md)
 - [A gap of any length closes](long-gaps.md)
 - [A pushed backlog waits on disk, and is taken in order](the-spool.md)

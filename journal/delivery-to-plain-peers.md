@@ -214,7 +214,7 @@ the cores.
 
 ## Whether it still stands
 
-Yes, but with a room's witnesses as its only delegates. The figures are from before that, from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
+Yes, but with a room's witnesses as its only delegates [outside a storm](the-storm.md#who-carries-the-overflow). The figures are from before that, from an overloaded machine, some with a slowed clock. When more than about twenty newcomers come at
 once there are too few detours (15), and one's key holds up another's message.
 
 ## Seven storms

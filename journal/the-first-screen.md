@@ -60,6 +60,14 @@ Reading showed a second way to an empty page: a scroll that waited for a side br
 
 A server that was merely overtaken is asked later next time, but is still asked for content and states. Only 5 s without a page make it silent.
 
+## In a storm
+
+A first page had about 80 new events and 120 member events, and took 0.9 s to verify. It also went seven generations deep, so any late branch had more rows to unsettle. A newcomer now checks only the top of a page:
+what belongs among the rows that it has, the rest of a screen, and eight more. In [seed 64001](the-storm.md#reserves-at-full-size) most rounds so had under 25 new events.
+
+That is not enough. The median was 5.2 s, and one of fifty came within 3 s. Every newcomer needed a second round, for branches that the feed brought during the first, and the first page came only 0.7 to 2 s after the join, while the room was coming for its key.
+So the screen must be settled before that rush, by the feed. The resident would list the side branches with the history, and a branch that is too shallow to belong among the rows would not unsettle them. Neither is built.
+
 ## The member list
 
 Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.

@@ -1,6 +1,7 @@
-# A storm must fit into six small witnesses
+# A storm needs more delegates than six small witnesses
 
-**It does not yet.** Full state is three times sooner than it was, and newcomers are heard no sooner.
+**The scenario still fails.** Delegates and residents now keep up. What is left is the newcomer's own CPU in its first three seconds. The first half of this page is the attempt to do with six delegates,
+and [the second](#who-carries-the-overflow) what replaced it.
 
 ## The problem
 
@@ -88,12 +89,63 @@ What stays has not been run at full size without them.
 
 ## Not built
 
-- **More delegates.** It is the only change that would triple the capacity, and it gives up [the rule that only witnesses carry](bugs/any-member-could-be-a-delegate.md).
-- **A coordinator that shares out once the signature holds.** It must still know who may read the message.
+- **A coordinator that shares out once the signature holds.** It must still know who may read the message. With more delegates it waits 0.05 s at the median and 0.25 s at most, so there is little to gain.
 - **Chunks from the other founders.** Each would spend 9 s of CPU on packing, and newcomers now wait for their own cores.
 - **Faster signing of requests,** which is a tenth of a delegate's profile.
 
+## Who carries the overflow
+
+A delegate can blank a message on Synapse or sit on it, which is why only witnesses carried. But so can any gossip neighbour that is quicker than an overloaded witness, and six witnesses carry under four newcomers a second.
+
+| | |
+|---|---|
+| Every Wade member carries everything, as at 736b8f4 | Free names get nearly all of every user's messages. |
+| A witness says that it is behind, and the rest goes elsewhere (not built) | It knows that a second too late, when the whole clump is queued. Any member can make it so with junk delegations, and established users' messages would overflow too. |
+| Overflow whenever a join follows another, sparing all residents (`f6892095`) | A second reader broke it on paper. Eleven ports of one host keep it on for good, and a join through each witness has all of them spared. |
+| **The same, counted by site, and sparing one other resident** | Built. |
+
+The *overflow* is the join, and ten seconds of messages, of a newcomer that comes within a second of another through the same resident, where each witness would have over 100 peers. A resident's own users' events never overflow.
+It goes by the witnesses and the *reserves*: the 24 Wade members that the resident has known longest, after their five minutes of probation, and only if they may read it. Reports are checked as before.
+
+A *site* is an IPv4 address, an IPv6 /48, or the last two labels of a name. It has one place among the reserves, and its joins cause overflow once in ten minutes. All of `co.uk` is so one site, which errs towards fewer reserves and needs no list of suffixes.
+A member with many sites can still hold most places, since few rooms have 24 Wade servers, and all who joined before the resident are equally old to it. To keep the overflow on takes 600 sites.
+
+## Lateness made more work
+
+| | before | seed 64001 |
+|---|---|---|
+| A newcomer pushed its own join when a page of the feed was late. It no longer does once five members push to it. | 26 and 34 of 50 | none |
+| It sent a second join while the first answer was coming in. | 11 | 1 |
+| So share-outs, for 50 messages | 131 | 52 |
+| A late batch of member events became hundreds of single requests. Now sixteen do, and the rest go to the next server. | 141 batches timed out | 8 |
+
 ## Reserves, at full size
 
-**The question for seed 64001:** with reserves, does every first message reach its peer in 3 s, and where does a newcomer's CPU go on the slowest machines? Five shared cores cannot say: a single join took
-between 48 and 105 s there, and a clump needs 30 servers with two cores each.
+The question for seed 64001 was whether every first message then reaches its peer in 3 s, and where a newcomer's CPU goes on the slowest machines. Five shared cores cannot say: a single join took
+48 s in one run there and 105 s in the next. Each run had twenty fresh machines of 8 cores, whose speeds differ twofold, and a build without link-time optimization. The seeds differ too, and no change was measured alone.
+The later runs logged more, and a third of their machines ran `perf`.
+
+| median and worst | d993fb32, seed 61001 | 482f5802, seed 64001 |
+|---|---|---|
+| the join returned | 1.3, 3.2 s | 1.6, 2.3 s |
+| heard | 4.0, 7.0 s; 36 late | 2.5, 4.7 s; 10 late |
+| first screen | 9.0, 20 s | 5.2, 16 s |
+| full state | 51, 114 s | 38, **301 s** |
+| memory | 419 MiB | 358 MiB |
+| verdict | `join` broken | none: we ended it by mistake after its load |
+
+**The 301 s were an old bug.** That newcomer was so short of CPU that an event beside its join had waited its two seconds before the join's parent turned up. So it asked for that event's state first, in which dead servers' keyless events do not count.
+It checked all chunks, then the whole `/state`, and then most chunks again. Other states now wait for the first parent.
+
+## What is left
+
+**A newcomer's first three seconds** took 3.0 s of CPU on average, in seventeen profiles. Of that 1.1 s was on the threads for handshakes, as 1,660 peers came for its key. Page faults, spread over all parts, took 0.5 s, and the room's writer 0.3 s.
+The answer to `send_join` was whole after 1.0 s, and the slow ones took 1.2 s more to return, and up to 2 s more to hand over their message. Three newcomers of one clump share a machine with each other's callers.
+Callers now get half of the cores, and our own calls no longer queue behind them.
+
+**Visible everywhere** is the time of the slowest server. Every founder, and 46 newcomers after their first 20 s, showed messages within 3 s at the median. Two on one slow machine were 17 to 19 s behind, and level after a minute.
+In a local run a newcomer acknowledged pushes in 0.5 s and showed them after 45 s. So they probably wait for the writer, which gives peers 60 ms a turn while the resync waits. A larger share would put off full state on just those machines, and was not tried.
+
+**The first screen** takes [two rounds](the-first-screen.md#in-a-storm) after the join, at 0.7 to 2 s each.
+
+The question for seed 64002 is whether half of the cores for callers brings first messages forward or only puts the keys off, and whether all fifty then have full state in 90 s.

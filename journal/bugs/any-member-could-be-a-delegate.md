@@ -4,7 +4,7 @@
 
 **The cause.** Every Wade server in the room was a delegate after five minutes, and names are free.
 
-**The fix.** Only witnesses are delegates.
+**The fix.** Only witnesses are delegates, but for [a storm's overflow](../the-storm.md#who-carries-the-overflow).
 
 **The test.** `a_member_that_is_no_witness_is_given_nothing_to_carry`.
 
