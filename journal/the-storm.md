@@ -135,7 +135,7 @@ The later runs logged more, and a third of their machines ran `perf`.
 | verdict | `join` broken | none: we ended it by mistake after its load |
 
 **The 301 s were an old bug.** That newcomer was so short of CPU that an event beside its join had waited its two seconds before the join's parent turned up. So it asked for that event's state first, in which dead servers' keyless events do not count.
-It checked all chunks, then the whole `/state`, and then most chunks again. Other states now wait for the first parent.
+It checked all chunks, then the whole `/state`, and then most chunks again. No Wade server is now asked for another state until a parent has come, or for 30 s. The same for plain servers broke three tests of whom they ask in turn, and was left out.
 
 ## What is left
 

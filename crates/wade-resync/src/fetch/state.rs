@@ -242,7 +242,7 @@ impl StateSearches {
         }
         self.awaits_first_state = self.resync.is_some();
         self.is_joins_turn = [self.awaits_first_state; 2];
-        self.others_wait_until = [Some(now + JOIN_PARENTS_MAY_COME); 2];
+        self.others_wait_until[Lane::Wade as usize] = Some(now + JOIN_PARENTS_MAY_COME);
         self.unseen = self.resync.iter().flat_map(|resync| resync.join_parents.clone()).collect();
         self.ask_about_join(now + JOIN_PARENTS_MAY_COME);
     }
@@ -258,7 +258,7 @@ impl StateSearches {
         // The first parent to turn up takes the next turn anyway.
         let seen = self.resync.as_ref().map(|it| it.join_parents.len() - self.unseen.len());
         if was_unseen && seen == Some(1) {
-            self.others_wait_until = [None; 2];
+            self.others_wait_until[Lane::Wade as usize] = None;
         }
         let later = now + PARENTS_MAY_COME;
         let due = match (was_unseen, self.awaits_first_state) {
