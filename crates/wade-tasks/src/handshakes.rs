@@ -28,16 +28,13 @@ pub enum Side {
 
 const MAX_THREADS: usize = 4;
 
-/// By [`Side`], for the same reason. They only run tasks, whose sockets stay with the runtime that opened them.
-static THREADS: [LazyLock<Runtime>; 2] = [const { LazyLock::new(threads) }; 2];
-
-/// Half of the cores are left for the join and the first message (journal/the-storm.md).
-fn threads() -> Runtime {
+/// It only runs tasks. Their sockets stay with the runtime that opened them.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores.div_ceil(2).min(MAX_THREADS)).thread_name("handshakes");
+    builder.worker_threads(cores.min(MAX_THREADS)).thread_name("handshakes");
     builder.build().expect("it opens no files")
-}
+});
 
 /// Runs `handshake`, on another thread if many are under way. It must use no timer, and it ends if
 /// the caller is dropped.
@@ -54,7 +51,7 @@ async fn run<T: Send + 'static>(side: Side, handshake: Boxed<T>) -> T {
         return handshake.await;
     }
     let mut task = JoinSet::new();
-    task.spawn_on(handshake, THREADS[side as usize].handle());
+    task.spawn_on(handshake, THREADS.handle());
     joined(async { task.join_next().await.expect("it has a task") }).await
 }
 
