@@ -1,6 +1,6 @@
 # A storm needs more delegates than six small witnesses
 
-**The scenario still fails.** Delegates and residents now keep up. What is left is the newcomer's own CPU in its first three seconds. The first half of this page is the attempt to do with six delegates,
+**The scenario still fails.** One newcomer in five is heard late, and nearly every first screen is. Most of that is the newcomer's own CPU in its first three seconds. The first half of this page is the attempt to do with six delegates,
 and [the second](#who-carries-the-overflow) what replaced it.
 
 ## The problem
@@ -125,14 +125,20 @@ The question for seed 64001 was whether every first message then reaches its pee
 48 s in one run there and 105 s in the next. Each run had twenty fresh machines of 8 cores, whose speeds differ twofold, and a build without link-time optimization. The seeds differ too, and no change was measured alone.
 The later runs logged more, and a third of their machines ran `perf`.
 
-| median and worst | d993fb32, seed 61001 | 482f5802, seed 64001 |
-|---|---|---|
-| the join returned | 1.3, 3.2 s | 1.6, 2.3 s |
-| heard | 4.0, 7.0 s; 36 late | 2.5, 4.7 s; 10 late |
-| first screen | 9.0, 20 s | 5.2, 16 s |
-| full state | 51, 114 s | 38, **301 s** |
-| memory | 419 MiB | 358 MiB |
-| verdict | `join` broken | none: we ended it by mistake after its load |
+The question for seed 64002 was whether leaving half of the cores to callers brings first messages forward, and whether all fifty have full state in 90 s once the bug below is mended.
+
+| median and worst | d993fb32, seed 61001 | 482f5802, seed 64001 | 4fac6382, seed 64002 |
+|---|---|---|---|
+| the joins came within | 14 s | 46 s | 44 s |
+| the join returned | 1.3, 3.2 s | 1.6, 2.3 s | 1.3, 2.5 s |
+| heard | 4.0, 7.0 s; 36 late | 2.5, 4.7 s; 10 late | 2.5, 4.3 s; 11 late |
+| first screen | 9.0, 20 s | 5.2, 16 s | 5.3, 19 s |
+| full state | 51, 114 s | 38, **301 s** | 37, 71 s |
+| visible everywhere, median | 22 s | | 1.0 s; p99 12 s |
+| a newcomer's memory | 419 MiB | 358 MiB | 364 MiB |
+| verdict | `join` broken | none: we ended it by mistake after its load | `join` broken, and the lab fell 1.02 s behind once |
+
+Seed 61001 is the harder one, so some of the gain is the seed's.
 
 **The 301 s were an old bug.** That newcomer was so short of CPU that an event beside its join had waited its two seconds before the join's parent turned up. So it asked for that event's state first, in which dead servers' keyless events do not count.
 It checked all chunks, then the whole `/state`, and then most chunks again. No Wade server is now asked for another state until a parent has come, or for 30 s. The same for plain servers broke three tests of whom they ask in turn, and was left out.
@@ -141,11 +147,16 @@ It checked all chunks, then the whole `/state`, and then most chunks again. No W
 
 **A newcomer's first three seconds** took 3.0 s of CPU on average, in seventeen profiles. Of that 1.1 s was on the threads for handshakes, as 1,660 peers came for its key. Page faults, spread over all parts, took 0.5 s, and the room's writer 0.3 s.
 The answer to `send_join` was whole after 1.0 s, and the slow ones took 1.2 s more to return, and up to 2 s more to hand over their message. Three newcomers of one clump share a machine with each other's callers.
-Callers now get half of the cores, and our own calls no longer queue behind them.
+In seed 64002 eight of the eleven late ones came in one double clump, twenty in 2.3 s, when the delegates' fifteen lanes are probably too few as well.
+
+| tried in seed 64002 | |
+|---|---|
+| One thread for callers' handshakes and one for our own, in place of two for both (`5a83e841`) | Joins returned 0.2 s sooner, but peers had the key later. Of all first deliveries 24% were late, against 19%. Taken out. |
+| The allocator keeps freed pages for a second, on four machines | Page faults took 0.56 s of the first three either way, so they are first touches. Later it saved 0.5 s of 37. Not in. |
+| The listener prefers SHA-256 | SHA-384 was 0.08 s in the profiles. Kept, and not timed alone. |
 
 **Visible everywhere** is the time of the slowest server. Every founder, and 46 newcomers after their first 20 s, showed messages within 3 s at the median. Two on one slow machine were 17 to 19 s behind, and level after a minute.
 In a local run a newcomer acknowledged pushes in 0.5 s and showed them after 45 s. So they probably wait for the writer, which gives peers 60 ms a turn while the resync waits. A larger share would put off full state on just those machines, and was not tried.
+In seed 64002 one message took 71 s to be shown on some server. That is not traced.
 
 **The first screen** takes [two rounds](the-first-screen.md#in-a-storm) after the join, at 0.7 to 2 s each.
-
-The question for seed 64002 is whether half of the cores for callers brings first messages forward or only puts the keys off, and whether all fifty then have full state in 90 s.
