@@ -147,7 +147,7 @@ It checked all chunks, then the whole `/state`, and then most chunks again. No W
 
 **A newcomer's first three seconds** took 3.0 s of CPU on average, in seventeen profiles. Of that 1.1 s was on the threads for handshakes, as 1,660 peers came for its key. Page faults, spread over all parts, took 0.5 s, and the room's writer 0.3 s.
 The answer to `send_join` was whole after 1.0 s, and the slow ones took 1.2 s more to return, and up to 2 s more to hand over their message. Three newcomers of one clump share a machine with each other's callers.
-In seed 64002 eight of the eleven late ones came in one double clump, twenty in 2.3 s, when the delegates' fifteen lanes are probably too few as well.
+In seed 64002 ten of the eleven late ones came in one double clump, twenty in 2.3 s, when the delegates' fifteen lanes are probably too few as well.
 
 | tried in seed 64002 | |
 |---|---|
