@@ -22,3 +22,19 @@ A merge of different levels, of which one is a redacted copy, is a guess too, an
 The whole form is sought for levels that come redacted in any state, and for the 32 before those at our join (W208).
 
 Until some event follows the change or merges the fork, there is no state to ask about. If no witness can tell, our own verdict stands.
+
+## A redaction from our absence
+
+In the audit's `censors` (seed 8103) a server held levels with `invite: 80`, and left. They were redacted, a user of level 50 invited somebody, and the server came back. It rejected that invite and the join that cited it, and differed from nine others for good.
+Tests then showed worse: if the invite was our own user's, or a moderator had changed the redacted levels, we could never join again.
+
+| Option | |
+|---|---|
+| Fetch the redaction | Under `joined` it comes redacted itself, and before version 11 has then lost its target. |
+| Believe a resident that serves the levels redacted | It would gain that at every rejoin, with no event that needs it. |
+| Have a witness vouch for each such event | Every later invite would be a guess, and hold up reading. |
+| **A witness's state has one event that only the redacted form allows** | Built. The event is doubtful as above, and from then on those levels count as redacted. |
+
+That holds only for levels from before our present join, and only if we have been out of the room. The witness is not the sender's server, unless it sent the levels too and so could redact them.
+The resident's word alone counts for what our join may cite: levels, a join rule, or our own user's invite. A witness that lies so has us accept invites which others reject, until the levels are replaced, and no honest one undoes that.
+Clients are still shown the levels as they were sent.

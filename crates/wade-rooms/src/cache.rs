@@ -167,6 +167,11 @@ pub(crate) fn stripped_field(levels: EventIndex) -> String {
     format!("stripped levels {}", levels.0)
 }
 
+/// The name of the saved field that says that a witness has shown `levels` to be redacted, though we lack the redaction.
+pub(crate) fn stripped_in_absence_field(levels: EventIndex) -> String {
+    format!("levels stripped in absence {}", levels.0)
+}
+
 /// The name of the saved field that says whether `levels` are [vouched for](wade_graph::Pdu::vouched_for).
 pub(crate) fn vouched_field(levels: EventIndex) -> String {
     format!("vouched levels {}", levels.0)
@@ -227,14 +232,19 @@ impl ReadCache {
 
     fn with_redaction_noted(&self, mut event: Event) -> Result<Arc<Event>> {
         event.is_stripped = *event.kind() == TimelineEventType::RoomPowerLevels
-            && self.store.may_be_targeted(event.hash())
-            && self.times_stripped_or_restored(event.index)? % 2 == 1;
+            && (self.store.may_be_targeted(event.hash())
+                && self.times_stripped_or_restored(event.index)? % 2 == 1
+                || self.were_stripped_in_absence(event.index)?);
         if *event.kind() == TimelineEventType::RoomPowerLevels
             && self.store.room_field(self.number, &vouched_field(event.index))? == Some(true)
         {
             event.pdu = event.vouched_for();
         }
         Ok(Arc::new(event))
+    }
+
+    pub(crate) fn were_stripped_in_absence(&self, levels: EventIndex) -> Result<bool> {
+        Ok(self.store.room_field(self.number, &stripped_in_absence_field(levels))? == Some(true))
     }
 
     pub(crate) fn times_stripped_or_restored(&self, levels: EventIndex) -> Result<u8> {

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, vouched_field},
+    cache::{LATE_AUTH_FIELD, ReadCache, stripped_field, stripped_in_absence_field, vouched_field},
     prechecked::AllowedMember,
 };
 
@@ -290,20 +290,29 @@ impl WriteBuffer {
 
     /// Changes [`Event::is_stripped`], which has had so many `changes` before.
     pub(super) fn toggle_stripped(&mut self, levels: &Event, changes: u8) -> Result<()> {
-        let body = self.find_copy(levels.id())?.map_or(Body::Intact, |(_, body)| body);
-        let mut levels = levels.clone();
-        levels.is_stripped = !levels.is_stripped;
         self.batch.set_room_field(self.cache.number, &stripped_field(levels.index), &(changes + 1));
-        self.draft.events.insert(levels.index, (Arc::new(levels), body));
-        Ok(())
+        self.mark_event(levels, |it| it.is_stripped = !it.is_stripped)
+    }
+
+    pub(super) fn note_stripped_in_absence(&mut self, levels: &Event) -> Result<()> {
+        self.batch.set_room_field(
+            self.cache.number,
+            &stripped_in_absence_field(levels.index),
+            &true,
+        );
+        self.mark_event(levels, |it| it.is_stripped = true)
     }
 
     pub(super) fn vouch_for(&mut self, levels: &Event) -> Result<()> {
-        let body = self.find_copy(levels.id())?.map_or(Body::Intact, |(_, body)| body);
-        let mut vouched = levels.clone();
-        vouched.pdu = levels.vouched_for();
         self.batch.set_room_field(self.cache.number, &vouched_field(levels.index), &true);
-        self.draft.events.insert(levels.index, (Arc::new(vouched), body));
+        self.mark_event(levels, |it| it.pdu = it.vouched_for())
+    }
+
+    fn mark_event(&mut self, event: &Event, mark: impl FnOnce(&mut Event)) -> Result<()> {
+        let body = self.find_copy(event.id())?.map_or(Body::Intact, |(_, body)| body);
+        let mut event = event.clone();
+        mark(&mut event);
+        self.draft.events.insert(event.index, (Arc::new(event), body));
         Ok(())
     }
 

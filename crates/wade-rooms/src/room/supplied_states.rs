@@ -181,8 +181,8 @@ impl Room {
         self.writer.call(Engine::review_forgone).await
     }
 
-    /// If `server` is a witness, lets its `state` decide on those changes of the power levels whose verdict
-    /// turns on what a redaction has stripped.
+    /// If `server` is a witness, lets its `state` decide on the events whose verdict
+    /// turns on what a redaction strips from the power levels.
     pub async fn hear_on_levels(
         &self,
         state: Arc<StateIds>,

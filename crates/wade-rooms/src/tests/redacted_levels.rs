@@ -6,8 +6,9 @@ use wade_graph::{EventHash, RoomVersion};
 use wade_store::{Sqlite, Store};
 
 use super::{
-    latecomers::{ADA, MALLORY},
+    latecomers::{ADA, MALLORY, ada_joins},
     model::{FOUNDER, Model, member, message, redacted_copy},
+    returns::{leaves, returns},
     server::Server,
 };
 use crate::engine::Demand;
@@ -277,4 +278,35 @@ fn a_redacted_change_that_a_witness_has_vouched_for_falls_if_its_intact_copy_is_
     server.store_outliers(&model, [change.clone()]);
 
     assert!(!model[&change].accepted && !counts(&server, &model, &change));
+}
+
+#[test]
+fn only_after_an_absence_and_on_a_third_servers_word_do_levels_count_as_redacted() {
+    for (was_absent, witness, are_stripped) in
+        [(true, "hub", true), (true, "rogue", false), (false, "hub", false)]
+    {
+        let mut model = Model::new(RoomVersion::V10, 1);
+        model.add(member(MALLORY, MALLORY, "join"));
+        let mut levels = model.levels(FOUNDER, json!({MALLORY: 50}));
+        levels.content.insert("invite".into(), ruma::Int::from(80).into());
+        model.add(levels);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        if was_absent {
+            let leave = leaves(&mut server, &mut model, ADA);
+            returns(&mut server, &mut model, &[leave]);
+            server.resync(&model);
+        }
+        let [first, second] =
+            ["@dee:far", "@eve:far"].map(|it| model.add(member(MALLORY, it, "invite")));
+        server.push(&model, &first);
+
+        let listed = EventHash::of(&first).into_iter().collect();
+        server.engine.hear_on_levels(&listed, witness.try_into().unwrap()).unwrap();
+        server.run();
+        server.restart();
+        server.push(&model, &second);
+
+        assert_eq!([first, second].map(|it| counts(&server, &model, &it)), [are_stripped; 2]);
+    }
 }

@@ -1,23 +1,32 @@
-//! Changes of the power levels whose verdict turns on what a redaction has stripped.
+//! Events whose verdict turns on what a redaction strips from the power levels.
 //!
-//! Unknown is not absent (ruling 4), so a witness decides (journal/stripped-levels.md). Such a change
+//! We may lack those fields. Or we have them, and lack a redaction that was sent while we were out of the room.
+//! Unknown is not absent (ruling 4), so a witness decides (journal/stripped-levels.md). Such an event
 //! does not count until the state of a witness other than its sender's server has it or rests on it. Until
 //! then the state after it is a guess, and that gets the witnesses asked.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{ServerName, events::StateEventType::RoomPowerLevels};
+use ruma::{
+    ServerName,
+    events::StateEventType::{RoomJoinRules, RoomPowerLevels},
+};
 use wade_graph::{AuthEvents, Body, Event, EventHash, EventIndex, Graph, Slot, State};
 
 use crate::{Result, engine::Engine};
 
-/// The list is saved whole, and only those who may change the levels can add to it.
+/// The list is saved whole. Only those who may change the levels can fill more than half of it.
 const MAX_DOUBTFUL: usize = 256;
+
+fn is_levels(event: &Event) -> bool {
+    event.slot() == Some(Slot::of(RoomPowerLevels))
+}
 
 impl Engine {
     /// `event` has just been stored, and its auth events reject it.
     pub(super) fn list_if_doubtful(&mut self, event: &Event) -> Result<()> {
-        if event.slot() != Some(Slot::of(RoomPowerLevels)) {
+        let has_room = self.supplied.doubtful_levels.len() < MAX_DOUBTFUL / 2;
+        if !(is_levels(event) || has_room && event.slot().is_some() && self.has_been_absent()) {
             return Ok(());
         }
         for cited in &event.auth {
@@ -26,7 +35,9 @@ impl Engine {
             }
         }
         let auth = AuthEvents::load(&self.buffer, &event.auth)?;
-        if auth.check_cited(self.version, &event.vouched_for()).is_ok() {
+        if !event.auth.is_empty() && auth.check_cited(self.version, &event.vouched_for()).is_ok()
+            || self.levels_to_strip_for(event)?.is_some()
+        {
             let all = Arc::make_mut(&mut self.supplied.doubtful_levels);
             if all.len() == MAX_DOUBTFUL {
                 all.pop_first();
@@ -34,6 +45,36 @@ impl Engine {
             all.insert(event.index);
         }
         Ok(())
+    }
+
+    fn is_absent(&self) -> bool {
+        self.log.participation() > 0 && self.announced.local_members() == 0
+    }
+
+    fn has_been_absent(&self) -> bool {
+        self.log.participation() > 1 || self.is_absent()
+    }
+
+    /// The levels that `event` cites, if it passes only once they are redacted, and we may have missed that.
+    fn levels_to_strip_for(&mut self, event: &Event) -> Result<Option<Arc<Event>>> {
+        let (auth, version) = (AuthEvents::load(&self.buffer, &event.auth)?, self.version);
+        let levels = auth.in_slot(Slot::of(RoomPowerLevels));
+        let Some(levels) = levels.filter(|it| it.allows_more_when_redacted(version)) else {
+            return Ok(None);
+        };
+        let meta = self.buffer.meta(levels.index)?;
+        let are_of_this_stay = !meta.below_join && meta.log_index > Some(self.log.start());
+        if !self.has_been_absent() || are_of_this_stay && !self.is_absent() {
+            return Ok(None);
+        }
+        let strip = |it: &Arc<Event>| match is_levels(it) {
+            true => self.cache().redacted_copy(it),
+            false => it.clone(),
+        };
+        // What fails only because it is a redacted copy itself shows nothing about the levels before it.
+        let is_decisive = auth.check_cited(version, &event.vouched_for()).is_err()
+            && AuthEvents::from_iter(auth.iter().map(strip)).check_cited(version, event).is_ok();
+        Ok(is_decisive.then(|| levels.clone()))
     }
 
     /// An intact copy may have cleared a listed event.
@@ -48,26 +89,57 @@ impl Engine {
         listed: &BTreeSet<EventHash>,
         witness: &ServerName,
     ) -> Result<()> {
-        let mut cited = BTreeSet::new();
-        for &index in Arc::clone(&self.supplied.doubtful_levels).iter().rev() {
-            let levels = self.buffer.event(index)?;
-            if listed.contains(&levels.hash()) || cited.contains(&index) {
-                cited.extend(levels.auth.iter().copied());
-                if levels.sender().server_name() != witness {
-                    self.vouch_if_doubtful(&levels)?;
-                }
-            }
+        self.vouch_for_doubtful(listed, Some(witness))
+    }
+
+    /// The resident's word alone will do for what a join of ours may cite.
+    pub(super) fn vouch_if_needed_to_join(&mut self, event: &Event) -> Result<()> {
+        if self.supplied.doubtful_levels.contains(&event.index)
+            && (is_levels(event)
+                || event.slot() == Some(Slot::of(RoomJoinRules))
+                || self.is_absent()
+                    && event
+                        .target()
+                        .is_some_and(|it| it.server_name() == self.identity.server_name))
+        {
+            self.vouch_for_doubtful(&[event.hash()].into(), None)?;
         }
         Ok(())
     }
 
-    pub(super) fn vouch_if_doubtful(&mut self, levels: &Event) -> Result<()> {
-        if !self.supplied.doubtful_levels.contains(&levels.index) {
-            return Ok(());
+    /// For the `listed` events and all that they rest on, but not for those of the `witness` itself.
+    fn vouch_for_doubtful(
+        &mut self,
+        listed: &BTreeSet<EventHash>,
+        witness: Option<&ServerName>,
+    ) -> Result<()> {
+        let is_its_own = |event: &Event| Some(event.sender().server_name()) == witness;
+        let (mut cited, mut heard) = (BTreeSet::new(), Vec::new());
+        for &index in self.supplied.doubtful_levels.iter().rev() {
+            let event = self.buffer.event(index)?;
+            if listed.contains(&event.hash()) || cited.contains(&index) {
+                cited.extend(event.auth.iter().copied());
+                heard.push(index);
+            }
         }
-        Arc::make_mut(&mut self.supplied.doubtful_levels).remove(&levels.index);
-        self.buffer.vouch_for(levels)?;
-        self.reconsider_restored(levels.index)
+        for index in heard.into_iter().rev() {
+            let event = self.buffer.event(index)?;
+            // A server can redact its own levels anyway.
+            if let Some(levels) = self.levels_to_strip_for(&event)?
+                && (!is_its_own(&event) || is_its_own(&levels))
+            {
+                self.buffer.note_stripped_in_absence(&levels)?;
+                self.reconsider_restored(levels.index)?;
+            }
+            if is_levels(&event) && !is_its_own(&event) {
+                self.buffer.vouch_for(&event)?;
+                self.reconsider_restored(index)?;
+            } else if self.is_doubtful(index)? {
+                continue;
+            }
+            Arc::make_mut(&mut self.supplied.doubtful_levels).remove(&index);
+        }
+        Ok(())
     }
 
     /// Whether `states` differ in their power levels, of which we have some only as a redacted copy.

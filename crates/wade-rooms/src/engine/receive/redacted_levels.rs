@@ -41,7 +41,8 @@ impl Engine {
             && let Some(index) = self.redacted_levels.pop_first()
         {
             let levels = self.buffer.event(index)?;
-            let is_stripped = self.cache().redaction_of(&levels)?.is_some();
+            let is_stripped = self.cache().redaction_of(&levels)?.is_some()
+                || self.cache().were_stripped_in_absence(index)?;
             let changes = self.cache().times_stripped_or_restored(index)?;
             if is_stripped != levels.is_stripped && changes < MAX_CHANGES {
                 self.buffer.toggle_stripped(&levels, changes)?;

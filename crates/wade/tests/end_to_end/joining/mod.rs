@@ -12,6 +12,7 @@ mod leaving;
 mod left_out_branches;
 mod lies;
 mod lost_settings;
+mod missed_redactions;
 mod old_rooms;
 mod overtaken;
 mod overtaken_changes;
