@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{DEE, may_read};
 use crate::tests::{
-    disclosure::{is_given, joined_partially},
+    disclosure::{ada_says, is_given, joined_partially},
     history_states::read_page,
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, draft, member, message},
@@ -247,4 +247,60 @@ fn a_message_after_a_kick_that_partial_state_sets_aside_is_kept_from_its_target_
             assert!(server.view().noticed_from(since).unwrap().is_some());
         }
     }
+}
+
+#[test]
+fn a_kick_that_loses_to_a_forgery_under_partial_state_still_keeps_its_target_from_reading() {
+    const CAROL: &str = "@carol:hub";
+    for (target, is_forgery_first) in
+        [DEE, "@eve:far"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut model = room();
+        let [_, mallorys] = [CAROL, MALLORY].map(|it| [model.add(member(it, it, "join"))]);
+        model.add(model.levels(FOUNDER, json!({MALLORY: 90, CAROL: 50})));
+        model.add(member(MALLORY, MALLORY, "leave"));
+        let (mut model, mut server) = joined_partially(model);
+        let start = model.order.len();
+        model.add(member(FOUNDER, FOUNDER, "join"));
+        model.add(member(target, target, "join"));
+        let before = [model.add(message(FOUNDER, "Welcome"))];
+        follow(&mut server, &model, start);
+        let reads = |server: &_, id| match target {
+            DEE => may_read(server, DEE, id),
+            _ => is_given(server, "far", id),
+        };
+        assert!(reads(&server, &before[0]));
+        let mut race = [
+            model.add_after(member(CAROL, target, "leave"), &before, &[]),
+            model.add_after(member(MALLORY, CAROL, "ban"), &before, &mallorys),
+        ];
+        race.rotate_left(is_forgery_first.into());
+        let secret = model.add_after(message(FOUNDER, "A secret"), &race, &[]);
+
+        for id in race.iter().chain([&secret]) {
+            server.push(&model, id);
+            server.fetch_all(&model);
+        }
+        server.restart();
+
+        assert!(!reads(&server, &secret), "{target}, {is_forgery_first}");
+    }
+}
+
+#[test]
+fn an_old_join_that_old_parents_bring_back_earns_its_server_nothing_if_we_hold_its_ban() {
+    let mut model = room();
+    let join = model.add(member("@eve:far", "@eve:far", "join"));
+    let ban = model.add(member(FOUNDER, "@eve:far", "ban"));
+    chatter(&mut model);
+    let (mut model, mut server) = joined_partially(model);
+    server.store_outliers(&model, [join.clone(), ban]);
+    let parents = [model.heads(), vec![join]].concat();
+    let merge = model.add_after(message(MALLORY, "Remember Eve?"), &parents, &[]);
+    server.push(&model, &merge);
+    server.fetch_all(&model);
+
+    let secret = ada_says(&mut model, &mut server);
+
+    assert!(is_given(&server, "rogue", &secret) && !is_given(&server, "far", &secret));
 }
