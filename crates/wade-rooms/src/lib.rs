@@ -43,6 +43,7 @@ mod lag;
 mod latest_rows;
 mod link;
 mod losers;
+mod more_readers;
 mod notifier;
 mod open_room;
 mod prechecked;

@@ -8,11 +8,12 @@ use super::{
     cases::Case,
     disclosure::ada_says,
     history_states::visibility,
-    latecomers::{ADA, MALLORY, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, room},
     model::{FOUNDER, Model, draft, member, message, reissued},
     server::Server,
     visibility::{DEE, among_members, may_read},
 };
+use crate::{Display, History, full_state::full};
 
 const BO: &str = "@bo:far";
 
@@ -264,4 +265,30 @@ fn a_join_that_is_about_to_lose_opens_no_message_from_the_other_side_of_a_partit
         assert!(!reads_across_a_partition("public", source));
         assert!(!reads_across_a_partition("invite", source));
     }
+}
+
+#[test]
+fn a_stale_state_for_a_page_of_history_opens_nothing_that_a_known_parent_closes() {
+    let mut model = room();
+    let fork = model.heads();
+    let strict = model.add(visibility("joined"));
+    let invented = model.add_after(message(MALLORY, "Never sent"), &fork, &[]);
+    let lie = model.add_after(message(MALLORY, "Psst"), &[strict, invented.clone()], &[]);
+    let secret = model.add(message(FOUNDER, "Between us"));
+    chatter(&mut model);
+    let events = Vec::from_iter(model.order.iter().filter(|&id| *id != invented).cloned());
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.store_outliers(&model, events.clone());
+
+    let mut history = History { events, ..History::default() };
+    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+        let state =
+            server.make_state(&model, &model[if id == lie { &invented } else { &id }].before);
+        assert!(history.states.insert(id, Some(full(state))).is_none(), "it asks for ever");
+    }
+    server.run();
+
+    assert!(server.shown(Display::Quiet).contains(&secret));
+    assert!(!may_read(&server, ADA, &secret));
 }

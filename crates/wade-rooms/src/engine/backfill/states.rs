@@ -28,6 +28,7 @@ use crate::{
     Result,
     engine::{Engine, heads::resolve::Merge},
     full_state::full,
+    more_readers::admits_more_readers,
 };
 
 /// For how many stored events states are worked out at once, which happens on the room's writer.
@@ -55,20 +56,17 @@ impl Engine {
         let is_derived =
             |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
         let events = self.with_ancestors(page, is_derived)?;
-        self.derive_states(auth, &events, |event, meta| {
-            let known = meta.state_for_reading().known().and_then(RoomState::full);
-            known.or_else(|| *supplied.get(event.id())?)
-        })?;
+        self.derive_states(auth, &events, Some(supplied))?;
         Ok(events)
     }
 
-    /// Works out the states before `events`, and their verdicts. Parents must come first. `known`
-    /// is asked only where the state does not follow from the events themselves.
+    /// Works out the states before `events`, and their verdicts. Parents must come first. Where a state does
+    /// not follow from the events themselves, a stored or `supplied` one counts, unless that is `None`.
     pub(crate) fn derive_states(
         &mut self,
         auth: &mut BackfillAuth,
         events: &[Arc<Event>],
-        known: impl Fn(&Event, &EventMeta) -> Option<FullState>,
+        supplied: Option<&HashMap<OwnedEventId, Option<FullState>>>,
     ) -> Result<()> {
         let mut states_after = HashMap::new();
         let keeps_seals = auth.participation() == self.log.participation() && self.may_be_made_up();
@@ -77,8 +75,12 @@ impl Engine {
                 auth.states.insert(event.index, Err((event.id().to_owned(), Stop::Visibility)));
                 continue;
             }
-            let known = known(event, &self.buffer.meta(event.index)?).map(FullState::state);
-            let before = self.after_parents(event, &states_after)?.or_else(|why| known.ok_or(why));
+            let before = match (self.after_parents(event, &states_after)?, supplied) {
+                (Err(why), Some(supplied)) => {
+                    self.stored_or_supplied(event, supplied, &states_after)?.ok_or(why)
+                }
+                (before, _) => before,
+            };
             let after = match before {
                 Ok(before) => self.authorize_exactly(auth, event, before)?,
                 Err(_) => before.clone(),
@@ -87,6 +89,32 @@ impl Engine {
             states_after.insert(event.id().to_owned(), after);
         }
         Ok(())
+    }
+
+    /// A word that lets in a reader whom a known parent keeps out is none (ruling 16, who reads follows from a state).
+    fn stored_or_supplied(
+        &mut self,
+        event: &Event,
+        supplied: &HashMap<OwnedEventId, Option<FullState>>,
+        states_after: &HashMap<OwnedEventId, Derived>,
+    ) -> Result<Option<State>> {
+        let stored = self.buffer.meta(event.index)?.state_for_reading().known();
+        if let Some(state) = stored.and_then(RoomState::full) {
+            return Ok(Some(state.state()));
+        }
+        let Some(told) = supplied.get(event.id()).copied().flatten().map(FullState::state) else {
+            return Ok(None);
+        };
+        let parents =
+            event.prev_events().iter().filter_map(|id| states_after.get(id)?.clone().ok());
+        let parents = Vec::from_iter(parents);
+        if !parents.is_empty()
+            && let Some(known) = self.resolve_if_cheap(&Merge::from_iter(parents))?
+            && admits_more_readers(&mut self.buffer, self.version, known, told)?
+        {
+            return Ok(None);
+        }
+        Ok(Some(told))
     }
 
     /// `events` and their stored ancestors, as far back as those that `will_do`. Parents come

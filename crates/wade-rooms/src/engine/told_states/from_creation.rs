@@ -50,7 +50,7 @@ impl Engine {
         // Other servers may or may not count these, so nothing is known of what follows them.
         past.retain(|event| !self.is_in_doubt(event));
         let mut auth = self.backfill_auth(self.log.participation(), &[])?;
-        self.derive_states(&mut auth, &past, |_, _| None)?;
+        self.derive_states(&mut auth, &past, None)?;
         for event in self.awaiting_a_state()? {
             if let Some(derived) = auth.state_before(event) {
                 let (stored, us) = (self.buffer.event(event)?, self.identity.server_name.clone());

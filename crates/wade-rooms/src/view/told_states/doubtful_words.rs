@@ -4,14 +4,14 @@
 //! lie, and a plain one passes on whatever a member has told it. Where our own events speak against its
 //! word, that counts only as a guess.
 
-use ruma::events::StateEventType::RoomHistoryVisibility;
-use wade_graph::{
-    AuthEvents, Entry, Event, Graph, HistoryVisibility, Membership, Prefix, Slot, State, filled,
-    resolve,
-};
+use wade_graph::{AuthEvents, Event, Graph, Prefix, State, resolve};
 
 use crate::{
-    Result, View, guesses::known_state_after, join_boundary::seems_newer, scratch::Scratch,
+    Result, View,
+    guesses::known_state_after,
+    join_boundary::seems_newer,
+    more_readers::{access, admits_more_readers},
+    scratch::Scratch,
 };
 
 impl View {
@@ -28,14 +28,8 @@ impl View {
             }
             parents => {
                 let known = resolve(scratch, version, parents)?.write(scratch)?;
-                let possible = filled(scratch, version, known, told)?;
-                for change in possible.diff(scratch, told, Prefix::ALL)? {
-                    if access(change.new) > access(change.old)
-                        || change.slot == Slot::of(RoomHistoryVisibility)
-                            && self.setting(change.new)? > self.setting(change.old)?
-                    {
-                        return Ok(true);
-                    }
+                if admits_more_readers(scratch, version, known, told)? {
+                    return Ok(true);
                 }
                 known
             }
@@ -52,25 +46,5 @@ impl View {
             }
         }
         Ok(false)
-    }
-
-    fn setting(&self, entry: Option<Entry>) -> Result<HistoryVisibility> {
-        let event = entry.map(|it| self.event(it.event)).transpose()?;
-        Ok(event.map_or(HistoryVisibility::Shared, |it| HistoryVisibility::set_by(&it)))
-    }
-}
-
-#[derive(PartialEq, PartialOrd)]
-enum Access {
-    Out,
-    Invited,
-    Joined,
-}
-
-fn access(member: Option<Entry>) -> Access {
-    match member.and_then(|it| it.membership) {
-        Some(Membership::Join) => Access::Joined,
-        Some(Membership::Invite) => Access::Invited,
-        _ => Access::Out,
     }
 }
