@@ -102,7 +102,7 @@ where more work or more patience would tell the histories apart. P1 to P12 are t
 | W160 | X | Beyond 2,000 events, an only copy that came with a failed or repeated join may not be passed on. | Fixed for the 2,000 events before the join, and the state at the join before | `a_change_that_only_a_lost_resident_had_is_a_tip_though_the_room_is_large` |
 | W164 | A | Under partial state a server whose known members are all out is still sent changes of state. | Fixed | `under_partial_state_a_server_that_seems_out_is_given_no_later_change_of_state` |
 | W165 | A | A message that was shown early before our last user left may never be judged. | Fixed | `a_message_that_was_shown_early_is_not_read_by_a_user_who_has_left_until_it_has_a_verdict` |
-| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | Fixed at any distance. Until a state is told it looks like a true one (W49), and stands. | `news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_an_event` |
+| W172 | B | An event that cites a forged old auth event counts until a peer tells a state, and beyond 64 ancestors for good. | Fixed at any distance. Until a state is told it looks like a true one (W49), and stands in a state that is flagged as interim. | `news_that_cites_a_forgery_is_withdrawn_though_the_forger_could_now_send_such_an_event` |
 | W173 | B | Beyond 16,384 changes of state, stand-ins for keyless auth events stay though the key has come. | Fixed | `every_change_falls_with_the_forgery_that_it_cites_though_the_list_of_stand_ins_was_full` |
 | W175 | B | In a large or deep room, one server's word on a boundary state or on history goes unchecked. | Fixed for a member's word; a witness's is P4 | `a_members_word_beside_our_join_decides_no_reading_and_is_replaced_by_a_witnesses` |
 | W176 | X | A lazy client that slept through 64 rejoins keeps outdated members. | Fixed | `lazy_clients_that_sleep_through_seventy_rejoins_keep_no_outdated_member` |

@@ -118,6 +118,8 @@ pub struct Status {
     /// False while the state may yet change without any new event: during re-authorization, and while
     /// a deep fork is being resolved.
     pub is_steady: bool,
+    /// Some event counts that cites an old one, which may yet prove forged.
+    pub(crate) checks_auth_events: bool,
     pub state_epoch: StateEpoch,
 
     pub us: OwnedServerName,
@@ -153,7 +155,8 @@ impl Status {
 
     /// Whether the state is full, and yet may differ from that of a server with the same events.
     pub fn is_interim(&self) -> bool {
-        !self.state.is_partial() && (self.is_crowded() || !self.is_steady)
+        !self.state.is_partial()
+            && (self.is_crowded() || !self.is_steady || self.checks_auth_events)
     }
 
     /// Loose ends wait for the resync, which brings most of what their events cite.

@@ -143,14 +143,19 @@ fn forgery_after(model: &mut Model, messages: usize) -> [OwnedEventId; 1] {
     forgery
 }
 
-/// Like Synapse, the peers tell no state before an event that they have rejected.
-fn shows_news_that_cites(mut model: Model, cited: &[OwnedEventId], lost: &[OwnedEventId]) -> bool {
-    chatter(&mut model);
-    let mut server = ada_joins(&mut model);
-    server.resync(&model);
+fn hears_news_that_cites(model: &mut Model, cited: &[OwnedEventId]) -> (Server, OwnedEventId) {
+    chatter(model);
+    let mut server = ada_joins(model);
+    server.resync(model);
     let news = model.add_after(message(PUPPET, "Obey"), &model.heads(), cited);
     assert!(!model[&news].accepted);
-    follow(&mut server, &model, model.number(&news));
+    follow(&mut server, model, model.number(&news));
+    (server, news)
+}
+
+/// Like Synapse, the peers tell no state before an event that they have rejected.
+fn shows_news_that_cites(mut model: Model, cited: &[OwnedEventId], lost: &[OwnedEventId]) -> bool {
+    let (mut server, news) = hears_news_that_cites(&mut model, cited);
 
     ask_peers(&mut server, &model, 10, lost, |id| model[id].accepted);
 
@@ -256,5 +261,38 @@ fn a_forgery_falls_once_the_ancestor_that_was_withheld_has_come() {
         server.restart();
 
         assert!(!server.shown(Display::Quiet).contains(&news), "{messages}");
+    }
+}
+
+#[test]
+fn the_state_is_flagged_as_interim_for_as_long_as_news_that_cites_a_forgery_counts() {
+    for messages in [0, 3, 100] {
+        let mut model = room();
+        let forgery = forgery_after(&mut model, messages);
+        let (mut server, news) = hears_news_that_cites(&mut model, &forgery);
+
+        for round in 0..12 {
+            let counts = server.shown(Display::Quiet).contains(&news);
+            assert!(counts || round > 0);
+            assert_eq!(server.engine.status().is_interim(), counts, "{messages}, {round}");
+            ask_peers(&mut server, &model, 1, &[], |id| model[id].accepted);
+        }
+        assert!(!server.engine.status().is_interim(), "{messages}");
+    }
+}
+
+#[test]
+fn the_state_is_no_longer_flagged_once_the_way_back_from_an_auth_event_has_ended_at_a_lost_parent()
+{
+    for messages in [2, 20] {
+        let (mut server, model, lost, _) = true_levels_after(messages);
+        for _ in 0..2 {
+            assert!(server.engine.status().is_interim());
+
+            ask_peers(&mut server, &model, 60, std::slice::from_ref(&lost), |_| false);
+
+            assert!(!server.engine.status().is_interim(), "{messages}");
+            server.restart();
+        }
     }
 }

@@ -12,7 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{EventId, ServerName};
 use wade_graph::{Event, EventIndex, Graph, State};
 
-use crate::{Arrival, Result, engine::Engine};
+use crate::{
+    Arrival, Result,
+    engine::{Engine, readers::known_ancestors::is_never_told},
+};
 
 /// How many events of its auth chain are judged, and how many that cite each are looked through.
 const MAX_JUDGED: usize = 32;
@@ -77,10 +80,33 @@ impl Engine {
             known
         } else {
             let children = self.pending.children_of(event.id());
-            children.iter().filter_map(|(it, _)| self.pending.generations_behind(it)).min()? + 1
+            let nearest =
+                children.iter().filter_map(|(it, _)| self.pending.generations_behind(it)).min()?;
+            if self.unconfirmed_auth.is_given_up {
+                self.unconfirmed_auth.is_given_up = false;
+            }
+            nearest + 1
         };
         self.pending.put_behind(event.id(), generations);
         Some(generations)
+    }
+
+    /// Ends the check of the unconfirmed auth events if the peers have failed to tell every state on the ways back.
+    pub(crate) fn give_up_on_unconfirmed_auth(&mut self) -> Result<()> {
+        if !self.unconfirmed_auth.is_being_checked() {
+            return Ok(());
+        }
+        for id in self.pending.boundary_events.keys() {
+            if let Some((index, meta)) = self.buffer.find_meta(id)?
+                && (self.pending.generations_behind(id).is_some()
+                    || self.unconfirmed_auth.cited_by(index).is_some())
+                && !is_never_told(&meta)
+            {
+                return Ok(());
+            }
+        }
+        self.unconfirmed_auth.is_given_up = true;
+        Ok(())
     }
 
     fn doubt_auth_chain(&mut self, unconfirmed: &Event, citer: &ServerName) -> Result<()> {

@@ -52,7 +52,7 @@ impl Engine {
                 self.pending.boundary_events.insert(child, origin);
             }
         }
-        Ok(())
+        self.give_up_on_unconfirmed_auth()
     }
 
     /// Whether the peers may yet tell the state before one of the pending ancestors of `event`.
