@@ -179,27 +179,49 @@ fn a_harmless_stale_state_is_taken_as_told_though_the_sender_of_its_topic_has_le
     }
 }
 
-/// Cy's join would not pass on the branch of the known parent, on which the room is closed.
+/// Mallory's message follows a `withheld` event, and a branch that has lost, on which the room is closed and Cy's
+/// join would not pass. Gives our state from before she tells the true state there.
+fn hears_of_a_branch_that_has_lost(scene: &mut Scene, withheld: Draft) -> WholeState {
+    let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": it}));
+    let fork = scene.model.heads();
+    scene.hears(member("@cy:near", "@cy:near", "join"));
+    let closing = scene.model.add_after(rule("invite"), &fork, &[]);
+    let reopening = scene.model.add_after(rule("public"), std::slice::from_ref(&closing), &[]);
+    [&closing, &reopening].iter().for_each(|id| scene.server.push(&scene.model, id));
+    scene.hears(rule("knock"));
+    let before = scene.state();
+    let Scene { server, model } = scene;
+    let withheld = model.add_after(withheld, &fork, &[]);
+    let withheld = model.add_after(message(MALLORY, "Withheld too"), &[withheld], &[]);
+    let bait = model.add_after(message(MALLORY, "Hello"), &[withheld, closing], &[]);
+    server.store_outliers(model, model[&bait].before.values().cloned());
+    server.push(model, &bait);
+    assert!(server.is_told_state(model, &bait, &model[&bait].before, "rogue"));
+    before
+}
+
 #[test]
 fn a_known_parent_on_a_branch_that_has_lost_takes_nothing_out_of_a_guarded_state() {
     for version in RECENT_VERSIONS {
         let mut scene = Scene::new(version);
-        let rule = |it| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": it}));
-        let fork = scene.model.heads();
-        scene.hears(member("@cy:near", "@cy:near", "join"));
-        let closing = scene.model.add_after(rule("invite"), &fork, &[]);
-        let reopening = scene.model.add_after(rule("public"), std::slice::from_ref(&closing), &[]);
-        [&closing, &reopening].iter().for_each(|id| scene.server.push(&scene.model, id));
-        scene.hears(rule("knock"));
-        let truth = scene.state();
-        let Scene { server, model } = &mut scene;
-        let withheld = model.add_after(message(MALLORY, "Withheld"), &fork, &[]);
-        let bait = model.add_after(message(MALLORY, "Hello"), &[withheld, closing], &[]);
-        server.push(model, &bait);
+        let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "Withheld"}));
 
-        assert!(server.is_told_state(model, &bait, &model[&bait].before, "rogue"));
+        let before = hears_of_a_branch_that_has_lost(&mut scene, name);
 
-        assert!(scene.state() == truth, "{version:?}");
+        let mut after = scene.state();
+        after.retain(|(kind, _), _| kind.to_string() != "m.room.name");
+        assert!(after == before, "{version:?}");
+    }
+}
+
+#[test]
+fn a_word_that_adds_nothing_to_a_known_parent_has_the_outcome_of_a_true_fork_from_there() {
+    for version in RECENT_VERSIONS {
+        let mut scene = Scene::new(version);
+
+        hears_of_a_branch_that_has_lost(&mut scene, message(MALLORY, "Withheld"));
+
+        assert!(scene.state() == scene.model.current(), "{version:?}");
     }
 }
 

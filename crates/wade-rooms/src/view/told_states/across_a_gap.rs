@@ -63,16 +63,19 @@ impl View {
         }
         // What a guess has put into a parent's state does not bind a witness.
         let after = if is_witness { known_state_after } else { own_state_after };
-        let theirs = match &self.states_of_parents(event, after)?[..] {
-            [] => theirs,
+        let (theirs, is_true_fork) = match &self.states_of_parents(event, after)?[..] {
+            [] => (theirs, false),
             parents => {
                 let known = resolve(scratch, version, parents)?.write(scratch)?;
-                filled(scratch, version, known, theirs)?
+                let theirs = filled(scratch, version, known, theirs)?;
+                (theirs, theirs.digest(scratch)? == known.digest(scratch)?)
             }
         };
+        // A word that adds nothing to the known parents leaves the fork that the sender could have made by
+        // citing only those. To guard against that would make the outcome depend on when we hear the word.
+        let safe = if is_true_fork { theirs } else { filled(scratch, version, ours, theirs)? };
         // Our state may have changes that the event does not descend from, and that must not decide
         // its verdict. They are left out if merging the two branches brings them back.
-        let safe = filled(scratch, version, ours, theirs)?;
         let implied = self.implied_by_levels(scratch, event, theirs, safe)?;
         let theirs = theirs.edited(scratch, implied)?;
         let (as_told, theirs) =
