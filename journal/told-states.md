@@ -92,6 +92,9 @@ Until a state is told, a forgery and true levels that lost a race look the same,
 At first each round waited out the minute of denials after which an event is set aside. But to fetch parents decides nothing, so they are now followed once the witnesses and three servers have denied the state.
 To make what cites the event wait instead would let any member hold up a latecomer's room with an endless way, and would stop no forger: on an invented parent the forgery stands everywhere (P8).
 
+So the state is flagged as interim meanwhile. To flag it for as long as such an event is listed would be simpler, but one honest lost ancestor would then flag a room for good.
+The flag ends once the peers have failed to tell every state on the ways back. It returns with each further ancestor, and after a restart, when they are asked again.
+
 ## A wrong guess: servers that seemed to differ
 
 With the twists `visibility` and `invented-parents`, about one seed in fifteen failed `converge`, and we blamed each server's guarding a told state with its own state of the moment.
@@ -146,4 +149,35 @@ The runs showed two plain faults as well.
 - The engine replayed the guarded state onto the event's known parent once more. If that lay on a branch that had lost, this dropped the very entries that made the state harmless. That is probably what put users out of the room in seed 3100140.
 - An old entry whose sender had since left counted as forbidden, and gave way to our present one. A server that heard the word before that leave kept it.
 
-With those mended, and a second parent in half of the rooms, one of 309 still splits, and it is kept as a known issue. The five seeds of the simulator pass.
+With those mended, and a second parent in half of the rooms, one of 309 still split, seed 61. The five seeds of the simulator passed, and on the next build five of the same 300 split again.
+
+## One server decides
+
+Seed 61 was no loser that a lie had revived. The word added nothing to the event's known parent, and that parent had a join which our own branch had dropped. The late hearer guarded against the *parent*: a true fork,
+which the sender could have made by citing only that. Such a word is now taken as it is. The seed passes, and one test that demanded the guard there now has a word that adds something.
+
+But the random test had one teller with one word. With a different true state of the room for each server, 4 of 209 rooms split (before that fix). No rule about the moment cures that, so some server must give way.
+These ways were considered, and the first four were dropped by reasoning alone.
+
+| Rule | Why not |
+|---|---|
+| Guard with the state of all events that do not descend from the gap | It is a function of the events. But a demoted moderator can add to those events at any time, and a ban on old parents would become an ancestor of the demotion. |
+| Take, slot by slot, the later of two servers' entries | The same. |
+| Take the latest common ancestors of the events that first merge the gap | Any member can move those back with one more merge, and so have messages rejected that the whole room has read. No true fork can do that. |
+| Leave a guess out of every merge | Safe, but after an honest loss the branch's own changes would no longer race with ours as they do on Synapse. |
+| All take the state of the most powerful member's server, the *arbiter* | Built. None of the 209 rooms splits. |
+
+The arbiter is asked after 30 s, so a gap that closes costs nothing, and again at growing intervals for an hour, since it may correct its own state. It cannot replace the state at our join, change who reads, or take out what a known parent has.
+
+- **A first version believed every arbiter.** A second reader saw that Synapse takes the state behind a missing parent from the event's origin, so any member could have lied to every Wade server through an honest founder.
+  And one of two equals could have dropped the other's promotion. A plain arbiter, or one with an equal, is now followed only where ruling 9's guard would change nothing.
+- **The engine filled the arbiter's state from the known parents once more,** in the next re-authorization, and so undid it (seeds 3100007 and 3100162).
+- **The arbiter itself had been told a state at a head,** by a witness whose guess had settled and that gave it up a moment later (3100219). The others derived that state, and so never asked.
+  A state that was told where we hold all the parents now gives way to the derived one, unless it has an event that our graph lacks.
+- **A latecomer** meets such an event as one from before its join, where a witness's additions stand (2003689). It follows the arbiter there too, if peers have differed and no witness serves some parent.
+
+### What is left
+
+Without an arbiter, A may lack a demoted moderator's ban that B has. To A, B looks like the accomplice of a forger. To B, A looks like a member that lies by omission. We offered that as a limit, and a second reader refused it:
+B could drop the ban and break no promise, since any member can undo it by a fork (P9). It is ruling 9 that makes B keep it. So this stays a known issue.
+The next step would be to go on down the ranks, with the guard, and to let a resident take back the state that it gave for a join.

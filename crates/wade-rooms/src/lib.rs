@@ -107,6 +107,6 @@ pub use self::{
     view::{
         Access, CommonDescendant, Cut, Disclosed, Excerpt, GapReach, HeadStatus, HistoryPage,
         Lacking, LaggingPeer, Links, LogEntry, MAX_MODERATORS, MadeUp, Missed, Order, Outgoing,
-        Scroll, Shown, StateAccess, StateIds, View, precheck::Precheck,
+        Scroll, Shown, StateAccess, StateBehindGap, StateIds, View, precheck::Precheck,
     },
 };

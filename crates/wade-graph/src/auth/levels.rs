@@ -60,8 +60,22 @@ impl AuthEvents {
 
     /// That is all it takes to redact one's own events.
     pub(super) fn may_send_redactions(&self, version: RoomVersion, user: &UserId) -> bool {
-        let (kind, rules) = (TimelineEventType::RoomRedaction, &version.rules().authorization);
-        let needed = self.power_levels().map(|it| it.event_power_level(&kind, None, rules));
+        self.may_send(version, user, &TimelineEventType::RoomRedaction, None)
+    }
+
+    pub fn may_change_levels(&self, version: RoomVersion, user: &UserId) -> bool {
+        self.may_send(version, user, &TimelineEventType::RoomPowerLevels, Some(""))
+    }
+
+    fn may_send(
+        &self,
+        version: RoomVersion,
+        user: &UserId,
+        kind: &TimelineEventType,
+        state_key: Option<&str>,
+    ) -> bool {
+        let rules = &version.rules().authorization;
+        let needed = self.power_levels().map(|it| it.event_power_level(kind, state_key, rules));
         needed.is_none_or(|it| it.is_ok_and(|needed| self.power_of(version, user) >= needed))
     }
 

@@ -29,7 +29,7 @@ pub(super) const FIRST_BYTE: Duration = Duration::from_secs(90);
 /// How many long answers a server may give that prove nothing.
 const MAX_FRUITLESS: usize = 4;
 /// An answer has room for 10,000 differences, and the states beside a join in a raid differ by hundreds.
-const ASKED_TOGETHER: usize = 32;
+pub(super) const ASKED_TOGETHER: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Findings {

@@ -24,7 +24,9 @@ use wade_rooms::{Forgeries, MAX_MODERATORS, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
-    MAX_DISPUTES, by_history, by_present,
+    MAX_DISPUTES,
+    by_arbiter::Arbitration,
+    by_history, by_present,
     comparison::{Findings, Hearing, has_small_state},
     machine::{Candidate, Effect, Machine, PLAIN_PEERS_WAIT, Role},
     roll_call::RollCall,
@@ -49,12 +51,14 @@ pub(super) struct Handle {
     news: Arc<Notify>,
     is_hurried: Arc<AtomicBool>,
     try_history: Arc<Notify>,
+    arbitration: Arc<Arbitration>,
     disputes: mpsc::Sender<OwnedServerName>,
 }
 
 impl Handle {
     pub(super) fn wake(&self) {
         self.news.notify_one();
+        self.arbitration.wake();
     }
 
     pub(super) fn hurry(&self) {
@@ -75,6 +79,7 @@ pub(super) struct Driver {
     peer_clients: PeerClients,
     machine: Machine,
     roll_call: RollCall,
+    arbitration: Arc<Arbitration>,
     forgeries: Forgeries,
     out_since: Option<Instant>,
     /// The servers that could not tell a supplied state, each with the states for which it has been
@@ -92,10 +97,12 @@ impl Driver {
         let history =
             try_history_in_a_hurry(room.clone(), peer_clients.clone(), try_history.clone());
         spawn_worker("history in a hurry", history);
+        let arbitration = Arbitration::spawn(room.clone(), peer_clients.clone());
         let handle = Handle {
             news: news.clone(),
             is_hurried: is_hurried.clone(),
             try_history,
+            arbitration: arbitration.clone(),
             disputes: sender,
         };
         spawn_worker("await witnesses", limit_waits_for_witnesses(room.clone()));
@@ -106,6 +113,7 @@ impl Driver {
             peer_clients,
             machine,
             roll_call,
+            arbitration,
             forgeries,
             out_since,
             later_servers,
@@ -250,6 +258,9 @@ impl Driver {
                 if findings.has_denied {
                     self.later_servers.entry(witness.server.clone()).or_default();
                 }
+                if findings.corrected > 0 || findings.is_unresolved {
+                    self.arbitration.note_difference();
+                }
                 if findings.corrected > 0 {
                     self.machine.corrected(&witness, &events);
                 }
@@ -262,6 +273,7 @@ impl Driver {
             Effect::Settle(peer) => {
                 let findings = self.hearing(&peer).about_all().await;
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
+                self.arbitration.dispute();
                 if findings.is_unresolved {
                     self.settle_by_history(candidates).await?;
                 }

@@ -252,6 +252,32 @@ impl Room {
         }
     }
 
+    /// Puts an [arbiter's](View::arbiters) state in the place of ours. Says whether that has changed anything.
+    pub async fn adopt_state(&self, told: SuppliedState, trust: Trust) -> Result<bool> {
+        let SuppliedState { before, state, source } = told;
+        self.until(|status| status.is_steady).await;
+        let overruled = move |view: &View| -> Result<_> {
+            let event = view.find(&before)?.ok_or(Error::Lacks(before))?;
+            Ok(view
+                .state_overruled_by(&source, &event, state.state(), trust)?
+                .map(|it| (event.index, it)))
+        };
+        let Some((event, ours)) = self.read(overruled).await? else { return Ok(false) };
+        self.writer.call(move |engine| engine.adopt_state(event, ours, state.state())).await
+    }
+
+    /// No arbiter has told the state before `event`. If it follows a guess and all its parents are here, they decide.
+    pub async fn derive_behind_guess(&self, event: OwnedEventId) -> Result<()> {
+        self.until(|status| status.is_steady).await;
+        let overruled = move |view: &View| -> Result<_> {
+            let event = view.find(&event)?.ok_or(Error::Lacks(event))?;
+            Ok(view.state_overruled_by_parents(&event)?.map(|it| (event.index, it)))
+        };
+        let Some((event, (ours, edits))) = self.read(overruled).await? else { return Ok(()) };
+        let derived = self.write_state(ours, edits).await?;
+        self.writer.call(move |engine| engine.adopt_state(event, ours, derived).map(drop)).await
+    }
+
     /// Counts `teller` among those who have told each addition to a supplied state that its `state` has.
     pub async fn confirm_additions(
         &self,

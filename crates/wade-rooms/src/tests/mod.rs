@@ -6,6 +6,7 @@
 mod additions;
 mod after_an_absence;
 mod ancestry;
+mod arbiters;
 mod arrival;
 mod assumed_members;
 mod backdated;

@@ -201,6 +201,27 @@ impl Server {
         }
     }
 
+    /// Says whether it takes `state` for the one before `id`, as the word of an arbiter.
+    pub(super) fn adopts_state(
+        &mut self,
+        model: &Model,
+        id: &EventId,
+        state: &WholeState,
+        source: &str,
+        trust: Trust,
+    ) -> bool {
+        let (told, source) = (self.make_state(model, state), source.try_into().unwrap());
+        self.engine.commit().unwrap();
+        let view = self.view();
+        let event = view.find(id).unwrap().unwrap();
+        let Some(ours) = view.state_overruled_by(source, &event, told, trust).unwrap() else {
+            return false;
+        };
+        assert!(self.engine.adopt_state(event.index, ours, told).unwrap());
+        self.run();
+        true
+    }
+
     pub(super) fn restart(&mut self) {
         let cache = ReadCache { caches: Arc::default(), ..self.engine.cache().clone() };
         self.engine = Engine::load(cache, self.engine.identity().clone()).unwrap();

@@ -30,6 +30,19 @@ impl Engine {
         self.fill_from_parents(child).map(drop)
     }
 
+    /// The state before `child` is an arbiter's, which has filled it from these parents already. To fill it again
+    /// could give another state on each server. A parent that is yet to come still counts.
+    pub(super) fn stop_filling_from_known_parents(&mut self, child: EventIndex) -> Result<()> {
+        for id in self.buffer.event(child)?.prev_events() {
+            if let Some(parent) = EventHash::of(id)
+                && self.buffer.find_meta(id)?.is_some_and(|(_, it)| it.under_full_state.is_some())
+            {
+                self.supplied.children.remove(&(parent, child));
+            }
+        }
+        Ok(())
+    }
+
     /// `parent` has just been authorized under full state. Says whether a supplied state lacked
     /// some of the state after it.
     pub(crate) fn fill_children_of(&mut self, parent: &Event) -> Result<bool> {

@@ -405,6 +405,24 @@ impl Engine {
         self.reauthorize_from_supplied(supplied_at).map(|()| true)
     }
 
+    /// The same for an arbiter's state. That may be a guess, so it does not change who reads.
+    pub(crate) fn adopt_state(
+        &mut self,
+        event: EventIndex,
+        old: State,
+        new: State,
+    ) -> Result<bool> {
+        self.check_create(new)?;
+        let told = self.buffer.meta(event)?.grounds.told;
+        let is_done = self.replace_supplied_state(event, old, new)?;
+        if is_done {
+            self.buffer.amend(event, |meta| meta.grounds.told = told)?;
+            self.forget_additions(event);
+            self.stop_filling_from_known_parents(event)?;
+        }
+        Ok(is_done)
+    }
+
     /// Puts `state` in the place of whatever was supplied before `event`. Who reads goes by `known`
     /// from now on. Without that it is a guess, which does not overrule a witness.
     pub(crate) fn overrule_supplied_state(

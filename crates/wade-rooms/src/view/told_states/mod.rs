@@ -1,6 +1,7 @@
 //! Judging a state that a peer has told, against what we hold and what others tell.
 
 mod across_a_gap;
+pub(super) mod arbiters;
 mod denials;
 mod doubtful_words;
 mod future_entries;

@@ -66,7 +66,7 @@ impl View {
         Ok(true)
     }
 
-    fn may_be_in(&self, user: &UserId) -> Result<bool> {
+    pub(super) fn may_be_in(&self, user: &UserId) -> Result<bool> {
         let membership = self.status.state.known_membership(self, user)?;
         Ok(membership.map_or(self.status.state.is_partial(), |it| it == Membership::Join))
     }
@@ -77,7 +77,7 @@ impl View {
         Ok(self.moderators_on(server)?.iter().any(|it| levels.may_remove(self.version(), it, user)))
     }
 
-    fn moderators(&self) -> Result<Vec<OwnedUserId>> {
+    pub(super) fn moderators(&self) -> Result<Vec<OwnedUserId>> {
         moderators_in(self, self.version(), self.status.confirmed_state)
     }
 

@@ -81,7 +81,7 @@ impl View {
     }
 
     /// Whether `state` has nothing in the slot of `entry`, or what that has replaced.
-    fn has_fallen_behind(&self, state: State, entry: Entry) -> Result<bool> {
+    pub(super) fn has_fallen_behind(&self, state: State, entry: Entry) -> Result<bool> {
         let Some(held) = state.get(self, entry.slot)? else { return Ok(true) };
         Ok(held != entry && self.is_later(Some(entry), held)?)
     }

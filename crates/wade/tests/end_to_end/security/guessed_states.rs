@@ -1,8 +1,13 @@
 //! A member invents a parent or an auth event, and the witnesses are asked (ruling 17).
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use axum::{
     Json, Router,
-    http::{StatusCode, Uri},
+    http::{HeaderMap, StatusCode, Uri},
     routing::get,
 };
 use ruma::{OwnedEventId, api::federation::event::get_room_state_ids};
@@ -264,4 +269,63 @@ async fn a_witness_adds_no_forgery_to_the_state_behind_the_withheld_parent_of_it
         Some(author.ask(newcomer.name(), request).await).filter(|answer| answer.status == 200)
     });
     assert!(!listed.await.ok().to_string().contains(forgery.id().as_str()));
+}
+
+#[tokio::test]
+async fn servers_that_are_told_different_states_behind_an_invented_parent_end_with_the_founders() {
+    let world = World::new();
+    let (lie, told) = watch::channel((String::new(), Vec::<String>::new()));
+    let state_ids = async move |headers: HeaderMap| {
+        let (victim, mut ids) = told.borrow().clone();
+        // Only the victim is told of the last.
+        ids.pop_if(|_| !headers["authorization"].to_str().unwrap().contains(&victim));
+        Json(json!({ "pdu_ids": ids, "auth_chain_ids": [] }))
+    };
+    let routes = Router::new().route("/_matrix/federation/v1/state_ids/{room}", get(state_ids));
+    let ((hub, hubs_gate), (newcomer, newcomers_gate), author, teller) = tokio::join!(
+        world.gated(Speaks::Wade),
+        world.gated(Speaks::Wade),
+        Puppet::new(&world),
+        Puppet::serving(&world, routes)
+    );
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let levels = ada.content(&room, "m.room.power_levels").await.ok();
+    promote(&ada, &room, teller.user().as_str()).await;
+    let tellers_pen = Pen::of(&teller, &hub, &ada, &room).await;
+    let pen = Pen::of(&author, &hub, &ada, &room).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let topic = json!({ "topic": "Mine" });
+    let topic = tellers_pen.event("m.room.topic", Some(""), topic, &invented_id());
+    let transaction =
+        json!({ "origin": teller.name(), "origin_server_ts": 1, "pdus": [pdu(&topic)] });
+    teller.put(teller.name(), "/_matrix/federation/v1/send/1", transaction.to_string()).await.ok();
+    let with_topic = ada.state(&room).await.into_values().chain([topic.id().into()]);
+    lie.send_replace((newcomer.name().into(), with_topic.collect()));
+
+    // Neither hears the other until the topic's sender has been demoted.
+    let is_cut = Arc::new(AtomicBool::new(true));
+    for gate in [&hubs_gate, &newcomers_gate] {
+        let is_cut = is_cut.clone();
+        gate.answer_some(move |asked| {
+            let is_for_a_state = asked.contains("/federation/") && asked.contains("state");
+            (is_for_a_state && is_cut.load(Relaxed)).then_some((404, DENIAL))
+        });
+    }
+    let bait = pen.message("Psst", &invented_id());
+    for server in [&hub, &newcomer] {
+        push(&author, server, &[pdu(&bait)]).await.ok();
+    }
+    for server in [&hub, &newcomer] {
+        server.logs(&format!("added an event to the graph id={}", bait.id())).await;
+    }
+    let demotion = ada.set_state(&room, "m.room.power_levels", levels).await;
+    let has = async |id: &str| bob.state(&room).await.values().any(|it| it == id);
+    eventually("Bob has the demotion", async || has(&demotion).await.then_some(())).await;
+    assert!(has(topic.id().as_str()).await);
+
+    is_cut.store(false, Relaxed);
+
+    converge(&bob, &ada, &room).await;
+    assert!(!has(topic.id().as_str()).await);
 }
