@@ -451,9 +451,9 @@ fn servers_that_have_gone_are_asked_in_turn_after_a_while_and_their_denials_coun
     assert!(story.sources.favourites().is_empty());
 }
 
+/// It learns the ID, which is one of the design's limits: only asking tells whether it has the only copy.
 #[test]
-#[should_panic(expected = "known issue: a server that is out learns the IDs of missing events")]
-fn a_server_that_has_gone_is_not_told_the_id_of_a_later_event() {
+fn a_server_that_has_gone_is_asked_for_an_event_that_no_member_serves() {
     let mut story = Story::in_a_big_room();
     story.sources.former = vec![server("banned")];
     story.want("parent", NeededAs::Parent, "child");
@@ -462,11 +462,13 @@ fn a_server_that_has_gone_is_not_told_the_id_of_a_later_event() {
     while story.now < began + STRANDING {
         let mut effects = story.wait();
         while let Some(Effect::Ask(request)) = effects.pop() {
-            let is_told = request.server == server("banned");
-            assert!(!is_told, "known issue: a server that is out learns the IDs of missing events");
+            if request.server == server("banned") {
+                return;
+            }
             effects.extend(story.step(Input::Ended(request, Outcome::Unreachable)));
         }
     }
+    panic!("it is never asked");
 }
 
 #[test]
