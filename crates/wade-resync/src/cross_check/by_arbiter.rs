@@ -120,8 +120,10 @@ impl Worker {
         for StateBehindGap { event, state: ours, unsought_parents } in states {
             let new = Question { ours, due: Some(now), pause: Duration::ZERO };
             let mut question = earlier.remove(&event).filter(|it| it.ours == ours).unwrap_or(new);
-            if question.take_turn(now) && !arbiters.is_empty() {
-                if unsought_parents.is_empty() || self.is_any_lost(&unsought_parents).await? {
+            if question.take_turn(now) {
+                if unsought_parents.is_empty()
+                    || !arbiters.is_empty() && self.is_any_lost(&unsought_parents).await?
+                {
                     open.push(event.clone());
                 } else {
                     question.due = None;

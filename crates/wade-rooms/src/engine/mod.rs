@@ -401,7 +401,7 @@ impl Engine {
             resync: self.join.resync().cloned(),
             downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
-            checks_auth_events: self.unconfirmed_auth.is_being_checked(),
+            checks_auth_events: self.checks_auth_events(),
             state_epoch: self.merges.epoch,
             reference_state: self.join.last_supplied().unwrap_or(self.current.state()),
             confirmed_state: self.join.confirmed_state().unwrap_or(self.current.state()),

@@ -154,6 +154,33 @@ fn an_arbiter_cannot_take_out_what_a_known_parent_has() {
     }
 }
 
+/// The topic is set beside the gap, and reaches us only in a witness's state if it `is_lost`.
+#[test]
+fn a_state_that_is_told_after_a_guess_gives_way_to_the_derived_one_unless_it_has_a_lost_event() {
+    for is_lost in [false, true] {
+        let mut scene = Scene::new(RoomVersion::V11);
+        let (fork, stale) = (scene.model.heads(), scene.state());
+        let Scene { server, model } = &mut scene;
+        let parent = [model.add(message(BO, "Hello"))];
+        let change = model.add_after(topic(BO, "Lathes"), &parent, &[]);
+        let withheld = model.add_after(message(MALLORY, "Withheld"), &fork, &[]);
+        let bait = model.add_after(message(MALLORY, "Hello"), &[withheld], &[]);
+        let head = model.add_after(message(FOUNDER, "Hello"), std::slice::from_ref(&bait), &[]);
+        match is_lost {
+            true => server.store_outliers(model, [change.clone()]),
+            false => [&parent[0], &change].iter().for_each(|id| server.push(model, id)),
+        }
+        [&bait, &head].iter().for_each(|id| server.push(model, id));
+        assert!(server.is_told_state(model, &bait, &stale, "rogue"));
+        assert!(server.is_told_state(model, &head, &model[&change].after, "hub"));
+
+        let view = server.view();
+        let overruled = view.state_overruled_by_parents(&view.find(&head).unwrap().unwrap());
+
+        assert_eq!(overruled.unwrap().is_none(), is_lost);
+    }
+}
+
 #[test]
 fn an_arbiter_cannot_replace_the_state_at_our_join() {
     let Scene { mut server, model } = Scene::new(RoomVersion::V11);

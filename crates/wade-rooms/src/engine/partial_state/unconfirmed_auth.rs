@@ -24,32 +24,27 @@ const STALE: usize = 64;
 /// An event that nobody can confirm is listed for good, and must not make every send slower.
 const MAX_TRACED: usize = 256;
 
+/// The unconfirmed auth events, each with the server that first cited it.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct UnconfirmedAuth {
-    /// Each with the server that first cited it.
-    events: BTreeMap<EventIndex, OwnedServerName>,
-    /// Every [way back](super::untold_auth) has ended where no peer tells a state. A restart asks them again.
-    #[serde(skip)]
-    pub(super) is_given_up: bool,
-}
+pub(crate) struct UnconfirmedAuth(BTreeMap<EventIndex, OwnedServerName>);
 
 impl UnconfirmedAuth {
     pub(crate) fn is_empty(&self) -> bool {
-        self.events.is_empty()
-    }
-
-    /// Whether any of them may yet be rejected without a new event.
-    pub(crate) fn is_being_checked(&self) -> bool {
-        !self.is_empty() && !self.is_given_up
+        self.0.is_empty()
     }
 
     /// The server that first cited `event`, if it is unconfirmed.
     pub(crate) fn cited_by(&self, event: EventIndex) -> Option<OwnedServerName> {
-        self.events.get(&event).cloned()
+        self.0.get(&event).cloned()
     }
 }
 
 impl Engine {
+    /// Whether any unconfirmed auth event may yet be rejected without a new event.
+    pub(crate) fn checks_auth_events(&self) -> bool {
+        !self.unconfirmed_auth.is_empty() && !self.supplied.has_given_up_on_auth
+    }
+
     pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
         let mut lineage = Lineage::of(before, STALE);
         for &cited in &citer.auth {
@@ -60,7 +55,7 @@ impl Engine {
                 self.supplied.mark_used(cited);
             }
             if self.buffer.meta(cited)?.under_full_state.is_none()
-                && !self.unconfirmed_auth.events.contains_key(&cited)
+                && !self.unconfirmed_auth.0.contains_key(&cited)
                 && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?
             {
                 self.add_unconfirmed_auth(cited, citer.sender().server_name())?;
@@ -75,8 +70,8 @@ impl Engine {
         citer: &ServerName,
     ) -> Result<()> {
         if self.unconfirmed_auth.cited_by(cited).is_none() {
-            self.unconfirmed_auth.events.insert(cited, citer.to_owned());
-            self.unconfirmed_auth.is_given_up = false;
+            self.unconfirmed_auth.0.insert(cited, citer.to_owned());
+            self.supplied.has_given_up_on_auth = false;
             self.reject_unlisted_behind(cited)?;
             self.check_unconfirmed_auth(cited, citer)?;
         }
@@ -86,15 +81,15 @@ impl Engine {
     /// What was fetched is pending in memory only, and is forgotten at a restart and at a new join.
     pub(crate) fn check_all_unconfirmed_auth(&mut self) -> Result<()> {
         self.unconfirmed_auth
-            .events
+            .0
             .clone()
             .iter()
             .try_for_each(|(&auth_event, origin)| self.check_unconfirmed_auth(auth_event, origin))
     }
 
     pub(crate) fn confirm_auth_event(&mut self, under_full_state: EventIndex) {
-        if self.unconfirmed_auth.events.contains_key(&under_full_state) {
-            self.unconfirmed_auth.events.remove(&under_full_state);
+        if self.unconfirmed_auth.0.contains_key(&under_full_state) {
+            self.unconfirmed_auth.0.remove(&under_full_state);
         }
     }
 
@@ -123,7 +118,7 @@ impl Engine {
     /// The events among `cited` and in their auth chain that are unconfirmed, or depend on one that
     /// is.
     fn unconfirmed_behind(&self, cited: &AuthEvents) -> Result<BTreeSet<EventIndex>> {
-        let Some(&oldest) = self.unconfirmed_auth.events.keys().next() else {
+        let Some(&oldest) = self.unconfirmed_auth.0.keys().next() else {
             return Ok(BTreeSet::new());
         };
         let (mut unvisited, mut chain) =
@@ -137,9 +132,8 @@ impl Engine {
         }
         let mut doubtful = BTreeSet::new();
         for event in chain.iter().rev() {
-            let is_doubtful = |index| {
-                self.unconfirmed_auth.events.contains_key(index) || doubtful.contains(index)
-            };
+            let is_doubtful =
+                |index| self.unconfirmed_auth.0.contains_key(index) || doubtful.contains(index);
             if is_doubtful(&event.index) || event.auth.iter().any(is_doubtful) {
                 doubtful.insert(event.index);
             }

@@ -82,9 +82,7 @@ impl Engine {
             let children = self.pending.children_of(event.id());
             let nearest =
                 children.iter().filter_map(|(it, _)| self.pending.generations_behind(it)).min()?;
-            if self.unconfirmed_auth.is_given_up {
-                self.unconfirmed_auth.is_given_up = false;
-            }
+            self.supplied.has_given_up_on_auth = false;
             nearest + 1
         };
         self.pending.put_behind(event.id(), generations);
@@ -93,7 +91,7 @@ impl Engine {
 
     /// Ends the check of the unconfirmed auth events if the peers have failed to tell every state on the ways back.
     pub(crate) fn give_up_on_unconfirmed_auth(&mut self) -> Result<()> {
-        if !self.unconfirmed_auth.is_being_checked() {
+        if !self.checks_auth_events() {
             return Ok(());
         }
         for id in self.pending.boundary_events.keys() {
@@ -105,7 +103,7 @@ impl Engine {
                 return Ok(());
             }
         }
-        self.unconfirmed_auth.is_given_up = true;
+        self.supplied.has_given_up_on_auth = true;
         Ok(())
     }
 

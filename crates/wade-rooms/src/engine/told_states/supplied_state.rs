@@ -57,6 +57,8 @@ pub(crate) struct SuppliedStates {
     pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
     /// The changes of the power levels that only a witness's state can make count.
     pub(crate) doubtful_levels: Saved<Arc<BTreeSet<EventIndex>>>,
+    /// No peer tells any state behind the unconfirmed auth events. It is not saved, since a restart asks them again.
+    pub(crate) has_given_up_on_auth: bool,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -78,6 +80,7 @@ impl SuppliedStates {
             forgone: Saved::load(cache, "forgone events")?,
             doubtful_levels: Saved::load(cache, "doubtful levels")?,
             further_substitutes: Flags::named("further stand-ins"),
+            has_given_up_on_auth: false,
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
