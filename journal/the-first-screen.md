@@ -68,6 +68,8 @@ what belongs among the rows that it has, the rest of a screen, and eight more. I
 That is not enough. The median was 5.2 s, and one of fifty came within 3 s. Every newcomer needed a second round, for branches that the feed brought during the first, and the first page came only 0.7 to 2 s after the join, while the room was coming for its key.
 So the screen must be settled before that rush, by the feed. The resident would list the side branches with the history, and a branch that is too shallow to belong among the rows would not unsettle them. Neither is built.
 
+A test that failed once under load showed another wait. A scroll that had asked the resident just before the feed's history came went on waiting for that answer. It now reads its page again at once.
+
 ## The member list
 
 Element then asks for all members, and froze for about 50 s on 180,000. Ruling 7 now refuses that list to a browser. In a room of 36,000, Element 1.12.38 joined, showed the count, the speakers' names and the history, and sent a message. Its longest task took 0.9 s, and its heap 58 MiB.

@@ -27,6 +27,7 @@ use ruma::{
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
+use tokio::sync::broadcast;
 use wade_delivery::inbound::joins::Joins;
 use wade_graph::{Identity, Pdu};
 use wade_limits::sizes;
@@ -60,6 +61,8 @@ pub struct Remote {
     entries: RoomLocks,
     refusals: join::Refusals,
     backfills: RoomLocks,
+    /// Told of each room whose join's feed has added history.
+    fed: broadcast::Sender<OwnedRoomId>,
     stuck: StuckGaps,
     told: ToldStates,
     /// The servers that gave no answer.
@@ -102,6 +105,7 @@ impl Remote {
             entries: RoomLocks::default(),
             refusals: join::Refusals::new(),
             backfills,
+            fed: broadcast::Sender::new(backfill::MOST_FED_AT_ONCE),
             stuck: StuckGaps::new(),
             told: ToldStates::new(),
             silent,

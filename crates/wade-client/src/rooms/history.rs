@@ -347,7 +347,7 @@ impl Pager {
         while !rest.is_empty() {
             let participation = row_before(rest.end).participation();
             let (is_passed, first_row) = (participation >= passed_gaps_from, self.rows.start);
-            let start = rest.end;
+            let (start, fed) = (rest.end, remote.history_from_feed(&self.room));
             let gap = self.room.read(move |view| {
                 let gap =
                     view.gap(participation)?.filter(|gap| !is_passed && gap.oldest > first_row);
@@ -383,7 +383,11 @@ impl Pager {
             backfills += 1;
             let asked = Instant::now();
             let outcome = match backfills <= most {
-                true => Some(remote.backfill(&self.room, to_fill).await?),
+                true => tokio::select! {
+                    biased;
+                    () = fed => Some(Backfill::Grown),
+                    outcome = remote.backfill(&self.room, to_fill) => Some(outcome?),
+                },
                 false => None,
             };
             match outcome {

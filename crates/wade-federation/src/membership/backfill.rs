@@ -34,6 +34,9 @@ const SHORT_HISTORY: u64 = 1000;
 /// A page can have a hundred authors.
 const MAX_ASKED_FOR_CONTENT: usize = 12;
 
+/// A scroll that misses its room among more only waits for a peer, as any other does.
+pub(super) const MOST_FED_AT_ONCE: usize = 64;
+
 const REMEMBERED_FOR: Duration = Duration::from_mins(5);
 const MOST_REMEMBERED: usize = 4096;
 
@@ -131,6 +134,12 @@ fn without_content(view: &View, events: &[OwnedEventId]) -> wade_rooms::Result<V
 }
 
 impl Remote {
+    /// Ends once a join's feed has added history to `room` since this call. A peer's page may then not be needed.
+    pub fn history_from_feed(&self, room: &Room) -> impl Future<Output = ()> {
+        let mut fed = self.fed.subscribe();
+        async move { while !fed.recv().await.is_ok_and(|id| id == room.id()) {} }
+    }
+
     /// Tries to extend the history before `participation`. It is no error if no server helps.
     pub async fn backfill(&self, room: &Room, participation: u32) -> Result<Backfill, RemoteError> {
         let progress = || {

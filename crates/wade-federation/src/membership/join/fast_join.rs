@@ -109,8 +109,9 @@ impl Remote {
             let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });
-        let pushers = self.joins.count_pushers(room);
-        let feed = Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone(), pushers);
+        let (pushers, fed) = (self.joins.count_pushers(room), self.fed.clone());
+        let feed =
+            Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone(), pushers, fed);
         Some(Prefetch { keys, feed })
     }
 }

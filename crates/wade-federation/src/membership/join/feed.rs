@@ -8,10 +8,10 @@
 use std::{collections::VecDeque, mem::take, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt, future::join_all, stream};
-use ruma::OwnedServerName;
+use ruma::{OwnedRoomId, OwnedServerName};
 use serde_json::value::RawValue;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{broadcast, mpsc, oneshot},
     time::{self, Instant},
 };
 use wade_delivery::inbound::joins::Pushers;
@@ -79,6 +79,7 @@ impl Feed {
         rooms: Rooms,
         join: Signed,
         pushers: Arc<Pushers>,
+        fed: broadcast::Sender<OwnedRoomId>,
     ) -> Self {
         let (sender, room) = oneshot::channel::<Room>();
         spawn(async move {
@@ -104,6 +105,7 @@ impl Feed {
                 room: room.clone(),
                 resident: join.server.clone(),
                 participation: room.status().log_end.participation(),
+                fed,
             };
             let pouring = destination.pour(stream::iter(early).chain(pages));
             let telling = async {
@@ -188,6 +190,7 @@ struct Destination {
     room: Room,
     resident: OwnedServerName,
     participation: u32,
+    fed: broadcast::Sender<OwnedRoomId>,
 }
 
 impl Destination {
@@ -235,6 +238,7 @@ impl Destination {
         }
         if !history.events.is_empty() {
             self.room.backfill(self.participation, history).await?;
+            self.fed.send(self.room.id().to_owned()).ok();
         }
         Ok(bare)
     }

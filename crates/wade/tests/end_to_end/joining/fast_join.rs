@@ -1,9 +1,13 @@
 //! The short cuts of a join between Wade servers, and what strangers and liars get out of them.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use wade_protocol::feed;
 
 use super::{converge, public_room, push};
@@ -43,6 +47,29 @@ async fn a_newcomer_is_fed_what_was_said_beside_its_join_and_just_before() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=5")).await.ok();
     let screen = ["Beside", "Earlier 29", "Earlier 28", "Earlier 27"];
     assert_eq!(texts(&page["chunk"], "/content/body"), screen);
+}
+
+#[tokio::test]
+async fn a_scroll_that_waits_for_the_resident_ends_when_the_feed_brings_its_page() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    for number in 0..30 {
+        ada.say(&room, &format!("Earlier {number}")).await;
+    }
+    [".feed/", "/backfill/", "/state"].into_iter().for_each(|way| gate.hold(way));
+    bob.join(&room, hub.name()).await;
+
+    let path = format!("/rooms/{room}/messages?dir=b&limit=3");
+    let release = async {
+        gate.is_asked("/backfill/").await;
+        gate.stop_holding(".feed/");
+    };
+    // The wait for the resident would last ten seconds.
+    let (page, ()) = tokio::join!(timeout(Duration::from_secs(9), bob.get(&path)), release);
+
+    let page = page.expect("the scroll has gone on waiting").ok();
+    assert_eq!(texts(&page["chunk"], "/content/body"), ["Earlier 29", "Earlier 28"]);
 }
 
 #[tokio::test]
