@@ -65,3 +65,6 @@ The room had been public, which allows no knock, so his line of member events en
 
 We then played 69 random rooms without any fork, in which three users came and went and the rules and levels changed, all in one gap. 35 had hidden an honest message, and now none does.
 A stay that forks from before a closing, a ban or a mute that we had seen stays hidden, and so does one that a banned moderator has let in.
+
+At first only auth events from the gap itself counted, and one that failed ended its line. The audit's `censors` (seed 8106) then hid a message whose sender's line began on the far side of a partition, just before our own join.
+Only a join rule needs to be from the gap, since the others show by what they cite that they are newer. And an event that fails, such as a knock that crossed a new join rule, is now passed over.

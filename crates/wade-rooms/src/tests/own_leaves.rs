@@ -6,6 +6,7 @@ use serde_json::json;
 use wade_graph::Draft;
 
 use super::{
+    backdated::joined,
     cases::for_seeds,
     latecomers::{MALLORY, ada_joins, follow, room},
     model::{FOUNDER, Model, draft, member, message},
@@ -278,4 +279,41 @@ fn a_message_in_a_gap_stays_hidden_if_its_stay_forks_from_before_a_closing_or_a_
 
         assert!(server.view().find(&hello[0]).unwrap().is_some() && !shows(&server, &hello[0]));
     }
+}
+
+/// Bob has left a room that takes knocks. Our side of a partition makes that public, and we join it. On the
+/// far side he goes through the `earlier` changes before our join, and the `later` ones after it. Then he is
+/// invited, speaks and leaves.
+fn shows_a_stay_from_the_far_side(earlier: Vec<Draft>, later: Vec<Draft>) -> bool {
+    fn extend(model: &mut Model, from: Vec<OwnedEventId>, by: Vec<Draft>) -> Vec<OwnedEventId> {
+        by.into_iter().fold(from, |last, it| vec![model.add_after(it, &last, &[])])
+    }
+    let (mut model, join) = (room(), || member(BOB, BOB, "join"));
+    let start = model.heads();
+    let fork = extend(&mut model, start, vec![join(), leave(), rule("knock")]);
+    let far = extend(&mut model, fork.clone(), earlier);
+    let talk = || message(FOUNDER, "Near");
+    let near = extend(&mut model, fork, vec![rule("public"), talk(), talk()]);
+    let mut server = joined(&mut model, &near);
+    server.resync(&model);
+    let stay = vec![member(FOUNDER, BOB, "invite"), join(), message(BOB, "Hello")];
+    let hello = extend(&mut model, far, [later, stay].concat());
+    model.add_after(leave(), &hello, &[]);
+
+    bridge_and_fill(&mut server, &mut model);
+
+    shows(&server, &hello[0])
+}
+
+#[test]
+fn a_message_in_a_gap_is_shown_though_its_senders_last_stay_began_beside_our_join() {
+    let earlier = vec![member(FOUNDER, BOB, "invite"), member(BOB, BOB, "join")];
+    let later = vec![leave(), rule("knock"), member(BOB, BOB, "knock")];
+
+    assert!(shows_a_stay_from_the_far_side(earlier, later));
+}
+
+#[test]
+fn a_message_in_a_gap_is_shown_though_the_knock_before_its_senders_invite_crossed_a_join_rule() {
+    assert!(shows_a_stay_from_the_far_side(vec![], vec![member(BOB, BOB, "knock")]));
 }

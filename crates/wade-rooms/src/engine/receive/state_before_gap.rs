@@ -1,7 +1,7 @@
 //! The state from before a [filled gap](super::filled_gaps), as that gap has changed it step by step.
 //!
 //! A user may have been let in, and have left again, within the gap. Then neither the state before it nor
-//! the one after it allows their messages. So an event's own auth events count if they came in the gap, and
+//! the one after it allows their messages. So an event's own auth events count if they continue that state, and
 //! if each was allowed in the same way. A stay that forks from before a closing or a removal is not.
 
 use std::collections::{BTreeMap, HashMap};
@@ -22,8 +22,17 @@ pub(super) struct StateBeforeGap {
     pub(super) state: State,
 }
 
-/// Whether auth events continue the state at a row. The messages of a gap share most of theirs.
-pub(super) type Continuations = HashMap<(LogIndex, EventIndex), bool>;
+/// What an auth event makes of its slot in the state before a gap.
+#[derive(Clone, Copy)]
+pub(super) struct Continuation {
+    /// It has replaced that state's entry, or has replaced an event of which this is true.
+    follows_entry: bool,
+    /// The event itself, if it follows and is allowed. Otherwise it is passed over.
+    in_force: Option<EventIndex>,
+}
+
+/// For the state at a row, and an auth event. The messages of a gap share most of theirs.
+pub(super) type Continuations = HashMap<(LogIndex, EventIndex), Continuation>;
 
 impl Engine {
     /// Whether `message` has evaded nothing that was in force `before` its gap.
@@ -36,44 +45,61 @@ impl Engine {
         if !self.soft_fails_against(message, before.state)? {
             return Ok(true);
         }
-        let (mut in_gap, mut unvisited) = (BTreeMap::new(), message.auth.to_vec());
-        while let Some(index) = unvisited.pop().filter(|_| in_gap.len() < MOST_FOLLOWED) {
+        let (mut newer, mut unvisited) = (BTreeMap::new(), message.auth.to_vec());
+        while let Some(index) = unvisited.pop().filter(|_| newer.len() < MOST_FOLLOWED) {
             if !known.contains_key(&(before.row, index))
-                && !in_gap.contains_key(&index)
-                && self.buffer.meta(index)?.log_index.is_none_or(|row| row >= before.row)
+                && !newer.contains_key(&index)
                 && let cited = self.buffer.event(index)?
-                && !self.is_boundary_event(&cited)
+                && self.may_be_newer(before, &cited)?
             {
                 unvisited.extend(cited.auth.iter());
-                in_gap.insert(index, cited);
+                newer.insert(index, cited);
             }
         }
-        // Events are numbered after their auth events.
-        for (index, event) in in_gap {
-            let continues = self.continues_from(before, &event, known)?;
-            known.insert((before.row, index), continues);
+        for (index, event) in newer {
+            let continuation = self.continue_from(before, &event, known)?;
+            known.insert((before.row, index), continuation);
         }
-        self.continues_from(before, message, known)
+        Ok(self.continue_from(before, message, known)?.in_force.is_some())
     }
 
-    fn continues_from(
+    /// Events are numbered after their auth events, so a lower number replaces no higher one. But no join
+    /// rule cites another, so one must have come in the gap.
+    fn may_be_newer(&mut self, before: StateBeforeGap, event: &Event) -> Result<bool> {
+        let Some(slot) = event.slot() else { return Ok(false) };
+        Ok(if slot == Slot::of(StateEventType::RoomJoinRules) {
+            self.buffer.meta(event.index)?.log_index.is_none_or(|row| row >= before.row)
+                && !self.is_boundary_event(event)
+        } else {
+            before.state.get(&self.buffer, slot)?.is_none_or(|it| it.event < event.index)
+        })
+    }
+
+    fn continue_from(
         &self,
         StateBeforeGap { row, state }: StateBeforeGap,
         event: &Event,
         known: &Continuations,
-    ) -> Result<bool> {
-        let (version, cited) =
-            (self.cache().version.get(), AuthEvents::load(&self.buffer, &event.auth)?);
-        let in_force = |slot| match cited.in_slot(slot) {
-            Some(it) if known.get(&(row, it.index)) == Some(&true) => Ok(Some(it.clone())),
-            _ => state.event(&self.buffer, slot),
+    ) -> Result<Continuation> {
+        let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+        let so_far = |slot| -> Result<_> {
+            let in_force = state.get(&self.buffer, slot)?.map(|it| it.event);
+            let follows_entry = in_force.is_none_or(|it| event.auth.contains(&it))
+                || slot == Slot::of(StateEventType::RoomJoinRules);
+            let newer = cited.in_slot(slot).and_then(|it| known.get(&(row, it.index)));
+            Ok(newer.copied().unwrap_or(Continuation { follows_entry, in_force }))
         };
-        // A removal or a mute is replaced only by an event that knew of it. No join rule cites another.
-        let slot = event.slot().filter(|&it| it != Slot::of(StateEventType::RoomJoinRules));
-        let replaced = slot.map(in_force).transpose()?.flatten();
-        let Ok(slots) = event.auth_slots(version) else { return Ok(false) };
-        let auth = slots.into_iter().filter_map(|slot| in_force(slot).transpose());
-        Ok(replaced.is_none_or(|it| event.auth.contains(&it.index))
-            && auth.collect::<Result<AuthEvents>>()?.check(version, event).is_ok())
+        let own = event.slot().map(so_far).transpose()?;
+        let own = own.unwrap_or(Continuation { follows_entry: true, in_force: None });
+        // A removal or a mute is replaced only by an event that knew of it.
+        let (true, Ok(slots)) = (own.follows_entry, event.auth_slots(self.version)) else {
+            return Ok(own);
+        };
+        let mut auth = Vec::new();
+        for slot in slots {
+            auth.extend(so_far(slot)?.in_force);
+        }
+        let is_allowed = AuthEvents::load(&self.buffer, &auth)?.check(self.version, event).is_ok();
+        Ok(Continuation { in_force: is_allowed.then_some(event.index).or(own.in_force), ..own })
     }
 }
