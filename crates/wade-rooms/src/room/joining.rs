@@ -39,6 +39,10 @@ impl Room {
     /// [`Error::PartialState`] if the join has come by another way and does not count, and must be made again.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
         let JoinAnswer { join, resident, via, state, members, asked } = answer;
+        if self.status().has_doubtful_levels {
+            let join = join.clone();
+            self.writer.call(move |engine| engine.vouch_for_auth_events_of(&join)).await?;
+        }
         let state = StateIds::Whole(state.into_iter().collect()).into();
         let state = match self.make_state(State::EMPTY, state).await? {
             Ok(state) => state,

@@ -161,7 +161,7 @@ impl Engine {
                 }
             }
             states.push(state);
-            has_doubtful_levels |= self.is_doubtful(index)?;
+            has_doubtful_levels |= self.leaves_state_in_doubt(index)?;
         }
         if has_doubtful_levels || self.differ_in_redacted_levels(&states)? {
             latest_guess = latest_guess.max(Some(row));

@@ -7,15 +7,12 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{
-    ServerName,
-    events::StateEventType::{RoomJoinRules, RoomPowerLevels},
-};
-use wade_graph::{AuthEvents, Body, Event, EventHash, EventIndex, Graph, Slot, State};
+use ruma::{ServerName, events::StateEventType::RoomPowerLevels};
+use wade_graph::{AuthEvents, Body, Event, EventHash, EventIndex, Graph, Pdu, Slot, State};
 
 use crate::{Result, engine::Engine};
 
-/// The list is saved whole. Only those who may change the levels can fill more than half of it.
+/// The list is saved whole.
 const MAX_DOUBTFUL: usize = 256;
 
 fn is_levels(event: &Event) -> bool {
@@ -25,8 +22,7 @@ fn is_levels(event: &Event) -> bool {
 impl Engine {
     /// `event` has just been stored, and its auth events reject it.
     pub(super) fn list_if_doubtful(&mut self, event: &Event) -> Result<()> {
-        let has_room = self.supplied.doubtful_levels.len() < MAX_DOUBTFUL / 2;
-        if !(is_levels(event) || has_room && event.slot().is_some() && self.has_been_absent()) {
+        if !(is_levels(event) || event.slot().is_some() && self.has_been_absent()) {
             return Ok(());
         }
         for cited in &event.auth {
@@ -38,11 +34,19 @@ impl Engine {
         if !event.auth.is_empty() && auth.check_cited(self.version, &event.vouched_for()).is_ok()
             || self.levels_to_strip_for(event)?.is_some()
         {
-            let all = Arc::make_mut(&mut self.supplied.doubtful_levels);
-            if all.len() == MAX_DOUBTFUL {
-                all.pop_first();
-            }
-            all.insert(event.index);
+            Arc::make_mut(&mut self.supplied.doubtful_levels).insert(event.index);
+            self.trim_doubtful()?;
+        }
+        Ok(())
+    }
+
+    /// Any member can add other events than levels, so the oldest of those makes way first.
+    fn trim_doubtful(&mut self) -> Result<()> {
+        let all = Arc::make_mut(&mut self.supplied.doubtful_levels);
+        if all.len() > MAX_DOUBTFUL {
+            let rank = |&index: &EventIndex| Ok((is_levels(&*self.buffer.event(index)?), index));
+            let ranked = all.iter().map(rank).collect::<Result<BTreeSet<_>>>()?;
+            ranked.first().inspect(|(_, index)| _ = all.remove(index));
         }
         Ok(())
     }
@@ -77,8 +81,25 @@ impl Engine {
         Ok(is_decisive.then(|| levels.clone()))
     }
 
+    /// Whether the state after `event` is a guess. A missed redaction does not make it one while we are out of
+    /// the room, since there is no witness to ask.
+    pub(crate) fn leaves_state_in_doubt(&mut self, event: EventIndex) -> Result<bool> {
+        let mut next = Some(event).filter(|_| self.is_absent());
+        while let Some(index) = next
+            && self.is_doubtful(index)?
+        {
+            let event = self.buffer.event(index)?;
+            if !is_levels(&event) || self.levels_to_strip_for(&event)?.is_some() {
+                return Ok(false);
+            }
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            next = cited.in_slot(Slot::of(RoomPowerLevels)).map(|it| it.index);
+        }
+        self.is_doubtful(event)
+    }
+
     /// An intact copy may have cleared a listed event.
-    pub(crate) fn is_doubtful(&mut self, event: EventIndex) -> Result<bool> {
+    fn is_doubtful(&mut self, event: EventIndex) -> Result<bool> {
         Ok(self.supplied.doubtful_levels.contains(&event)
             && self.buffer.meta(event)?.fails_auth_events)
     }
@@ -92,17 +113,25 @@ impl Engine {
         self.vouch_for_doubtful(listed, Some(witness))
     }
 
-    /// The resident's word alone will do for what a join of ours may cite.
-    pub(super) fn vouch_if_needed_to_join(&mut self, event: &Event) -> Result<()> {
-        if self.supplied.doubtful_levels.contains(&event.index)
-            && (is_levels(event)
-                || event.slot() == Some(Slot::of(RoomJoinRules))
-                || self.is_absent()
-                    && event
-                        .target()
-                        .is_some_and(|it| it.server_name() == self.identity.server_name))
-        {
-            self.vouch_for_doubtful(&[event.hash()].into(), None)?;
+    /// The resident's word alone will do for what our own `join` cites, since no witness can be asked yet.
+    pub(crate) fn vouch_for_auth_events_of(&mut self, join: &Pdu) -> Result<()> {
+        let cited = join.auth_events().iter().filter_map(|id| EventHash::of(id));
+        self.vouch_for_doubtful(&cited.collect(), None)
+    }
+
+    /// Only for fields that we lack. It has no other levels count as redacted.
+    pub(super) fn vouch_if_doubtful(&mut self, event: &Event) -> Result<()> {
+        if !is_levels(event) || !self.supplied.doubtful_levels.contains(&event.index) {
+            return Ok(());
+        }
+        self.buffer.vouch_for(event)?;
+        self.reconsider_restored(event.index)?;
+        self.unlist_if_cleared(event.index)
+    }
+
+    fn unlist_if_cleared(&mut self, event: EventIndex) -> Result<()> {
+        if !self.is_doubtful(event)? {
+            Arc::make_mut(&mut self.supplied.doubtful_levels).remove(&event);
         }
         Ok(())
     }
@@ -131,13 +160,10 @@ impl Engine {
                 self.buffer.note_stripped_in_absence(&levels)?;
                 self.reconsider_restored(levels.index)?;
             }
-            if is_levels(&event) && !is_its_own(&event) {
-                self.buffer.vouch_for(&event)?;
-                self.reconsider_restored(index)?;
-            } else if self.is_doubtful(index)? {
-                continue;
+            if !is_its_own(&event) {
+                self.vouch_if_doubtful(&event)?;
             }
-            Arc::make_mut(&mut self.supplied.doubtful_levels).remove(&index);
+            self.unlist_if_cleared(index)?;
         }
         Ok(())
     }

@@ -36,7 +36,7 @@ impl Engine {
                     let stored = self.store_event(event, auth, demand)?;
                     // The state at our join is its witnesses' word.
                     if self.is_joining() {
-                        self.vouch_if_needed_to_join(&stored)?;
+                        self.vouch_if_doubtful(&stored)?;
                     }
                     events.extend(waiting.remove(stored.id()).into_iter().flatten());
                 }
