@@ -209,6 +209,25 @@ fn a_message_whose_depth_a_liar_has_pulled_down_stays_after_the_history_beyond_a
 }
 
 #[test]
+fn a_scroll_is_in_order_though_only_part_of_a_stretch_has_come_that_was_taken_for_lost() {
+    let mut model = room();
+    let start = model.order.len();
+    chatter(&mut model);
+    let newest = model.order[start + 5..].to_vec();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    while backfill_from_store(&mut server) || server.engine.pass_lost_history(1).unwrap() {}
+    give_up_on_the_frontier(&mut server);
+    server.store_outliers(&model, newest.clone());
+    server.engine.backfill(1, &History { events: newest, ..History::default() }).unwrap();
+    server.run();
+
+    let shown = scroll_back(&mut server, &model, &mut Case::chosen(0, &[]).rng());
+
+    assert_in_real_order(&model, &shown);
+}
+
+#[test]
 fn a_user_who_is_scrolling_gets_each_row_once_while_a_late_message_moves_others() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
