@@ -3,7 +3,7 @@
 //! An event that was fetched only as an auth event has been checked only against its own auth events.
 //! If the state knows nothing of it, it may be a forgery that everyone else rejects. So it is added
 //! to the graph like any other old event, and its verdict cascades. Events that cite it do not wait,
-//! since no peer may be able to supply the state before it.
+//! since no peer may be able to supply the state before it. But the state is flagged as interim while one may yet do so.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -40,6 +40,11 @@ impl UnconfirmedAuth {
 }
 
 impl Engine {
+    /// Whether any unconfirmed auth event may yet be rejected without a new event.
+    pub(crate) fn checks_auth_events(&self) -> bool {
+        !self.unconfirmed_auth.is_empty() && !self.supplied.has_given_up_on_auth
+    }
+
     pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
         let mut lineage = Lineage::of(before, STALE);
         for &cited in &citer.auth {
@@ -66,6 +71,7 @@ impl Engine {
     ) -> Result<()> {
         if self.unconfirmed_auth.cited_by(cited).is_none() {
             self.unconfirmed_auth.0.insert(cited, citer.to_owned());
+            self.supplied.has_given_up_on_auth = false;
             self.reject_unlisted_behind(cited)?;
             self.check_unconfirmed_auth(cited, citer)?;
         }

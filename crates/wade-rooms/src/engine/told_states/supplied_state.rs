@@ -57,6 +57,8 @@ pub(crate) struct SuppliedStates {
     pub(crate) forgone: Saved<Arc<BTreeSet<EventHash>>>,
     /// The changes of the power levels that only a witness's state can make count.
     pub(crate) doubtful_levels: Saved<Arc<BTreeSet<EventIndex>>>,
+    /// No peer tells any state behind the unconfirmed auth events. It is not saved, since a restart asks them again.
+    pub(crate) has_given_up_on_auth: bool,
     /// Each parent of such an event, with the event. See [`super::known_parents`].
     pub(super) children: Saved<BTreeSet<(EventHash, EventIndex)>>,
 }
@@ -78,6 +80,7 @@ impl SuppliedStates {
             forgone: Saved::load(cache, "forgone events")?,
             doubtful_levels: Saved::load(cache, "doubtful levels")?,
             further_substitutes: Flags::named("further stand-ins"),
+            has_given_up_on_auth: false,
             children: Saved::load(cache, "parents of supplied states")?,
         })
     }
@@ -403,6 +406,24 @@ impl Engine {
             self.merges.end_epoch();
         }
         self.reauthorize_from_supplied(supplied_at).map(|()| true)
+    }
+
+    /// The same for an arbiter's state. That may be a guess, so it does not change who reads.
+    pub(crate) fn adopt_state(
+        &mut self,
+        event: EventIndex,
+        old: State,
+        new: State,
+    ) -> Result<bool> {
+        self.check_create(new)?;
+        let told = self.buffer.meta(event)?.grounds.told;
+        let is_done = self.replace_supplied_state(event, old, new)?;
+        if is_done {
+            self.buffer.amend(event, |meta| meta.grounds.told = told)?;
+            self.forget_additions(event);
+            self.stop_filling_from_known_parents(event)?;
+        }
+        Ok(is_done)
     }
 
     /// Puts `state` in the place of whatever was supplied before `event`. Who reads goes by `known`
