@@ -129,6 +129,9 @@ The same befell any branch that turned up after a scroll, if every server lacked
 
 A scroll among dead servers goes on without an event in most pages, and a pass over all rows for each would cost their square. So a gap records whether any row has been put before a shallower one since the last pass, and otherwise makes none.
 
+In `censors` (seed 8107) a server that was out of the room had gone past a hundred lost events, down to the room's creation. After a rejoin one page brought 77 of them. That settled the gap, whose goal was still
+the row where the loss began, and a later scroll had those 77 after 284 of their ancestors. A page that ends deeper than the one before now leaves the gap unsettled until history is down there again.
+
 ## What a first scroll cannot know
 
 A page is given before the pages below it have been fetched, and in a room of millions of events it must be. If an event in it has a descendant that nobody has named to us yet, the page

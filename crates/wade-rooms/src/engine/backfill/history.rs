@@ -311,6 +311,7 @@ impl Engine {
         let mut events: HashMap<_, _> = page.events.iter().map(with_id).collect();
         let GapRecords { gap, levels, .. } = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
+        let oldest_before = gap.oldest;
         let is_unasked = |id: &&_| history.asked_for.as_ref().is_some_and(|it| !it.contains(id));
         let unasked = Vec::from_iter(gap.frontier.iter().filter(is_unasked).cloned());
         let earlier_pages = gap.oldest..LogIndex::start_of(participation);
@@ -430,6 +431,7 @@ impl Engine {
         if gap.frontier.is_empty() {
             self.settle(participation)?;
         } else if history.giver == Giver::Peer && outcome.added > 0 {
+            self.unsettle_if_above(oldest_before, gap.oldest)?;
             self.settle_if_passed(gap.oldest, &unasked)?;
             // A key may merely be late, so no page passes its event until that has had a second try.
             first_passed_at.map(|row| self.unsettle(row, gap.oldest)).transpose()?;

@@ -46,6 +46,19 @@ impl Engine {
         Ok(())
     }
 
+    /// A page has added the rows from `before` down to `oldest`. If it ends deeper than it began, it has filled
+    /// in a stretch that history had gone past, and the rest of that is still to come.
+    pub(super) fn unsettle_if_above(&mut self, before: LogIndex, oldest: LogIndex) -> Result<()> {
+        let (participation, depth) = (before.participation(), self.depth_at(before)?);
+        if self.depth_at(oldest)? > depth {
+            let goal = self.unsettled(participation)?.map_or(before, |it| it.rows().1);
+            let reached = if self.depth_at(goal)? <= depth { goal } else { before };
+            let below = LogIndex::start_of(participation);
+            **self.unsettled(participation)? = Some(Unsettled::V1 { below, reached });
+        }
+        Ok(())
+    }
+
     /// See [`crate::Room::pass_unsettled_history`].
     pub(crate) fn pass_unsettled(&mut self, participation: u32) -> Result<()> {
         let saved = self.unsettled(participation)?;
